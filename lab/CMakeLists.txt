@@ -13,7 +13,7 @@ toruscast_lab_folder(sim      toruscast_lab_disk toruscast_lab_rogue)
 # Real clusters. Each folder depends only on those above it.
 toruscast_lab_folder(host     toruscast_base Threads::Threads)
 toruscast_lab_folder(scenario toruscast_lab_host toruscast_log toruscast_broadcast)
-toruscast_lab_folder(cluster  toruscast_lab_scenario toruscast_config toruscast_client nlohmann_json::nlohmann_json)
+toruscast_lab_folder(cluster  toruscast_lab_scenario toruscast_site toruscast_client nlohmann_json::nlohmann_json)
 toruscast_lab_folder(faults   toruscast_lab_cluster)
 toruscast_lab_folder(load     toruscast_lab_cluster)
 toruscast_lab_folder(check    toruscast_lab_faults toruscast_lab_load)

@@ -50,7 +50,7 @@ add_test(NAME stalls_boxes COMMAND toruscast-lab stalls --shape 6x6x6 --tables l
 set_tests_properties(stalls stalls_scattered stalls_boxes PROPERTIES LABELS sim PROCESSORS 2)
 
 toruscast_unit_tests(net toruscast_net)
-toruscast_unit_tests(config toruscast_config)
+toruscast_unit_tests(config toruscast_site)
 toruscast_unit_tests(daemon toruscast_daemon)
 
 toruscast_unit_tests(lab toruscast_lab_fleet)

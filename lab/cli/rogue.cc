@@ -58,11 +58,27 @@ class PlannedRogue final : public LinkLayer {
   SyncDelay& sync_delay_;
 };
 
-Result<> run_rogue(const std::string& config_file, const std::string& plan_file) {
+// The digest stays as it is, so no other node can tell.
+Result<> ignore_own_rate(Config& config) {
+  Manifest forged = *config.installed->newest();
+  const ControllerRecord* own = forged.running_on(config.node);
+  if (!own || forged.version != kFirstManifest)
+    return fail("--ignore-own-rate is for a controller that has only the first manifest");
+  ControllerRecord record = *own;
+  record.policy.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
+  forged.put(std::move(record));
+  config.installed = std::make_shared<ManifestHistory>(std::make_shared<Manifest>(forged));
+  return {};
+}
+
+Result<> run_rogue(const std::string& config_file, const std::string& plan_file,
+                   bool ignores_own_rate) {
   std::signal(SIGUSR1, [](int) { plan_changed = true; });
-  const Result<Config> config = load_config(config_file);
+  Result<Config> config = load_config(config_file);
   TRY(config);
-  const bool is_controller = config->own_controller() != nullptr;
+  if (ignores_own_rate) TRY(ignore_own_rate(*config));
+  if (plan_file.empty()) return run_daemon(*config, config_file);
+  const bool is_controller = config->installed->newest()->running_on(config->node) != nullptr;
   TRY(load_plan_now(plan_file, is_controller));
   SyncDelay sync_delay;
   return run_daemon(
@@ -80,8 +96,11 @@ Action define_rogue(CLI::App& command) {
   auto config = std::make_shared<std::string>();
   auto plan = std::make_shared<std::string>();
   command.add_option("--config", *config, "The node's config.toml")->required();
-  command.add_option("--plan", *plan, "What to do and when; read again on SIGUSR1")->required();
-  return [=] { return run_rogue(*config, *plan); };
+  command.add_option("--plan", *plan, "What to do and when; read again on SIGUSR1");
+  auto ignores_own_rate = std::make_shared<bool>();
+  command.add_flag("--ignore-own-rate", *ignores_own_rate,
+                   "As a controller, seal whatever clients publish");
+  return [=] { return run_rogue(*config, *plan, *ignores_own_rate); };
 }
 
 }  // namespace toruscast::lab

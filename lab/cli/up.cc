@@ -42,11 +42,13 @@ Result<Layout> wanted_layout(const Options& options, const std::optional<Layout>
 }
 
 // A test may well use a new key for each message, so the limit on keys is as high as it goes.
-void keep_state(Config& config) {
-  for (ControllerConfig& controller : config.controllers) {
-    controller.state_topics = {"routes", "policy"};
-  }
-  config.max_state_keys = kMostStateKeys;
+Adjustments keeping_state(const LogLimits& log) {
+  return {.site = {.max_state_keys = kMostStateKeys},
+          .controller =
+              [](ControllerPolicy& policy) {
+                policy.state_topics = {"routes", "policy"};
+              },
+          .config = [log](Config& config) { config.log = log; }};
 }
 
 Result<> up(const Options& options) {
@@ -64,10 +66,7 @@ Result<> up(const Options& options) {
                         .retain_bytes = options.retain_mib * MiB};
     TRY(check_resources(needs_of_nodes(nodes), folder.root()));
     TRY(folder.clear());
-    TRY(folder.provision(*layout, Addresses(layout->shape), [&](Config& config) {
-      config.log = log;
-      keep_state(config);
-    }));
+    TRY(folder.provision(*layout, Addresses(layout->shape), keeping_state(log)));
   }
   Cluster cluster(folder, all_nodes(layout->shape), Lifetime::kDetached);
   TRY(cluster.bring_up());

@@ -111,8 +111,9 @@ Result<> Cluster::start(NodeId node) {
   std::lock_guard lock(process.mutex);
   if (process.pid != 0) return {};
   std::vector<std::string> command = {this_program().parent_path() / "toruscastd"};
-  if (!process.rogue_plan.empty())
-    command = {this_program(), "rogue", "--plan", process.rogue_plan};
+  if (!process.rogue_plan.empty() || process.is_flooder) command = {this_program(), "rogue"};
+  if (!process.rogue_plan.empty()) command.insert(command.end(), {"--plan", process.rogue_plan});
+  if (process.is_flooder) command.push_back("--ignore-own-rate");
   command.insert(command.end(), {"--config", folder_.config(node)});
   if (!before_start_.empty()) {
     command.insert(command.begin(),

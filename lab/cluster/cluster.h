@@ -30,6 +30,8 @@ class Cluster {
 
   // From its next start on, the node is a rogue that follows this plan.
   void make_rogue(NodeId node, const Path& plan);
+  // From its next start on, the controller ignores the rate that the manifest gives it.
+  void make_flooder(NodeId node) { processes_.at(node).is_flooder = true; }
 
   // Starts the nodes that do not run yet, and waits until all are ready with every link up, or only
   // until they answer.
@@ -55,6 +57,7 @@ class Cluster {
     pid_t pid = 0;
     bool paused = false;
     Path rogue_plan;
+    bool is_flooder = false;
     std::string crash;
   };
 

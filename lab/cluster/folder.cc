@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "lab/cluster/site_folder.h"
 #include "lab/host/process.h"
 #include "lab/scenario/traffic.h"
 
@@ -29,14 +30,19 @@ Addresses::Addresses(const Shape& shape) {
 }
 
 ClusterPlan plan_cluster(std::string name, const Layout& layout, const Addresses& addresses,
-                         std::function<void(Config&)> adjust) {
+                         Adjustments adjust) {
   return {.name = std::move(name),
           .shape = layout.shape,
           .controllers = layout.controllers,
-          .topics = [](NodeId) { return std::vector<std::string>(kTopics.begin(), kTopics.end()); },
+          .site = adjust.site,
+          .set_policy =
+              [adjust = adjust.controller](ControllerPolicy& policy) {
+                policy.topics.assign(kTopics.begin(), kTopics.end());
+                if (adjust) adjust(policy);
+              },
           .address = [&addresses](NodeId node) { return addresses.of(node); },
           .adjust =
-              [adjust = std::move(adjust)](Config& config) {
+              [adjust = adjust.config](Config& config) {
                 config.allow_volatile_log = true;  // a lab cluster runs wherever its folder is
                 if (adjust) adjust(config);
               }};
@@ -74,20 +80,25 @@ Result<> Folder::clear() const {
     }
   }
   const bool ours = read_file(marker()).value_or("").find("toruscast-lab") != std::string::npos;
-  for (const Path& path : {nodes(), marker()}) {
+  for (const Path& path : {nodes(), site(), marker()}) {
     if (ours || !std::filesystem::exists(path)) continue;
     return fail("the lab did not make {}, and will not touch it; choose another --dir",
                 path.string());
   }
-  // From here on the marker claims nodes/, but describes no cluster until one is complete.
+  // From here on the marker claims nodes/ and site/, but describes no cluster until one is
+  // complete.
   TRY(replace_file(marker(), "{\"made_by\":\"toruscast-lab\"}\n"));
+  TRY(remove_tree(site()));
   return remove_tree(nodes());
 }
 
 Result<> Folder::provision(const Layout& layout, const Addresses& addresses,
-                           std::function<void(Config&)> adjust) const {
+                           Adjustments adjust) const {
   const std::string name = fmt::format("lab-{:08x}", std::random_device()());
-  TRY(toruscast::provision(plan_cluster(name, layout, addresses, std::move(adjust)), nodes()));
+  const ClusterKeys keys = generate_keys(layout.shape, layout.controllers);
+  TRY(toruscast::provision(plan_cluster(name, layout, addresses, std::move(adjust)), keys,
+                           nodes()));
+  TRY(write_site_folder(*this, addresses, keys));
   return describe(layout);
 }
 

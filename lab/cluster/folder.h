@@ -31,9 +31,16 @@ class Addresses {
   std::vector<std::string> by_node_;
 };
 
+// What differs from the defaults. The functions are optional.
+struct Adjustments {
+  SitePolicy site;
+  std::function<void(ControllerPolicy&)> controller;
+  std::function<void(Config&)> config;
+};
+
 // The lab's controllers may publish kTopics. The plan refers to `addresses`.
 ClusterPlan plan_cluster(std::string name, const Layout&, const Addresses& addresses,
-                         std::function<void(Config&)> adjust);
+                         Adjustments adjust);
 
 class Folder {
  public:
@@ -41,6 +48,7 @@ class Folder {
 
   const Path& root() const { return root_; }
   Path nodes() const { return root_ / "nodes"; }
+  Path site() const { return root_ / "site"; }
   Path home(NodeId node) const { return nodes() / std::to_string(node.value); }
   Path config(NodeId node) const { return home(node) / "config.toml"; }
   Path socket(NodeId node) const { return home(node) / "client.sock"; }
@@ -52,10 +60,10 @@ class Folder {
   Result<Fd> lock() const;
   // Nothing unless the lab has set up a cluster here.
   std::optional<Layout> layout() const;
-  // Removes what the lab made here earlier. Refuses if a node runs, or if nodes/ is not the lab's.
+  // Removes what the lab made here earlier. Refuses if a node runs, or if that is not the lab's.
   Result<> clear() const;
-  // Keys, configs and empty logs, in a folder that is clear.
-  Result<> provision(const Layout&, const Addresses&, std::function<void(Config&)> adjust) const;
+  // Keys, configs, empty logs and the site's folder, in a folder that is clear.
+  Result<> provision(const Layout&, const Addresses&, Adjustments adjust) const;
   // Says that the folder holds these nodes, or those of them that live on this machine.
   Result<> describe(const Layout&) const;
 

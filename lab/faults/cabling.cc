@@ -1,6 +1,7 @@
 #include "lab/faults/cabling.h"
 
 #include "lab/faults/shaper.h"
+#include "net/mesh.h"
 
 namespace toruscast::lab {
 namespace {
@@ -50,16 +51,16 @@ std::string Cabling::target_of(NodeId node, Port port) const {
 void Cabling::reroute(Config& config) const {
   if (shaped_) config.listen = shaped_listen_address(config.node);
   for (Port port; port.value < shape_.links(); ++port) {
-    if (shaped_) config.neighbours[port.value].address = target_of(config.node, port);
+    if (shaped_) config.neighbours[port.value] = target_of(config.node, port);
     const auto proxy = proxies_.find({config.node, port});
-    if (proxy != proxies_.end()) config.neighbours[port.value].address = proxy->second->address();
+    if (proxy != proxies_.end()) config.neighbours[port.value] = proxy->second->address();
   }
 }
 
 void Cabling::restore(Config& config) const {
   if (shaped_) config.listen = addresses_.of(config.node);
   for (Port port; port.value < shape_.links(); ++port) {
-    config.neighbours[port.value].address = addresses_.of(shape_.neighbour(config.node, port));
+    config.neighbours[port.value] = addresses_.of(shape_.neighbour(config.node, port));
   }
 }
 

@@ -14,6 +14,7 @@ Injector::Injector(const Scenario& scenario, Cluster& cluster, Health& health, B
 
 Result<> Injector::recruit_rogues() {
   for (NodeId node : cluster_.nodes()) {
+    if (scenario_.strikes(node, &Fault::floods)) cluster_.make_flooder(node);
     if (!scenario_.strikes(node, &Fault::is_rogue)) continue;
     TRY(replace_file(plan_file(node), kHonestPlan));
     cluster_.make_rogue(node, plan_file(node));

@@ -56,12 +56,13 @@ class FleetMachine final : public Venue {
     return beacon_.all_have_reached(milestone);
   }
 
-  Result<> provision(std::function<void(Config&)> adjust) override {
+  Result<> provision(Adjustments adjust) override {
     const Layout layout{scenario_.shape, scenario_.controllers};
-    const ClusterPlan plan = plan_cluster(name_, layout, addresses(), [&](Config& config) {
+    adjust.config = [this, tune = adjust.config](Config& config) {
       config.listen = roster_.listen_address(config.node);
-      adjust(config);
-    });
+      tune(config);
+    };
+    const ClusterPlan plan = plan_cluster(name_, layout, addresses(), adjust);
     TRY(folder_.describe(layout));
     TRY(provision_nodes(plan, membership_.keys, nodes(), !is_rejoining(), folder_.nodes()));
     const bool stolen = std::ranges::any_of(scenario_.faults, &Fault::stolen_key);

@@ -13,6 +13,7 @@ Result<> save_keys(const ClusterKeys& keys, const Path& file) {
   for (const auto& [node, key] : keys.controllers) {
     json["controllers"].push_back({node.value, key.secret_key, key.public_key});
   }
+  json["site"] = {keys.site.secret_key, keys.site.public_key};
   return write_small_file(file, json.dump() + "\n", 0600);
 }
 
@@ -26,6 +27,7 @@ Result<ClusterKeys> load_keys(const Path& file, const Layout& layout) {
     for (const auto& key : json.at("controllers")) {
       keys.controllers[NodeId(key.at(0).get<uint32_t>())] = {key.at(1), key.at(2)};
     }
+    keys.site = {json.at("site").at(0), json.at("site").at(1)};
   } catch (const nlohmann::json::exception& error) {
     return fail("{} is not from `toruscast-lab keys`: {}", file.string(), error.what());
   }

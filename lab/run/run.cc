@@ -72,16 +72,20 @@ class Run {
     options_.say(fmt::format("starting {} nodes", cluster_.nodes().size()));
     TRY(shaper_.install());
     TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
-    TRY(venue_.provision([&](Config& config) {
+    const auto set_rate = [&](ControllerPolicy& policy) {
+      if (scenario_.rates.contains(policy.node)) policy.rate = scenario_.rates.at(policy.node);
+    };
+    const auto tune = [&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
-      config.site_bytes_per_s = scenario_.site_bytes_per_s;
       config.prefer_pull = scenario_.prefer_pull;
       config.skip_gaps = scenario_.skips_gaps;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
-      set_rates(config);
+      // A flooder seals each message as soon as it has it.
+      if (scenario_.strikes(config.node, &Fault::floods)) config.pace = 0us;
       cabling_.reroute(config);
-    }));
+    };
+    TRY(venue_.provision({{.site_bytes_per_s = scenario_.site_bytes_per_s}, set_rate, tune}));
     for (NodeId node : cluster_.nodes()) {
       if (scenario_.disk_bytes != 0)
         TRY(mount_small_disk(folder_.data(node), scenario_.disk_bytes));
@@ -93,19 +97,6 @@ class Run {
     report_.idle_pss_bytes = sample_memory(scenario_, cluster_, pss_bytes);
     settle_disk(folder_.root());
     return {};
-  }
-
-  // A flooder knows no limit of its own, and seals each message as soon as it has it.
-  void set_rates(Config& config) const {
-    const bool floods = scenario_.strikes(config.node, &Fault::floods);
-    if (floods) config.pace = 0us;
-    for (ControllerConfig& controller : config.controllers) {
-      if (floods && controller.node == config.node) {
-        controller.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
-      } else if (scenario_.rates.contains(controller.node)) {
-        controller.rate = scenario_.rates.at(controller.node);
-      }
-    }
   }
 
   void start_flooders(NodeId controller) {
@@ -275,7 +266,7 @@ class OneMachine final : public Venue {
   std::vector<NodeId> nodes() const override { return all_nodes(layout_.shape); }
   const Addresses& addresses() const override { return addresses_; }
   bool is_rejoining() const override { return false; }
-  Result<> provision(std::function<void(Config&)> adjust) override {
+  Result<> provision(Adjustments adjust) override {
     return folder_.provision(layout_, addresses_, std::move(adjust));
   }
   Result<> start_clock() override {

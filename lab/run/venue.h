@@ -34,7 +34,7 @@ class Venue {
   // The run is under way, and this machine has been away.
   virtual bool is_rejoining() const = 0;
 
-  virtual Result<> provision(std::function<void(Config&)> adjust) = 0;
+  virtual Result<> provision(Adjustments adjust) = 0;
   // Once this machine's nodes are up.
   virtual Result<> start_clock() = 0;
   virtual void reach(Milestone) = 0;

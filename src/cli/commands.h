@@ -196,33 +196,6 @@ struct LogDumpOptions {
 };
 Result<> log_dump(const LogDumpOptions& options);
 
-struct InitOptions {
-  std::string inventory;
-  bool forget = false;
-};
-Result<> init(const InitOptions& options);
-
-struct KeyOptions {
-  enum Step { kAdd, kSwitch, kRevoke, kFinish };
-  Step step = kAdd;
-  std::string inventory;
-  std::string host;
-  bool signing = false;   // otherwise the node key
-  std::string algorithm;  // by default, the inventory's
-  std::optional<uint64_t> last_seq;
-};
-Result<> key(const KeyOptions& options);
-
-struct KeyFenceOptions {
-  std::string inventory;
-  std::string host;
-  std::string entry;             // "INDEX:DIGEST"
-  std::string good_state_until;  // a receipt from `good-state`, or "0"
-  bool move = false;
-  bool again = false;
-};
-Result<> key_fence(const KeyFenceOptions& options);
-
 struct FirstBootOptions {
   std::string config;
 };

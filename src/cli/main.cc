@@ -10,6 +10,7 @@
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/rollout.h"
+#include "cli/site_commands.h"
 
 namespace toruscast::cli {
 namespace {
@@ -274,13 +275,27 @@ void define_rollout(CLI::App& app, Commands& commands) {
       ->excludes(command->add_flag("--json", listing.json, "Answer in JSON"));
 }
 
+void add_signing_options(CLI::App* command, SigningOptions& options, bool has_site = true) {
+  command->add_option("--key", options.keys, "A secret site key; may be repeated")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  add_number(command, "--after", options.after,
+             "The version in force. What was signed after it was never pushed, and is given up");
+  if (!has_site) return;
+  command->add_option("--base", options.base, "The versions in force, from `config show --save`")
+      ->type_name("FILE");
+}
+
 void define_init(CLI::App& app, Commands& commands) {
-  auto* command =
-      app.add_subcommand("init", "Write every host's config and keys, beside an inventory");
+  auto* command = app.add_subcommand(
+      "init", "Write every host's config, manifest and keys, beside an inventory");
   auto& options = commands.bind(command, init);
   command->add_option("inventory", options.inventory, "A TOML file")->required();
-  command->add_flag("--forget", options.forget,
-                    "Drop a controller or topic that no log holds any more");
+  command->add_flag("--stopped", options.stopped,
+                    "No daemon runs, so put the inventory's changes into the hosts' files");
+  add_signing_options(command, options.signing);
+  command->add_option("--signed", options.signed_change, "That change, as others have cosigned it")
+      ->type_name("FILE");
 
   command = app.add_subcommand(
       "first-boot", "Mark this node's disk as new, once, in a new cluster or as the torus grows");
@@ -288,46 +303,33 @@ void define_init(CLI::App& app, Commands& commands) {
       ->required();
 }
 
-void define_key(CLI::App& app, Commands& commands) {
-  auto* group = app.add_subcommand("key", "Replace a host's keys")->require_subcommand(1);
-  const auto define = [&](KeyOptions::Step step, const char* name, const char* help) {
-    auto* command = group->add_subcommand(name, help);
-    auto& options = commands.bind(command, key);
-    options.step = step;
-    command->add_option("inventory", options.inventory, "As given to init")->required();
-    command->add_option("host", options.host, "Whose key")->required();
-    if (step == KeyOptions::kFinish) return;
-    auto* signing = command->add_flag("--signing", options.signing,
-                                      "A controller's signing key, not the node key");
-    if (step == KeyOptions::kAdd) {
-      command->add_option("--algorithm", options.algorithm, "rsa or ed25519")->needs(signing);
-    } else if (step == KeyOptions::kRevoke) {
-      add_number(command, "--last-seq", options.last_seq, "The last seq that the old key signed")
-          ->needs(signing);
-    }
-  };
-  define(KeyOptions::kAdd, "add", "Make a new key, and have it accepted beside the old");
-  define(KeyOptions::kSwitch, "switch", "Have the host use the new key");
-  define(KeyOptions::kRevoke, "revoke", "Stop accepting the old key");
-  define(KeyOptions::kFinish, "finish", "Tell the host that no other accepts its old node key");
+void define_config(CLI::App& app, Commands& commands) {
+  auto* group =
+      app.add_subcommand("config", "Change the cluster's manifest")->require_subcommand(1);
+  auto* command = group->add_subcommand("sign", "Show and sign what an inventory changes; offline");
+  auto& sign = commands.bind(command, config_sign);
+  command->add_option("inventory", sign.inventory, "As given to init")->required();
+  command->add_option("--out", sign.out, "Where to write the change")->type_name("FILE");
+  command->add_flag("--dry-run", sign.dry_run, "Only show the change");
+  command->add_flag("--stopped", sign.stopped, "It is for `init --signed`, and not to be pushed");
+  add_signing_options(command, sign.signing);
 
-  auto* command = group->add_subcommand(
-      "fence", "Replace both keys of a compromised controller at once, and void what it left");
-  command->footer("Follow the runbook's section on revoking a compromised controller.");
-  auto& options = commands.bind(command, key_fence);
-  command->add_option("inventory", options.inventory, "As given to init")->required();
-  command->add_option("host", options.host, "The controller")->required();
-  command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
-      ->type_name("INDEX:DIGEST")
+  command = group->add_subcommand("cosign", "Show a change, and add your signature to its file");
+  auto& cosign = commands.bind(command, config_cosign);
+  command->add_option("file", cosign.file, "From `config sign`")->required();
+  command->add_flag("--dry-run", cosign.dry_run, "Only show the change");
+  add_signing_options(command, cosign.signing, false);
+}
+
+void define_key(CLI::App& app, Commands& commands) {
+  auto* group = app.add_subcommand("key", "Make keys")->require_subcommand(1);
+  auto* command = group->add_subcommand("make", "Add a secret to a file, and print its public key");
+  auto& options = commands.bind(command, key_make);
+  command->add_option("use", options.use, "What the key is for")
+      ->check(CLI::IsMember({"node", "signing", "site"}))
       ->required();
-  command
-      ->add_option("--good-state-until", options.good_state_until,
-                   "What `good-state` printed, or 0 for none. State up to that seq stays in force")
-      ->type_name("SEQ:CHECKSUM");
-  auto* move = command->add_flag("--move", options.move,
-                                 "Move the last fence, before the clean controller has been ready");
-  command->add_flag("--again", options.again, "Revoke a controller that has been revoked before")
-      ->excludes(move);
+  command->add_option("file", options.file, "It is made if it is missing")->required();
+  command->add_option("--algorithm", options.algorithm, "Of a signing key: ed25519 or rsa");
 }
 
 CLI::Option* add_prefix(CLI::App* command, std::optional<std::string>& prefix, const char* help) {
@@ -554,7 +556,8 @@ int dispatch(int argc, char** argv) {
         define_apply,          define_applied,   define_rollout,    define_status,
         define_monitoring,     define_skip_gap,  define_forget_ids, define_force_quorum,
         define_force_recovery, define_end_epoch, define_last_entry, define_good_state,
-        define_init,           define_key,       define_log,        define_trees}) {
+        define_init,           define_config,    define_key,        define_log,
+        define_trees}) {
     define(app, commands);
   }
   try {

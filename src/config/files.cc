@@ -5,14 +5,11 @@
 
 #include <system_error>
 
-#include "base/bytes.h"
 #include "base/fd.h"
 #include "base/text_file.h"
 
 namespace toruscast {
 namespace {
-
-constexpr size_t kMaxFileBytes = 4 * MiB;  // a controller's config lists every node's key
 
 auto failed_to(std::string_view verb, const std::filesystem::path& file) {
   const std::string why = std::generic_category().message(errno);
@@ -21,18 +18,18 @@ auto failed_to(std::string_view verb, const std::filesystem::path& file) {
 
 }  // namespace
 
-Result<std::string> read_small_file(const std::filesystem::path& file) {
+Result<std::string> read_small_file(const std::filesystem::path& file, size_t max_bytes) {
   const Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
   if (!fd) return failed_to("read", file);
   std::string text;
   char chunk[4 * KiB];
-  while (text.size() <= kMaxFileBytes) {
+  while (text.size() <= max_bytes) {
     const ssize_t got = ::read(fd.get(), chunk, sizeof chunk);
     if (got < 0) return failed_to("read", file);
     if (got == 0) return text;
     text.append(chunk, got);
   }
-  return fail("{} is over {} bytes; check that it is the right file", file.string(), kMaxFileBytes);
+  return fail("{} is over {} bytes; check that it is the right file", file.string(), max_bytes);
 }
 
 Result<std::string> read_secret_key(const std::filesystem::path& file) {
@@ -71,7 +68,25 @@ Result<> replace_durably(const std::filesystem::path& file, std::string_view tex
   TRY(write_small_file(draft, text, mode));
   TRY(sync_path(draft));
   if (::rename(draft.c_str(), file.c_str()) != 0) return failed_to("write", file);
-  return sync_path(file.parent_path());
+  return sync_path(file.has_parent_path() ? file.parent_path() : ".");
+}
+
+Result<> write_linked_files(std::span<const std::filesystem::path> files, std::string_view text) {
+  constexpr size_t kLinksToOneCopy = 16'384;  // ext4 allows 65,000
+  for (size_t i = 0; i < files.size(); ++i) {
+    const size_t copy = i - i % kLinksToOneCopy;
+    if (i == copy) {
+      TRY(write_small_file(files[i], text, 0644));
+      continue;
+    }
+    const std::string draft = files[i].string() + ".new";
+    ::unlink(draft.c_str());
+    if (::link(files[copy].c_str(), draft.c_str()) != 0 ||
+        ::rename(draft.c_str(), files[i].c_str()) != 0) {
+      return failed_to("write", files[i]);
+    }
+  }
+  return {};
 }
 
 Result<> sync_path(const std::filesystem::path& path) {

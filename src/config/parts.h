@@ -6,14 +6,10 @@
 
 namespace toruscast {
 
-// Its name, epoch, shape, hosts and fault budget.
+// Its name, epoch and shape.
 void read_cluster(Section& top, Config& config);
 // What may differ from node to node without their disagreeing on anything.
 void read_tuning(Section& top, Config& config);
-// A controller's source, topics and resume_after. Its node must be set.
-void read_stream(Section& section, ControllerConfig& controller);
-std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::string_view name);
-// The controllers must have been read.
-void read_grants(Section& top, Config& config);
+Grant read_grant(Section& section);
 
 }  // namespace toruscast

@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "config/cursor_registry.h"
 #include "config/files.h"
+#include "manifest/encoding.h"
 
 namespace toruscast {
 namespace {
@@ -51,34 +52,36 @@ Result<> check_plan(const ClusterPlan& plan, const fs::path& nodes_dir) {
   return {};
 }
 
-// All that the nodes' configs have in common.
-Config common_config(const ClusterPlan& plan, const ClusterKeys& keys) {
+Result<ManifestPtr> manifest_for(const ClusterPlan& plan, const ClusterKeys& keys) {
+  Manifest draft{.cluster = plan.name,
+                 .topology = {.shape = plan.shape, .fault_budget = plan.shape.max_fault_budget()},
+                 .site = plan.site,
+                 .node_keys = NodeKeys(plan.shape.nodes())};
+  TRY(parse_node_key(keys.site.public_key).map([&](auto key) { draft.site.site_keys = {key}; }));
+  for (const NodeId node : nodes_of(plan.shape)) {
+    const Result<NodeKeyBytes> key = parse_node_key(keys.nodes[node.value].public_key);
+    TRY(key);
+    draft.node_keys.set(node, *key);
+  }
+  for (const auto& [node, key] : keys.controllers) {
+    ControllerPolicy policy{
+        .source = Source(node.value), .node = node, .signing_key = key.public_key};
+    plan.set_policy(policy);
+    draft.put({.policy = std::move(policy)});
+  }
+  return first_manifest(std::move(draft));
+}
+
+Config config_for(NodeId node, const ClusterPlan& plan) {
   Config config{.cluster = plan.name,
                 .shape = plan.shape,
-                .node_key_file = "node.key",
+                .node = node,
+                .listen = plan.address(node),
                 .data_dir = "data",
                 .socket = "client.sock",
                 .pid_file = "pid"};
-  for (const auto& [node, key] : keys.controllers) {
-    config.controllers.push_back({.node = node,
-                                  .source = Source(node.value),
-                                  .topics = plan.topics(node),
-                                  .keys = {{.public_key = key.public_key}}});
-  }
-  return config;
-}
-
-Config config_for(NodeId node, Config config, const ClusterPlan& plan, const ClusterKeys& keys) {
-  config.node = node;
-  config.listen = plan.address(node);
-  if (config.own_controller()) config.signing_key_file = "signing.key";
-  for (Port port; port.value < plan.shape.links(); ++port) {
-    const NodeId neighbour = plan.shape.neighbour(node, port);
-    config.neighbours.push_back(
-        {plan.address(neighbour), {keys.nodes[neighbour.value].public_key}});
-  }
-  for (const NodeId peer : config.peers())
-    config.peer_keys[peer] = {keys.nodes[peer.value].public_key};
+  for (Port port; port.value < plan.shape.links(); ++port)
+    config.neighbours.push_back(plan.address(plan.shape.neighbour(node, port)));
   if (plan.adjust) plan.adjust(config);
   return config;
 }
@@ -109,7 +112,7 @@ Result<> write_node(const fs::path& folder, const Config& config, const ClusterK
 
 ClusterKeys generate_keys(const Shape& shape, std::span<const NodeId> controllers,
                           Algorithm algorithm) {
-  ClusterKeys keys{.nodes = std::vector<NodeKeyPair>(shape.nodes())};
+  ClusterKeys keys{.nodes = std::vector<NodeKeyPair>(shape.nodes()), .site = generate_node_key()};
   for (const NodeId node : controllers) keys.controllers[node] = {};
   for_each_node(nodes_of(shape), [&](NodeId node) {
     keys.nodes[node.value] = generate_node_key();
@@ -123,20 +126,23 @@ ClusterKeys generate_keys(const Shape& shape, std::span<const NodeId> controller
 Result<> provision_nodes(const ClusterPlan& plan, const ClusterKeys& keys,
                          std::span<const NodeId> nodes, bool first_boot,
                          const fs::path& nodes_dir) {
-  const Config common = common_config(plan, keys);
+  const Result<ManifestPtr> manifest = manifest_for(plan, keys);
+  TRY(manifest);
   std::mutex one_caller;  // the plan's functions need not be safe for threads
-  return for_each_node(nodes, [&](NodeId node) {
+  std::vector<fs::path> manifest_files;
+  TRY(for_each_node(nodes, [&](NodeId node) {
     std::unique_lock lock(one_caller);
-    const Config config = config_for(node, common, plan, keys);
+    const Config config = config_for(node, plan);
+    manifest_files.push_back(folder_of(nodes_dir, node) / config.manifest_file);
     lock.unlock();
     return write_node(folder_of(nodes_dir, node), config, keys, first_boot);
-  });
+  }));
+  return write_linked_files(manifest_files, history_to_text(ManifestHistory(*manifest)));
 }
 
-Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
+Result<> provision(const ClusterPlan& plan, const ClusterKeys& keys, const fs::path& nodes_dir) {
   TRY(check_plan(plan, nodes_dir));
-  return provision_nodes(plan, generate_keys(plan.shape, plan.controllers), nodes_of(plan.shape),
-                         true, nodes_dir);
+  return provision_nodes(plan, keys, nodes_of(plan.shape), true, nodes_dir);
 }
 
 }  // namespace toruscast

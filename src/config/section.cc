@@ -64,6 +64,10 @@ Result<Section> Section::parse(std::string_view toml) {
 
 bool Section::has(std::string_view key) { return table_->find(key) != nullptr; }
 
+bool Section::contains(std::string_view key) const { return table_->values.contains(key); }
+
+bool Section::is_text(std::string_view key) { return has(key) && table_->find(key)->is_string(); }
+
 std::string Section::text(std::string_view key) {
   const toml::node* node = table_->find(key);
   const std::string text = node && node->is_string() ? node->as_string()->get() : "";

@@ -20,6 +20,8 @@ class Section {
   static Result<Section> parse(std::string_view toml);
 
   bool has(std::string_view key);
+  // Like has(), but the key stays an unknown one.
+  bool contains(std::string_view key) const;
   // Each of these complains if the key is missing, or its value is of another kind.
   std::string text(std::string_view key);
   std::string path(std::string_view key);
@@ -28,6 +30,10 @@ class Section {
   bool flag(std::string_view key);
   Section table(std::string_view key);
   std::vector<Section> tables(std::string_view key);
+  std::vector<Section> tables_if_any(std::string_view key) {
+    return has(key) ? tables(key) : std::vector<Section>();
+  }
+  bool is_text(std::string_view key);
 
   // `complaint` goes on from the key's name: "must be even".
   void reject(std::string_view key, std::string_view complaint);

@@ -3,7 +3,6 @@
 #pragma once
 
 #define TOML_EXCEPTIONS 0
-#define TOML_ENABLE_FORMATTERS 0
 
 // Version 3.3 asserts things of its input that malformed files break, and then reports them well
 // enough by itself. With NDEBUG it would assume them instead.

@@ -16,15 +16,14 @@ namespace {
 // Two clocks are never read at quite the same moment, and a shorter suspension does no harm.
 constexpr Duration kShortestSuspension = 100ms;
 
-AssemblyOptions make_assembly_options(const Config& config, blobs::BlobDisk& blob_disk) {
-  AssemblyOptions options{.max_state_keys = config.max_state_keys, .pace = config.pace};
+AssemblyOptions make_assembly_options(const Config& config, const Settings& settings,
+                                      blobs::BlobDisk& blob_disk) {
+  AssemblyOptions options{.max_state_keys = settings.max_state_keys, .pace = config.pace};
   options.blob_disk = &blob_disk;
-  options.blob_limits = {config.retain_value_bytes, config.max_state_value_bytes};
-  if (const ControllerConfig* own = config.own_controller()) {
+  options.blob_limits = {config.retain_value_bytes, settings.max_state_value_bytes};
+  if (const Controller* own = settings.own_controller()) {
     options.state_topics = own->state_topics;
-    options.drop_state_topics = own->drop_state_topics;
-    options.drop_state_at_entry = own->drop_state_at_entry;
-    for (const ControllerConfig& other : config.controllers) {
+    for (const Controller& other : settings.controllers) {
       for (const std::string& topic : other.state_topics) {
         if (&other != own && std::ranges::count(own->topics, topic) > 0)
           options.kept_elsewhere.insert(topic);
@@ -42,7 +41,7 @@ Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make
       make_layer_(make_layer),
       loop_(loop),
       settings_(std::move(settings)),
-      assembly_(settings_, disk, make_assembly_options(config, blob_workers_)) {}
+      assembly_(settings_, disk, make_assembly_options(config, settings_, blob_workers_)) {}
 
 Result<> Core::open() {
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
@@ -90,7 +89,7 @@ Result<> Core::find_blobs() {
 Result<> Core::open_log() {
   TRY(check_log_storage(config_).map(
       [this](bool is_volatile) { has_volatile_log_ = is_volatile; }));
-  LogOptions options = make_log_options(config_);
+  LogOptions options = make_log_options(config_, settings_);
   options.on_append = [this](const Entry& entry) {
     if (trace_) trace_->add(TraceEvent::kDecided, entry);
     if (mesh_) mesh_->earn_for_entry(entry.bytes().size());

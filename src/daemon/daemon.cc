@@ -280,13 +280,9 @@ Result<> run_daemon(Config config, const std::filesystem::path& config_file,
   if (disk_layer) *disk = disk_layer(std::move(*disk));
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
-  if (const ControllerConfig* own = config.own_controller()) {
-    if (const auto warning = drop_warning(*own)) spdlog::warn("{}", *warning);
-  }
   Result<Settings> settings = make_settings(config);
   TRY(settings);
   const ConfigReloader reloader(config_file, config);
-  config.peer_keys.clear();  // a controller lists every node, and has now derived what it needs
   return Daemon(config, std::move(*settings), layer, **disk, reloader, signals->get(), *max_clients)
       .run();
 }

@@ -5,6 +5,7 @@
 
 #include "broadcast/settings.h"
 #include "config/config.h"
+#include "net/mesh.h"
 
 namespace toruscast {
 

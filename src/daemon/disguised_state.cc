@@ -3,20 +3,12 @@
 #include "state/revocation.h"
 
 namespace toruscast {
-namespace {
-
-const std::vector<std::string>& configured_state_topics(Source source, const Core& core) {
-  const auto& controllers = core.config().controllers;
-  return std::ranges::find(controllers, source, &ControllerConfig::source)->state_topics;
-}
-
-}  // namespace
 
 bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
   const auto& controllers = core.settings().controllers;
   const auto controller = std::ranges::find(controllers, entry.source(), &Controller::source);
   return controller != controllers.end() && state::is_distrusted(*controller, entry.index(), seq) &&
-         std::ranges::count(configured_state_topics(entry.source(), core), topic) > 0;
+         std::ranges::count(controller->state_topics, topic) > 0;
 }
 
 std::map<std::string, std::string, std::less<>> disguised_topics(const Controller& controller,
@@ -24,7 +16,7 @@ std::map<std::string, std::string, std::less<>> disguised_topics(const Controlle
   const state::Table& table = core.keeper().table(controller.source);
   std::map<std::string, std::string, std::less<>> reasons;
   if (controller.fence() == Index() || table.at() != controller.fence()) return reasons;
-  for (const std::string& topic : configured_state_topics(controller.source, core)) {
+  for (const std::string& topic : controller.state_topics) {
     if (table.topics().contains(topic)) continue;
     reasons[topic] = fmt::format(
         "source {} was revoked, and its last stamp does not keep {}, so this node withholds its "

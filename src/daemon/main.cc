@@ -1,5 +1,4 @@
 #include "base/fd.h"
-#include "config/hostlist.h"
 #include "daemon/daemon.h"
 #include "daemon/logging.h"
 
@@ -23,15 +22,6 @@ toruscast::Result<> run(std::vector<std::string_view> arguments) {
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);
   const auto config = toruscast::load_config(arguments[1]);
   TRY(config);
-  // The parser lets this pass, because `init` has to read such a config in order to replace it.
-  if (const auto orders = toruscast::both_orders(config->hosts)) {
-    return toruscast::fail(
-        "{}: `hosts` has three or more brackets, whose order is open to doubt. To keep the order "
-        "of "
-        "earlier releases, write \"{}\". For Slurm's, write \"{}\". If `init` wrote this file, "
-        "change the inventory and run it again",
-        arguments[1], orders->ascending, orders->slurm);
-  }
   return toruscast::run_daemon(std::move(*config), arguments[1]);
 }
 

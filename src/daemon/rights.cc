@@ -52,7 +52,7 @@ std::vector<std::string_view> topics_to_apply(const Request& request) {
 }
 
 std::string list_of(std::string_view topic) {
-  return toml_list(std::vector{std::string(topic.substr(0, kMaxTopicBytes))});
+  return fmt::format("[{:?}]", topic.substr(0, kMaxTopicBytes));
 }
 
 Result<> refuse(std::optional<uid_t> user, std::string_view action, std::string_view setting) {

@@ -108,9 +108,9 @@ Json describe_back_pressure(const Core& core) {
           {"held_back_ms", status.held_back_for / 1ms},
           {"left_out", ids_of(status.left_out)},
           {"falling_behind", ids_of(status.falling_behind)},
-          {"site_bytes_per_s", core.config().site_bytes_per_s},
+          {"site_bytes_per_s", core.settings().site_bytes_per_s},
           {"window_bytes", status.window_bytes},
-          {"guaranteed_bytes_per_s", core.config().own_controller()->rate.guaranteed_bytes_per_s},
+          {"guaranteed_bytes_per_s", core.settings().own_controller()->rate.guaranteed_bytes_per_s},
           {"rounds", status.rounds}};
 }
 
@@ -208,8 +208,7 @@ std::string status_json(const Core& core, Time now) {
   Json sources = Json::array();
   for (const SourceStatus& source : status.sources) {
     sources.push_back(describe(source, config.shape));
-    const auto own =
-        std::ranges::find(config.controllers, source.source, &ControllerConfig::source);
+    const auto own = core.settings().controller(source.source);
     sources.back()["topics"] = own->topics;
     sources.back()["settled"] = core.assembly().quorum().settled_seq(source.source).value;
     for (const auto& [topic, last] : own->retired_topics)
@@ -238,9 +237,9 @@ std::string status_json(const Core& core, Time now) {
                        {"cluster", config.cluster},
                        {"node", config.node.value},
                        {"shape", config.shape.to_string()},
-                       {"hosts", config.hosts},
+                       {"hosts", config.installed->newest()->site.hosts},
                        {"epoch", config.epoch},
-                       {"controller", config.own_controller() != nullptr},
+                       {"controller", core.settings().own_controller() != nullptr},
                        {"trees", config.shape.links()},
                        {"majority", config.shape.majority()},
                        {"fault_budget", core.settings().fault_budget},

@@ -5,7 +5,8 @@
 namespace toruscast {
 
 const Hosts& TargetResolver::hosts() {
-  if (!hosts_) hosts_ = Hosts::parse(config_.hosts, config_.shape.nodes()).value();
+  if (!hosts_)
+    hosts_ = Hosts::parse(config_.installed->newest()->site.hosts, config_.shape.nodes()).value();
   return *hosts_;
 }
 

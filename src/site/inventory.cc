@@ -5,9 +5,10 @@
 #include <set>
 
 #include "config/files.h"
-#include "config/options.h"
 #include "config/parts.h"
+#include "log/retention.h"
 #include "net/address.h"
+#include "site/inventory_policy.h"
 
 namespace toruscast {
 namespace {
@@ -56,13 +57,20 @@ void read_addresses(Section& top, Inventory& inventory) {
 
 void read_hosts(Section& top, Inventory& inventory) {
   const Shape& shape = inventory.common.shape;
+  if (!top.has("hosts") && top.has("addresses")) {
+    for (uint32_t id = 0; id < shape.nodes(); ++id) inventory.hosts.push_back(std::to_string(id));
+    return;
+  }
+  std::string& hostlist = inventory.site.hosts = top.text("hosts");
+  if (const Result<Hosts> hosts = Hosts::parse(hostlist, shape.nodes()); !hosts) {
+    top.reject("hosts", "is wrong: " + hosts.error());
+  }
   inventory.hosts = read_hostlist(top, "hosts", shape);
   for (const std::string& host : inventory.hosts) {
     if (host.starts_with('.') || host.find('/') != host.npos) {
       top.reject("hosts", fmt::format("has {}, which is no host name", host));
     }
   }
-  std::string& hostlist = inventory.common.hosts;
   inventory.orders_of_hosts = both_orders(hostlist);
   if (inventory.orders_of_hosts || hostlist.find_first_of(" \t\r\n") != hostlist.npos) {
     hostlist = fold_hostlist(inventory.hosts);
@@ -70,28 +78,9 @@ void read_hosts(Section& top, Inventory& inventory) {
 }
 
 void read_paths(Section& top, Config& config) {
-  config.node_key_file = "node.key";
   config.data_dir = top.has("data_dir") ? top.path("data_dir") : "/var/lib/toruscast";
   config.socket = top.has("socket") ? top.path("socket") : "/run/toruscast/client.sock";
   if (top.has("pid_file")) config.pid_file = top.path("pid_file");
-}
-
-void read_controllers(Section& top, Inventory& inventory) {
-  std::vector<ControllerConfig>& controllers = inventory.common.controllers;
-  for (Section& section : top.tables("controller")) {
-    const Result<NodeId> node = inventory.find(section.text("host"));
-    if (!node) section.reject("host", "must be one of `hosts`");
-    ControllerConfig controller{.node = node.value_or(NodeId())};
-    read_stream(section, controller);
-    if (const Result<Seq> end = end_of_earlier_epoch(inventory.common, controller); !end) {
-      section.reject("receipt", "must be from the epoch before: " + end.error());
-    }
-    for (const ControllerConfig& earlier : controllers) {
-      if (earlier.node != controller.node && earlier.source != controller.source) continue;
-      section.reject("host", "repeats an earlier controller's host or source; list each once");
-    }
-    controllers.push_back(std::move(controller));
-  }
 }
 
 // Blocks of one shape fill the torus, from node 0 on.
@@ -142,44 +131,48 @@ void read_racks(Section& top, Inventory& inventory) {
   }
 }
 
-std::vector<std::string> all_topics(const ControllerConfig& controller) {
-  std::vector<std::string> topics = controller.topics;
-  for (const RetiredTopic& retired : controller.retired_topics) topics.push_back(retired.topic);
-  return topics;
-}
-
 }  // namespace
 
 Result<NodeId> Inventory::find(std::string_view host) const {
   const auto found = std::ranges::find(hosts, host);
-  if (found == hosts.end()) return fail("{} is not one of the hosts, {}", host, common.hosts);
+  if (found == hosts.end())
+    return fail("{} is not one of the hosts, {}", host, fold_hostlist(hosts));
   return NodeId(found - hosts.begin());
 }
 
-Result<Inventory> load_inventory(const std::filesystem::path& file) {
-  const Result<std::string> text = read_small_file(file);
-  TRY(text);
-  Result<Section> top = Section::parse(*text);
-  if (!top) return fail("{}: {}", file.string(), top.error());
+std::chrono::milliseconds Inventory::least_retention() const {
+  SourceRate total{.bytes_per_s = 0, .entries_per_s = 0};
+  for (const ListedController& controller : controllers) {
+    total.bytes_per_s += controller.policy.rate.bytes_per_s;
+    total.entries_per_s += controller.policy.rate.full_entries_per_s();
+  }
+  return Retention(common.log).least_time(total);
+}
 
+Result<Inventory> parse_inventory(std::string_view toml) {
+  Result<Section> top = Section::parse(toml);
+  TRY(top);
   Inventory inventory;
   read_cluster(*top, inventory.common);
   read_hosts(*top, inventory);
   read_addresses(*top, inventory);
   read_paths(*top, inventory.common);
   read_tuning(*top, inventory.common);
-  read_controllers(*top, inventory);
+  read_policy(*top, inventory);
   read_racks(*top, inventory);
-  read_grants(*top, inventory.common);
   if (top->has("signing_algorithm")) {
     const Result<Algorithm> algorithm = parse_algorithm(top->text("signing_algorithm"));
     if (!algorithm) top->reject("signing_algorithm", "is wrong: " + algorithm.error());
     inventory.signing_algorithm = algorithm.value_or(kDefaultAlgorithm);
   }
-  if (const Result<> verdict = top->verdict(); !verdict) {
-    return fail("{}: {}", file.string(), verdict.error());
-  }
+  TRY(top->verdict());
   return inventory;
+}
+
+Result<Inventory> load_inventory(const std::filesystem::path& file) {
+  const Result<std::string> text = read_small_file(file);
+  TRY(text);
+  return about_file(file, parse_inventory(*text));
 }
 
 std::vector<std::string> inventory_warnings(const Inventory& inventory) {
@@ -191,8 +184,14 @@ std::vector<std::string> inventory_warnings(const Inventory& inventory) {
         "\"{}\"",
         orders->slurm, orders->ascending));
   }
-  for (const ControllerConfig& controller : inventory.common.controllers) {
-    for (const std::string& topic : controller.topics) {
+  if (!inventory.obsolete_keys.empty()) {
+    warnings.push_back(fmt::format(
+        "the manifest records the past, so these no longer have an effect, and may be removed "
+        "from the inventory: {}",
+        fmt::join(inventory.obsolete_keys, ", ")));
+  }
+  for (const ListedController& controller : inventory.controllers) {
+    for (const std::string& topic : controller.policy.topics) {
       if (topic.find(',') == topic.npos && !topic.starts_with(' ') && !topic.ends_with(' '))
         continue;
       warnings.push_back(fmt::format(
@@ -208,80 +207,6 @@ Result<Algorithm> parse_algorithm(std::string_view name) {
   if (name == "rsa") return Algorithm::kRsa;
   if (name == "ed25519") return Algorithm::kEd25519;
   return fail("there is no algorithm {}; choose rsa or ed25519", name);
-}
-
-Result<> check_same_torus(const Config& before, const Inventory& inventory) {
-  const Config& after = inventory.common;
-  if (before.cluster != after.cluster) {
-    return fail("this folder holds the cluster {}; give another cluster its own", before.cluster);
-  }
-  // Only an earlier release wrote a config with three brackets, and it meant the ascending order.
-  const std::optional<BothOrders> earlier = both_orders(before.hosts);
-  if (earlier && inventory.orders_of_hosts) {
-    return fail(
-        "`hosts` has three or more brackets, which now expand in Slurm's order, so this cluster's "
-        "hosts would move. To keep them where they are, write hosts = \"{}\"",
-        inventory.orders_of_hosts->ascending);
-  }
-  bool renumbered =
-      before.shape.to_string() != after.shape.to_string() ||
-      expand_hostlist(earlier ? earlier->ascending : before.hosts) != expand_hostlist(after.hosts);
-  for (const ControllerConfig& old : before.controllers) {
-    const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);
-    renumbered |= now != after.controllers.end() && now->node != old.node;
-  }
-  if (after.epoch < before.epoch + renumbered) {
-    return fail(
-        "`epoch` must be {} or more: it never falls, and rises when a host or a source "
-        "moves. See renumbering.md",
-        before.epoch + renumbered);
-  }
-  return {};
-}
-
-// Otherwise `first_epoch` could stand in for the receipt of a source that has run.
-Result<> check_nothing_added(const Config& before, const Config& after) {
-  if (after.epoch == before.epoch) return {};
-  for (const ControllerConfig& now : after.controllers) {
-    if (!now.receipt.empty()) continue;
-    return fail(
-        "source {} has no `receipt`, and a renumbering must add no controller. If it is new, add "
-        "it "
-        "once the others are ready in the new epoch",
-        now.source);
-  }
-  return {};
-}
-
-Result<> check_no_state_orphaned(const Config& before, const Config& after) {
-  for (const ControllerConfig& now : after.controllers) {
-    const auto old = std::ranges::find(before.controllers, now.source, &ControllerConfig::source);
-    if (old == before.controllers.end()) continue;
-    for (const std::string& topic : old->state_topics) {
-      if (std::ranges::count(all_topics(now), topic) > 0) continue;
-      return fail(
-          "source {} would lose its state topic {}, but would keep its keys, and no node would be "
-          "ready. "
-          "Move it to `retired_topics` first",
-          now.source, topic);
-    }
-  }
-  return {};
-}
-
-Result<> check_nothing_dropped(const Config& before, const Config& after) {
-  for (const ControllerConfig& old : before.controllers) {
-    const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);
-    for (const std::string& topic : all_topics(old)) {
-      if (now != after.controllers.end() && std::ranges::count(all_topics(*now), topic) > 0)
-        continue;
-      return fail(
-          "source {} would lose its topic {}, and a node that catches up could not deliver the "
-          "old messages. Keep it in `retired_topics`; or, once no log holds them, use --forget",
-          old.source, topic);
-    }
-  }
-  return {};
 }
 
 }  // namespace toruscast

@@ -1,6 +1,8 @@
 // The one file in which an operator describes a cluster. See docs/install.md.
 #pragma once
 
+#include <set>
+
 #include "config/config.h"
 #include "config/hostlist.h"
 
@@ -12,30 +14,39 @@ struct Rack {
   std::vector<NodeId> nodes;  // sorted
 };
 
-struct Inventory {
-  // What every node's config has in common. The controllers have no keys yet.
-  Config common;
-  std::vector<std::string> hosts;      // by node
-  std::vector<std::string> addresses;  // by node, each "host:port"
-  std::vector<Rack> racks;
-  // Set if `hosts` has three brackets. `common.hosts` is then the same list with two.
-  std::optional<BothOrders> orders_of_hosts;
-  Algorithm signing_algorithm = kDefaultAlgorithm;
-
-  Result<NodeId> find(std::string_view host) const;
+// One [[controller]].
+struct ListedController {
+  ControllerPolicy policy;  // without a signing key
+  // Set if it says that it needs no receipt, because it has not run in an earlier epoch.
+  bool begins_in_this_epoch = false;
+  // What an inventory of the release before the manifest says about the past. Only the migration
+  // reads these two.
+  PreManifestRules pre_manifest;
+  uint64_t unused_seqs_after_fence = kSafeUnusedSeqs;
 };
 
+struct Inventory {
+  Config common;  // what every node's config has in common
+  size_t fault_budget = 0;
+  SitePolicy site;  // without site keys, unless the inventory lists them
+  std::vector<ListedController> controllers;
+  std::vector<std::string> hosts;      // by node; their ids, if they have no names
+  std::vector<std::string> addresses;  // by node, each "host:port"
+  std::vector<Rack> racks;
+  // Set if `hosts` has three brackets. `site.hosts` is then the same list with two.
+  std::optional<BothOrders> orders_of_hosts;
+  Algorithm signing_algorithm = kDefaultAlgorithm;
+  std::set<std::string> obsolete_keys;  // those that have no effect after the migration
+
+  Result<NodeId> find(std::string_view host) const;
+  // How much history a log keeps even if every controller always sends at its full rate.
+  std::chrono::milliseconds least_retention() const;
+};
+
+Result<Inventory> parse_inventory(std::string_view toml);
 Result<Inventory> load_inventory(const std::filesystem::path& file);
 // What is valid, but may not be what its author meant.
 std::vector<std::string> inventory_warnings(const Inventory& inventory);
 Result<Algorithm> parse_algorithm(std::string_view name);
-
-// Refuses a change that would split the cluster, or make messages in its logs invalid: a node that
-// catches up would stall at them.
-Result<> check_same_torus(const Config& before, const Inventory& inventory);
-Result<> check_nothing_added(const Config& before, const Config& after);
-Result<> check_nothing_dropped(const Config& before, const Config& after);
-// State outlives the logs, so this holds even for what may be forgotten.
-Result<> check_no_state_orphaned(const Config& before, const Config& after);
 
 }  // namespace toruscast

@@ -54,7 +54,8 @@ std::string consequence(const Rack& rack, const Inventory& inventory, NodeId con
 std::vector<std::string> rack_warnings(const Inventory& inventory) {
   const Shape& shape = inventory.common.shape;
   std::vector<std::string> warnings;
-  for (const ControllerConfig& controller : inventory.common.controllers) {
+  for (const ListedController& listed : inventory.controllers) {
+    const ControllerPolicy& controller = listed.policy;
     for (const Rack& rack : inventory.racks) {
       const std::vector<NodeId> held = neighbours_in(rack, shape, controller.node);
       if (held.size() <= shape.max_fault_budget()) continue;

@@ -1,49 +1,62 @@
-// The folder around an inventory. Every config in it follows from the inventory and the public
-// keys, so a change is made to one of those, and the configs are written again.
+// The folder around an inventory. See docs/install.md.
+//
+//     hosts/HOST/       that host's files. Its secrets need not stay here once it has them
+//     keys/HOST.toml    its public keys
+//     manifests/        see archive.h
+//     site-keys/        the secret site keys that sign unless others are named
 #pragma once
 
 #include "base/fd.h"
-#include "site/inventory.h"
-#include "site/keyring.h"
+#include "site/archive.h"
+#include "site/draft.h"
 
 namespace toruscast {
 
 // Throws std::filesystem::filesystem_error for a folder that cannot be read or made.
 class Site {
  public:
-  // Locks the folder. With `forget`, the inventory may have dropped controllers or topics.
-  static Result<Site> open(const std::filesystem::path& inventory_file, bool forget);
+  // Locks the folder.
+  static Result<Site> open(const std::filesystem::path& inventory_file);
 
   const Inventory& inventory() const { return inventory_; }
-  Keyring& keyring(NodeId node) { return keyrings_[node.value]; }
+  bool has_manifest() const { return installed_.has_value(); }
+  const Manifest& installed() const { return *installed_.value().newest(); }
+  std::vector<std::filesystem::path> site_key_files() const;
+  std::filesystem::path secret_file(const ManifestDraft::NewKey& key) const;
 
-  // Fails if any host's `key fence` was interrupted, since write() then does.
-  Result<> check_no_unfinished_fence() const;
+  // Makes the first manifest, of a new cluster or of one that an earlier release has set up.
+  // Returns the keys that it had to make for that.
+  Result<std::vector<ManifestDraft::NewKey>> make_first_manifest();
 
-  // Makes the keys that are missing, and syncs. Returns the nodes whose config is new or changed.
-  // It returns them again, also in a later run, until note_hosts_named().
-  Result<std::vector<NodeId>> write();
-  // The next write() returns this node, whether or not its config changes.
-  void note_changed(NodeId node) {
-    std::filesystem::create_directories(unnamed_hosts() / inventory_.hosts[node.value]);
-  }
-  void note_hosts_named() { std::filesystem::remove_all(unnamed_hosts()); }
+  // `base` may be empty. See ManifestArchive::load().
+  Result<ManifestArchive> load_archive(const std::filesystem::path& base) const;
+  Result<ManifestDraft> draft(const ManifestArchive& archive) const;
+  // Call this before signing. The next draft then has the same keys, and so is the same change.
+  Result<> save_new_keys(const ManifestDraft& draft) const;
+  Result<> save(const ManifestArchive& archive) const { return archive.save(manifests()); }
+  // Makes these versions the hosts' manifest file, from the next write_hosts() on.
+  Result<> install(const ManifestHistory& history);
+
+  // Writes each host's config and manifest, and syncs. Returns the nodes whose files are new or
+  // changed. It returns them again, also in a later run, until note_hosts_named().
+  Result<std::vector<NodeId>> write_hosts() const;
+  void note_hosts_named() const { std::filesystem::remove_all(unnamed_hosts()); }
+  // Those whose config write_hosts() would give other grants.
+  std::vector<NodeId> hosts_with_other_grants() const;
 
  private:
   std::filesystem::path unnamed_hosts() const { return folder_ / "hosts-to-roll"; }
-  std::optional<std::filesystem::path> earlier_config() const;
-  Result<> check_change(bool forget);
-  Result<> check_signing_keys_kept(const Config& before) const;
-  Result<> retire_source_numbers(const Config& before) const;
-  Result<> check_no_keys_inherited(const Config& before) const;
-  std::vector<Source> forgotten_sources() const;
-  Result<> make_missing_keys();
+  std::filesystem::path manifests() const { return folder_ / "manifests"; }
+  std::filesystem::path home(NodeId node) const;
+  std::filesystem::path record_file(NodeId node) const;
+  Result<std::vector<KeyRecord>> load_key_records() const;
+  Result<NodeKeyBytes> default_site_key() const;
   Config config_for(NodeId node) const;
 
   std::filesystem::path folder_;
   Fd lock_;
   Inventory inventory_;
-  std::vector<Keyring> keyrings_;  // by node
+  std::optional<ManifestHistory> installed_;
 };
 
 }  // namespace toruscast

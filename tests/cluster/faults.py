@@ -8,6 +8,7 @@ import signal
 import tomllib
 
 from harness import BIN, ClusterTest, is_running, message_line, wait_until
+from manifests import to_toml
 
 
 def read_config(node):
@@ -15,14 +16,7 @@ def read_config(node):
 
 
 def write_config(node, config):
-    def toml(value):
-        if isinstance(value, dict):
-            return "{ " + ", ".join(f"{key} = {toml(item)}" for key, item in value.items()) + " }"
-        if isinstance(value, list):
-            return "[" + ", ".join(map(toml, value)) + "]"
-        return json.dumps(value)
-
-    node.config.write_text("".join(f"{key} = {toml(value)}\n" for key, value in config.items()))
+    node.config.write_text(to_toml(config))
 
 
 def configure(node, /, **settings):

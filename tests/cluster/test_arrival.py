@@ -9,6 +9,7 @@ import unittest
 from faults import (FaultTest, configure, links_up, read_config, send_signal, start, start_rogue,
                     stop, wait_status)
 from harness import PATIENCE_S, ClusterTest, message_line, wait_until
+from manifests import name_hosts
 
 
 def publish(node, whom, timeout=PATIENCE_S // 2, id="order"):
@@ -37,9 +38,9 @@ class Waiting(ClusterTest):
 
     def test_names_the_missing_and_waits_through_their_restart(self):
         controller, late = self.nodes[0], self.nodes[8]
-        stop([controller])
-        configure(controller, hosts="cn[01-09]")
-        start([controller])
+        stop(self.nodes)
+        name_hosts(self, [f"cn{n:02}" for n in range(1, 10)])
+        start(self.nodes)
         controller.wait_ready()
         stop([late])
         for whom, arrived in (("8", 8), ("cn[02-04]", 3), ("[7]", 1), ("0-2,cn08", 4)):

@@ -74,7 +74,8 @@ class Daemon(ClusterTest):
         configure(node, socket="node.key")
         self.assert_fails(run("toruscastd", "--config", node.config), "is not a socket")
         configure(node, node=9)
-        self.assert_fails(run("toruscastd", "--config", node.config), "config.toml: line 4: `node`")
+        line = node.config.read_text().splitlines().index("node = 9") + 1
+        self.assert_fails(run("toruscastd", "--config", node.config), f"config.toml: line {line}: `node`")
         self.assert_fails(run("toruscastd"), "--config FILE")
 
     def test_the_socket_may_have_a_long_path(self):

@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import shutil
 import tempfile
 import time
 import tomllib
@@ -113,14 +114,14 @@ class Inventory(ClusterTest):
 
     def test_a_cluster_that_an_earlier_release_numbered_keeps_its_coordinates_or_is_refused(self):
         self.assertEqual(self.init(self.ASCENDING).returncode, 0)
+        shutil.rmtree(self.dir / "manifests")
         for file in self.dir.glob("hosts/*/config.toml"):  # as 0cfc4eb wrote them
-            file.write_text(file.read_text().replace(self.ASCENDING, self.THREE_BRACKETS))
-        self.assert_fails(run("toruscastd", "--config", self.dir / "hosts/r2c1n1/config.toml"),
-                          f'earlier releases, write "{self.ASCENDING}"')
-        for more in [], ["epoch = 2", "first_epoch = 2"]:
-            self.assert_fails(self.init(self.THREE_BRACKETS, *more), f'write hosts = "{self.ASCENDING}"')
+            file.write_text(f'hosts = "{self.THREE_BRACKETS}"\n{file.read_text()}[[controller]]\nnode = 0\n')
+        self.assert_fails(run("toruscastd", "--config", self.dir / "hosts/r2c1n1/config.toml"), "`toruscast init`")
+        self.assert_fails(self.init(self.THREE_BRACKETS), f'write hosts = "{self.ASCENDING}"')
+        self.assert_fails(self.init(self.THREE_BRACKETS, "epoch = 2", "first_epoch = 2"), "change it afterwards")
         self.assertEqual(self.init(self.ASCENDING).returncode, 0)
-        self.assertEqual([self.config("r2c1n1")[key] for key in ("node", "hosts")], [9, self.ASCENDING])
+        self.assertEqual(self.config("r2c1n1")["node"], 9)
 
     def test_addresses_that_cannot_work_or_are_open_to_doubt_are_refused(self):
         for addresses, cause in [("127.9.9.[010-036]", '"127.9.9.010" is not an IPv4 address'),
@@ -141,7 +142,8 @@ class Inventory(ClusterTest):
     def test_hosts_may_be_listed_one_to_a_line_and_saved_on_windows(self):
         names = "".join(f"\n  r1c1n{n}" for n in range(1, 28))
         self.assertEqual(self.init(names, end="\r\n", encoding="utf-8-sig").stdout, b"r1c1n[1-27]\n")
-        self.assertEqual(self.config("r1c1n3")["hosts"], "r1c1n[1-27]")
+        same = self.init("r1c1n[1-27]")
+        self.assertEqual((same.returncode, same.stdout), (0, b""), "it gives the same manifest")
         self.assert_fails(self.init(names, encoding="utf-16"), "save it as UTF-8")
         self.assert_fails(self.init(names, end="\r"), "LF or CRLF")
 

@@ -112,13 +112,24 @@ class ForbiddenSite(SiteTest):
         site = self.inventory.parent
         (site / "forgotten-sources").mkdir()
         (site / "forgotten-sources/5").write_text("a key")
-        for path in (site, site / "hosts", site / "forgotten-sources", site / "forgotten-sources/5"):
-            path.chmod(0o300)
+        for path, mode in [(site, 0o300), (site / "forgotten-sources", 0o600), (site / "manifests", 0o600),
+                           (site / "manifests/installed", 0o300), (site / "keys", 0o600),
+                           (site / "keys/cn5.toml", 0o300)]:
+            path.chmod(mode)
             done = subprocess.run([*AS_ANY_USER, BIN / "toruscast", "init", self.inventory],
                                   capture_output=True, timeout=PATIENCE_S)
             path.chmod(0o700)
             with self.subTest(path):
                 self.assert_fails(done, "Permission denied")
+
+    def test_init_does_not_take_a_folder_whose_hosts_it_may_not_list_for_a_new_one(self):
+        site = self.inventory.parent
+        (site / "manifests/installed").unlink()
+        (site / "hosts").chmod(0o300)
+        self.addCleanup((site / "hosts").chmod, 0o700)
+        done = subprocess.run([*AS_ANY_USER, BIN / "toruscast", "init", self.inventory],
+                              capture_output=True, timeout=PATIENCE_S)
+        self.assert_fails(done, "Permission denied")
 
 
 class DirectWritesRefused(ClusterTest):

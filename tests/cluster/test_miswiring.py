@@ -4,6 +4,7 @@ import unittest
 
 from faults import FaultTest, links_up, read_config, start, stop, wait_status, write_config
 from harness import BIN, succeed
+from manifests import controller_setting, give_manifest, refound, setting
 
 
 class Miswiring(FaultTest):
@@ -13,19 +14,18 @@ class Miswiring(FaultTest):
         super().setUp()
         self.node = self.nodes[13]
         self.config = read_config(self.node)
-        # Another id or shape asks for other sentinels' keys, so it lists every node, as a controller does.
-        listed = [peer for node in self.nodes for peer in read_config(node)["peer"]]
-        self.config["peer"] = list({peer["node"]: peer for peer in listed}.values())
         self.ports = {neighbour["port"]: neighbour for neighbour in self.config["neighbour"]}
 
     def swap(self, field, one, other):
         one, other = self.ports[one], self.ports[other]
         one[field], other[field] = other[field], one[field]
 
-    def expect(self, problem, ports, told=13, program=None):
+    def expect(self, problem, ports, told=13, program=None, edits=()):
         """Node `told` names the problem on these ports, and counts them against its budget."""
-        right = read_config(self.node)
+        right, manifest = read_config(self.node), (self.node.folder / "manifest").read_text()
         stop([self.node])
+        if edits:
+            refound(self, *edits, nodes=[self.node])
         write_config(self.node, self.config)
         self.node.start(program)
 
@@ -49,6 +49,7 @@ class Miswiring(FaultTest):
 
         stop([self.node])
         write_config(self.node, right)
+        give_manifest(self.node, manifest)
         start([self.node])
         self.assert_delivered([self.node])
         wait_status(self.nodes[told], lambda status: status["budget_left"] == 2, "it is mended")
@@ -76,18 +77,16 @@ class Miswiring(FaultTest):
 
     def test_another_shape(self):
         self.config["shape"] = "3x3x4"
-        self.config["peer"] += [self.config["peer"][0] | {"node": node} for node in range(27, 36)]
-        self.expect("another shape", ["-x"], told=14)
+        self.expect("another shape", ["-x"], told=14, edits=[setting(shape="3x3x4", addresses="127.0.0.[1-36]")])
 
     def test_another_cluster(self):
         self.config |= {"cluster": "next-door", "data_dir": "next-door"}
-        self.expect("another cluster", ["-x"], told=14)
+        self.expect("another cluster", ["-x"], told=14, edits=[setting(cluster="next-door")])
 
     def test_another_epoch(self):
         self.config |= {"epoch": 2, "data_dir": "next-epoch"}
-        for controller in self.config["controller"]:
-            controller["first_epoch"] = 2
-        self.expect("a stale epoch", ["-x"], told=14)
+        edits = [setting(epoch=2), *(controller_setting(host, first_epoch=2) for host in self.CONTROLLERS)]
+        self.expect("a stale epoch", ["-x"], told=14, edits=edits)
 
     def test_another_tree_rule(self):
         self.expect("another tree rule", ["-x"], told=14,

@@ -7,17 +7,31 @@ import tomllib
 import unittest
 
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop,
-                    stream, wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, message_line, run, wait_until
+                    stream, wait_status, wipe)
+from harness import BIN, PATIENCE_S, message_line, run, succeed, wait_until
+from manifests import controller_setting, edit_inventory, setting
+from test_site import SiteTest
 
 LEADS = "the entry that ends its recovery"
 ENDED = "has ended epoch 1"
-
-
-def neighbour(node, port):
-    stride = 3 ** "xyz".index(port[1])
-    place = node // stride % 3
-    return node + ((place + int(port[0] + "1")) % 3 - place) * stride
+CONTROLLER = """
+[[controller]]
+host = "cn{0}"
+source = {0}
+topics = ["launch", "routes", "policy"]
+state_topics = ["routes", "policy"]
+"""
+INVENTORY = """
+cluster = "halvard"
+epoch = 1
+shape = "3x3x3"
+hosts = "cn[0-26]"
+addresses = "127.{}.{}.[1-27]"
+data_dir = "data"
+allow_volatile_log = true
+socket = "client.sock"
+pid_file = "pid"
+""" + "".join(map(CONTROLLER.format, FaultTest.CONTROLLERS))
 
 
 def with_other_neighbours():
@@ -40,10 +54,31 @@ def wait_until_it_takes_publishes(controller, source):
                  "has ended the epoch" in status["reason"]), "it takes publishes")
 
 
-class RenumberingTest(FaultTest):
+def files_of(node):
+    return {node.folder / name: (node.folder / name).read_text() for name in ("config.toml", "manifest")}
+
+
+def restore(files):
+    for each in files:
+        for file, text in each.items():
+            file.write_text(text)
+
+
+class RenumberingTest(FaultTest, SiteTest):
+    INVENTORY = INVENTORY
+    NODES = 27
+
     def setUp(self):
         super().setUp()
         self.receipts = {}
+        self.addresses = []
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+            self.addresses.append(read_config(node)["listen"].split(":")[0])
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
 
     def end_epoch(self, *options, sources=FaultTest.CONTROLLERS):
         for source in sources:
@@ -51,29 +86,32 @@ class RenumberingTest(FaultTest):
             self.receipts[source] = receipt_of(self.nodes[source], *options)
             self.sent[source].append(b"")
 
-    def renumber(self, new_id):
-        for node, config in self.new_configs(new_id).items():
-            write_config(node, config)
+    def try_init(self, *edits):
+        """If it is refused, the inventory stays as it was."""
+        before = self.inventory.read_text()
+        done = run("toruscast", "init", edit_inventory(self.inventory.parent, *edits), "--stopped")
+        if done.returncode != 0:
+            self.inventory.write_text(before)
+        return done
 
-    def new_configs(self, new_id):
+    def install(self, *edits, nodes=None):
+        done = self.try_init(*edits)
+        self.assertEqual(done.returncode, 0, done)
+        for node in nodes or self.nodes:
+            self.push(node)
+
+    def renumber(self, new_id, nodes=None):
+        self.install(self.renumbering(new_id), nodes=nodes)
+
+    def renumbering(self, new_id):
         """Each machine keeps its address, its keys and its disk."""
-        configs = [read_config(node) for node in self.nodes]
-        cables = {}
-        for old, config in enumerate(configs):
-            for entry in config["neighbour"]:
-                cables[new_id[neighbour(old, entry["port"])]] = dict(entry)
-        for old, config in enumerate(configs):
-            config.update(epoch=config["epoch"] + 1, node=new_id[old])
-            config["neighbour"] = [cables[neighbour(new_id[old], port)] | {"port": port}
-                                   for port in ("+x", "-x", "+y", "-y", "+z", "-z")]
-            config["peer"] = [{"node": node, "public_keys": cable["public_keys"]}
-                              for node, cable in cables.items()]
-            for listed in config["controller"]:
-                source = listed["node"]
-                listed.update(node=new_id[source], source=source, receipt=self.receipts.get(source))
-                if not listed["receipt"]:
-                    del listed["receipt"]
-        return dict(zip(self.nodes, configs))
+        def edit(inventory):
+            order = sorted(range(27), key=new_id.__getitem__)
+            inventory.update(epoch=inventory["epoch"] + 1, hosts=",".join(f"cn{old}" for old in order),
+                             addresses=",".join(self.addresses[old] for old in order))
+            for listed in inventory["controller"]:
+                setting(receipt=self.receipts.get(listed["source"]))(listed)
+        return edit
 
     def publish_on_both(self, count):
         for source in self.CONTROLLERS:
@@ -115,9 +153,7 @@ class Renumbering(RenumberingTest):
         self.end_epoch("--wait", 26)
         stop(present, signal.SIGTERM)
 
-        configs = self.new_configs(random.Random(1).sample(range(27), 27))
-        for node in present:
-            write_config(node, configs[node])
+        self.renumber(random.Random(1).sample(range(27), 27), present)
         start(self.nodes)
         self.publish_on_both(5)
         self.assert_delivered(present)
@@ -131,7 +167,7 @@ class Renumbering(RenumberingTest):
         self.assertEqual(stream(stale)["delivered"], 5)
 
         stop([absent])
-        write_config(absent, configs[absent])
+        self.push(absent)
         start([absent])
         self.assert_catching_up_until_caught_up([absent])
         self.assert_delivered()
@@ -190,14 +226,17 @@ class Renumbering(RenumberingTest):
 
     def assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(self, resume_after):
         """Source 0 has not ended the epoch. Its former neighbours need not be started for that to show."""
-        old_configs = {node: read_config(node) for node in self.nodes}
-        for node, config in self.new_configs(with_other_neighbours()).items():
-            config["controller"][0]["resume_after"] = resume_after
-            write_config(node, config)
-            self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
+        for stand_in in ({"resume_after": resume_after}, {"resume_after": resume_after, "first_epoch": 2}):
+            before = self.files()
+            done = self.try_init(self.renumbering(with_other_neighbours()), controller_setting("cn0", **stand_in))
+            self.assert_fails(done, "source 0 needs the `receipt`")
+            self.assertEqual(self.files(), before)
 
-        for node, config in old_configs.items():
-            write_config(node, config)
+        old_files = list(map(files_of, self.nodes))
+        for node in self.nodes:
+            configure(node, epoch=2)
+            self.assert_refuses_to_start(node, "is for halvard (3x3x3, epoch 1)")
+        restore(old_files)
         start(self.nodes)
         wait_until_it_takes_publishes(self.nodes[0], 0)
         self.publish(1)
@@ -225,9 +264,8 @@ class Renumbering(RenumberingTest):
     def test_an_end_can_be_cancelled_in_a_later_epoch_too(self):
         self.end_epoch()
         stop(self.nodes)
-        for node, config in self.new_configs(list(range(27))).items():
-            config["controller"][0] |= {"cancelled_end": 3, "cancelled_in_epoch": 2}
-            write_config(node, config)
+        self.renumber(list(range(27)))
+        self.install(controller_setting("cn0", cancelled_end=3))
         start(self.nodes)
         self.nodes[0].wait_ready()
         self.assertRegex(receipt_of(self.nodes[0]), "^2:4:")
@@ -235,30 +273,20 @@ class Renumbering(RenumberingTest):
     def test_nothing_stands_in_for_a_receipt(self):
         self.end_epoch()
         stop(self.nodes)
-        node = self.nodes[13]
-        config = self.new_configs(list(range(27)))[node]
-        own = self.receipts[0]
+        renumbering, own = self.renumbering(list(range(27))), self.receipts[0]
         for wrong in (self.receipts[26], own.replace("1:1:", "1:2:"), "1:1"):
-            config["controller"][0]["receipt"] = wrong
-            write_config(node, config)
-            self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
+            done = self.try_init(renumbering, controller_setting("cn0", receipt=wrong))
+            self.assert_fails(done, "source 0 needs the `receipt`")
+        for seq in (1, 2):
+            done = self.try_init(renumbering, controller_setting("cn0", cancelled_end=seq))
+            self.assert_fails(done, "is not past its `cancelled_end`")
+        self.assert_fails(self.try_init(renumbering, setting(epoch=3)), "source 0 needs the `receipt`")
 
-        config["controller"][0] |= {"receipt": own, "cancelled_end": 1}
-        write_config(node, config)
-        self.assert_refuses_to_start(node, "is not past its `cancelled_end`")
-
-        config["controller"][0]["cancelled_end"] = 2
-        write_config(node, config)
-        self.assert_refuses_to_start(node, "is not past its `cancelled_end`")
-
-        del config["controller"][0]["cancelled_end"]
-        write_config(node, config | {"epoch": 3})
-        self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
-
-        del config["controller"][0]["receipt"]
-        config["controller"][0]["first_epoch"] = 2
-        write_config(node, config)
-        self.assert_refuses_to_start(node, "source 0 has run before")
+        as_new = controller_setting("cn0", receipt=None, first_epoch=2)
+        self.assert_fails(self.try_init(renumbering, as_new), "source 0 needs the `receipt`")
+        self.install(renumbering)
+        self.install(as_new)
+        self.assert_refuses_to_start(self.nodes[13], "source 0 has run before")
 
     def test_there_is_no_receipt_until_the_nodes_have_the_stream_and_a_restart_gives_the_same(self):
         controller, absent = self.at(0, 13)
@@ -285,7 +313,8 @@ class Renumbering(RenumberingTest):
         self.publish_on_both(5)
         self.end_epoch()
         stop(self.nodes, signal.SIGTERM)
-        old_configs = {node: read_config(node) for node in self.nodes}
+        old_files = list(map(files_of, self.nodes))
+        copy_folder(self.inventory.parent, self.dir / "old-site")
         for node in missed:
             copy_folder(node.data, node.folder / "snapshot")
         self.renumber(list(range(27)))
@@ -297,8 +326,8 @@ class Renumbering(RenumberingTest):
         stop(self.nodes, signal.SIGTERM)
         for node in missed:
             copy_folder(node.folder / "snapshot", node.data)
-        for node, config in old_configs.items():
-            write_config(node, config)
+        restore(old_files)
+        copy_folder(self.dir / "old-site", self.inventory.parent)
 
     def assert_stays_ended(self, controller):
         self.assertIn(ENDED, self.wait_until_it_leads_or_says(controller, ENDED), "it leads")
@@ -317,11 +346,7 @@ class Renumbering(RenumberingTest):
         controller, missed = self.nodes[0], self.neighbours(self.nodes[0])
         self.run_the_new_epoch_without(missed, messages=0)
         wipe(controller)
-        for node in self.nodes:
-            config = read_config(node)
-            for listed in config["controller"]:
-                listed["resume_after"] = len(self.sent[listed["node"]])
-            write_config(node, config)
+        self.install(*(controller_setting(f"cn{source}", resume_after=len(sent)) for source, sent in self.sent.items()))
         start([controller, *missed])
         self.assert_stays_ended(controller)
         self.assert_refuses_to_start(self.nodes[13], "never runs again")
@@ -350,10 +375,7 @@ class Renumbering(RenumberingTest):
                              "waits for seq 7" in status["reason"], "it has its neighbours' answers")
         self.assertEqual(status["state"], "recovering")
         stop(self.nodes, signal.SIGTERM)
-        for node in self.nodes:
-            config = read_config(node)
-            config["controller"][0]["cancelled_end"] = 7
-            write_config(node, config)
+        self.install(controller_setting("cn0", cancelled_end=7))
         start(self.nodes)
         self.end_epoch(sources=[0])
         stop(self.nodes)
@@ -487,10 +509,7 @@ class Mishaps(RenumberingTest):
         self.assertEqual([node.delivered(0) for node in acceptors[:5]], [5] * 5)
 
         stop([controller, *acceptors[:5]], signal.SIGTERM)
-        for node in self.nodes:
-            config = read_config(node)
-            config["controller"][0]["cancelled_end"] = 7
-            write_config(node, config)
+        self.install(controller_setting("cn0", cancelled_end=7))
         start(self.others([absent]))
         wait_until_it_takes_publishes(controller, 0)
         start([absent])
@@ -523,8 +542,7 @@ class Mishaps(RenumberingTest):
     def renumber_around_trimmed_ids_and_wipe_the_controller(self):
         """Returns a publish whose first try, seq 1, no log has any more."""
         stop(self.nodes)
-        for node in self.nodes:
-            configure(node, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
+        self.install(setting(skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}))
         start(self.nodes)
         for source in self.CONTROLLERS:
             self.nodes[source].wait_ready()

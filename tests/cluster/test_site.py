@@ -4,7 +4,6 @@ import hashlib
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import socket
@@ -16,7 +15,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from faults import copy_folder, links_up, read_config, stream, wait_status, wipe, write_config
+from faults import copy_folder, links_up, read_config, stream, wait_status, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, run, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -99,6 +98,9 @@ class SiteTest(ClusterTest):
     def push(self, node):
         shutil.copytree(self.dir / "site/hosts" / node.folder.name, node.folder, dirs_exist_ok=True)
 
+    def files(self):
+        return {file: file.read_bytes() for file in self.inventory.parent.rglob("*") if file.is_file()}
+
     def edit(self, old, new):
         self.inventory.write_text(self.inventory.read_text().replace(old, new))
 
@@ -106,215 +108,64 @@ class SiteTest(ClusterTest):
         """The nodes that it names."""
         return [self.nodes[n] for n in expand(succeed("toruscast", *arguments).decode())]
 
-    def key(self, step, host, *options):
-        return self.change("key", step, self.inventory, host, *options)
 
 
 class Init(SiteTest):
     def test_it_keeps_the_keys_and_refuses_what_would_do_harm(self):
         self.assertEqual(self.change("init", self.inventory), [])
-        self.assert_fails(run("toruscast", "key", "revoke", self.inventory, "cn3"), "still uses")
-        self.assert_fails(run("toruscast", "key", "switch", self.inventory, "cn3"), "`add` one first")
-        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn3", "--signing"), "no such key")
-        self.key("add", "cn3")
-        self.assert_fails(run("toruscast", "key", "revoke", self.inventory, "cn3"), "still uses")
-        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn3"), "already")
-        self.assert_fails(run("toruscast", "key", "finish", self.inventory, "cn3"), "not yet revoked")
-
         good = self.inventory.read_text()
         for old, new, advice in [("cn[0-8]", "cn[0-7]", "line 4"),
                                  ("cn[0-8]", "cn[1-8,0]", "`epoch` must be 2"),
                                  ('"cn0"', '"cn9"', "must be one of `hosts`"),
                                  ('"cn0"', '"cn1"\nsource = 0', "`epoch` must be 2"),
-                                 ('"cn0"', '"cn1"', "retired_topics"),
+                                 ('"cn0"', '"cn1"', "REMOVE the controller"),
+                                 ("shape =", "epoch = 3\nshape =", "rises by one"),
                                  ("halvard", "other", "holds the cluster halvard"),
                                  ('"cn', '"renamed', "`epoch` must be 2"),
-                                 (', "policy"', "", "retired_topics")]:
+                                 (', "policy"', "", "`toruscast config sign`")]:
             self.inventory.write_text(good.replace(old, new))
+            before = self.files()
             self.assert_fails(run("toruscast", "init", self.inventory), advice)
-        self.assertEqual(self.change("init", self.inventory, "--forget"), self.nodes)
-        (self.dir / "site/keys/cn5.toml").unlink()
-        self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
+            self.assertEqual(self.files(), before)
 
-    def test_a_host_that_is_restored_to_the_middle_of_a_key_replacement_trusts_no_mark_of_that_time(self):
-        """A mark counts only in a segment with the present tag, which the log's own tests show."""
-        node, backup = self.nodes[1], self.dir / "backup"
-
-        def tag_of_a_run():
-            node.start()
-            node.stop(signal.SIGTERM)
-            return max(node.data.glob("segment*")).read_bytes()[121:125]
-
-        self.key("add", "cn1")
-        self.key("switch", "cn1")
-        self.push(node)
-        in_the_backup = tag_of_a_run()
-        shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
-        self.key("revoke", "cn1")
-        warning = run("toruscast", "init", self.inventory).stderr
-        self.key("finish", "cn1")
-        copy_folder(backup, node.folder)
-        self.assertNotEqual(tag_of_a_run(), in_the_backup)
-        self.assertIn(b"cn1 still needs `key finish`", warning)
-        self.assertNotIn(b"`key finish`", run("toruscast", "init", self.inventory).stderr)
-
-    def test_init_does_not_pass_over_an_interrupted_fence(self):
-        fence = ("key", "fence", self.inventory, "cn0", "6:" + "ab" * 32)
-        secret = self.dir / "site/hosts/cn0/signing.key"
-        secret.unlink()
-        (secret / "in-the-way").mkdir(parents=True)  # so that it stops between the two secrets
-        self.assertNotEqual(run("toruscast", *fence).returncode, 0)
-        shutil.rmtree(secret)
-        mark = self.dir / "site/keys/cn0.fencing"
-        marked = mark.read_bytes()
-        self.assert_fails(run("toruscast", "init", self.inventory), "`key fence` was interrupted")
-        self.assertEqual(self.change(*fence), self.nodes)
+    def test_it_makes_no_second_first_manifest(self):
+        site = self.inventory.parent
+        shutil.rmtree(site / "keys")
+        self.assertEqual(self.change("init", self.inventory), [], "the manifest has the public keys too")
+        (site / "manifests/installed").unlink()
+        self.assert_fails(run("toruscast", "init", self.inventory), "would split the cluster")
+        shutil.copy(site / "hosts/cn5/manifest", site / "manifests/installed")
         self.assertEqual(self.change("init", self.inventory), [])
-        mark.write_bytes(marked)  # as if it had died just after it saved the record
-        self.assertEqual(self.change(*fence), self.nodes)
-        self.assertEqual((self.dir / "site/keys/cn0.toml").read_text().count("starts_after"), 1)
 
-    def test_the_mark_of_a_fence_is_synced_before_the_keys_change_and_its_removal_before_hosts_are_named(self):
-        site, snapshots = self.inventory.parent, self.dir / "snapshots"
-        snapshots.mkdir()
-        secret = (site / "hosts/cn0/node.key").read_text()
-        subprocess.run([BIN / "toruscast", "key", "fence", self.inventory, "cn0", "6:" + "ab" * 32], check=True, capture_output=True,
-                       env=os.environ | {"LD_PRELOAD": BIN / "libsync_snapshots.so", "SYNC_SNAPSHOTS": snapshots})
-        first, last = min(snapshots.iterdir()), max(snapshots.iterdir())
-        self.assertFalse((last / "keys/cn0.fencing").exists(), "a repeat would replace keys that are in use")
-        self.assertTrue((last / "hosts-to-roll/cn0").exists())
-        self.assertTrue((first / "keys/cn0.fencing").exists())
-        self.assertEqual((first / "hosts/cn0/node.key").read_text(), secret)
-
-    def test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved(self):
-        def fence(index, option):
-            return run("toruscast", "key", "fence", self.inventory, "cn0", f"{index}:" + "ab" * 32, option)
-
-        self.assertEqual(fence(3, "--again").returncode, 0)
-        (self.dir / "site/hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
-        self.assertNotEqual(fence(5, "--again").returncode, 0)
-        shutil.rmtree(self.dir / "site/hosts/cn5/config.toml.new")
-        self.assert_fails(fence(7, "--move"), "was interrupted")
-        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn0", "--signing"), "was interrupted")
-        self.assertEqual(fence(5, "--again").returncode, 0)
-        fences = re.findall(r'starts_after = "(\d+)', (self.dir / "site/keys/cn0.toml").read_text())
-        self.assertEqual(fences, ["3", "5"])
-
-    def test_an_interrupted_fence_can_be_repeated_after_a_try_to_fence_another_controller(self):
-        def fence(host):
-            return run("toruscast", "key", "fence", self.inventory, host, "3:" + "ab" * 32)
-
-        self.inventory.write_text(self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n')
+    def test_a_daemon_refuses_a_manifest_file_that_is_missing_damaged_or_of_another_numbering(self):
+        node = self.nodes[1]
+        self.push(node)
+        manifest = node.folder / "manifest"
+        text = manifest.read_text()
+        self.inventory.write_text("epoch = 2" + self.inventory.read_text() + receipt_line(0))
         self.change("init", self.inventory)
-        (self.dir / "site/hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
-        self.assertNotEqual(fence("cn0").returncode, 0)
-        shutil.rmtree(self.dir / "site/hosts/cn5/config.toml.new")
-        self.assert_fails(fence("cn4"), "was interrupted for cn0")
-        for host in ("cn0", "cn4"):
-            self.assertEqual(fence(host).returncode, 0)
-
-    def test_a_step_that_is_refused_for_another_hosts_interrupted_fence_is_not_taken(self):
-        site = self.inventory.parent
-
-        def files():
-            return {file: file.read_bytes() for file in site.rglob("*") if file.is_file()}
-
-        for index, step in enumerate(("add", "switch", "revoke", "finish"), 1):
-            fence = ("key", "fence", self.inventory, "cn0", f"{index}:" + "ab" * 32, "--again")
-            (site / "hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
-            self.assertNotEqual(run("toruscast", *fence).returncode, 0)
-            shutil.rmtree(site / "hosts/cn5/config.toml.new")
-            before = files()
-            self.assert_fails(run("toruscast", "key", step, self.inventory, "cn3"), "was interrupted for cn0")
-            self.assertTrue(files() == before, f"`key {step}` failed, and was taken")
-            self.change(*fence)
-            self.assertNotEqual(self.key(step, "cn3"), [])
-
-    def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
-        without = self.inventory.read_text()
-        added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
-        self.inventory.write_text(added)
-        self.change("init", self.inventory)
-        self.change("key", "fence", self.inventory, "cn4", "6:" + "ab" * 32)
-        self.inventory.write_text(without)
-        self.change("init", self.inventory, "--forget")
-        self.inventory.write_text(added + "source = 1004\n")
-        self.assert_fails(run("toruscast", "init", self.inventory), "Remove the `signing` line")
-        keys = self.dir / "site/keys/cn4.toml"
-        keys.write_text(keys.read_text().partition("signing =")[0])
-        self.change("init", self.inventory)
-        self.assertNotIn("starts_after", (self.dir / "site/hosts/cn0/config.toml").read_text())
-
-    def test_the_number_of_a_forgotten_source_is_not_used_again(self):
-        without = self.inventory.read_text()
-        added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
-        for text, options in [(added, []), (without, ["--forget"])]:
-            self.inventory.write_text(text)
-            self.change("init", self.inventory, *options)
-        self.assertIn("[[forgotten]]\nsource = 4\n", (self.dir / "site/hosts/cn1/config.toml").read_text())
-        self.inventory.write_text(added)
-        self.assert_fails(run("toruscast", "init", self.inventory), "source 4 was forgotten")
-        self.inventory.write_text(added + "source = 1004\n")
-        self.assert_needs_its_own_signing_key("cn4")
-
-    def assert_needs_its_own_signing_key(self, host):
-        self.assert_fails(run("toruscast", "init", self.inventory), "Remove the `signing` line")
-        record = self.dir / f"site/keys/{host}.toml"
-        node_keys, _, signing_keys = record.read_text().partition("signing =")
-        record.write_text(node_keys)
-        self.assertEqual(self.change("init", self.inventory), self.nodes)
-        self.assertNotIn(signing_keys.split('"')[1], record.read_text())
-
-    def test_a_new_source_does_not_inherit_the_keys_that_a_move_has_left_on_its_host(self):
-        _, line, signing_keys = (self.dir / "site/keys/cn0.toml").read_text().partition("signing =")
-        with open(self.dir / "site/keys/cn4.toml", "a") as record:
-            record.write(line + signing_keys)
-        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt_line(0)}')
-        self.edit("shape =", "epoch = 2\nshape =")
-        self.change("init", self.inventory)
-        self.inventory.write_text(self.inventory.read_text() +
-                                  '[[controller]]\nhost = "cn0"\nsource = 1000\nfirst_epoch = 2\ntopics = ["launch"]\n')
-        self.assert_needs_its_own_signing_key("cn0")
-
-    def test_a_signing_key_is_not_revoked_if_a_move_has_left_its_successor_behind(self):
-        site = self.inventory.parent
-        self.key("add", "cn0", "--signing")
-        _, line, signing_keys = (site / "keys/cn0.toml").read_text().partition("signing =")
-        with open(site / "keys/cn4.toml", "a") as record:
-            record.write(line + signing_keys)
-        (site / "hosts/cn0/signing.key").rename(site / "hosts/cn4/signing.key")
-        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt_line(0)}')
-        self.edit("shape =", "epoch = 2\nshape =")
-        self.change("init", self.inventory)
-        revoke = ("key", "revoke", self.inventory, "cn4", "--signing", "--last-seq", "9")
-        self.assert_fails(run("toruscast", *revoke), "still uses")
-        (site / "keys/cn0.signing.key.next").rename(site / "keys/cn4.signing.key.next")
-        self.key("switch", "cn4", "--signing")
-        self.change(*revoke)
-
-    def test_a_state_topic_cannot_be_forgotten_before_it_is_retired(self):
-        without = self.inventory.read_text()
-        self.inventory.write_text(without.replace('"policy"]', '"policy", "routes"]\nstate_topics = ["routes"]'))
-        self.change("init", self.inventory)
-        self.inventory.write_text(without)
-        self.assert_fails(run("toruscast", "init", self.inventory, "--forget"), "would keep its keys")
-        self.inventory.write_text(without + 'retired_topics = [{ topic = "routes" }]\n')
-        self.change("init", self.inventory)
-        self.inventory.write_text(without)
-        self.change("init", self.inventory, "--forget")
+        for wrong, advice in [(text[:-80], "damaged or cut short"), ("", str(manifest)),
+                              ((self.dir / "site/hosts/cn1/manifest").read_text(), "Give this host both files")]:
+            manifest.write_text(wrong)
+            self.assert_fails(run("toruscastd", "--config", node.config), advice)
+        manifest.unlink()
+        self.assert_fails(run("toruscastd", "--config", node.config), f"cannot read {manifest}")
+        self.assertFalse(node.data.exists())
+        manifest.write_bytes(text.replace("\n", "\r\n").encode("utf-8-sig"))
+        node.start()
 
     def test_a_renumbering_needs_a_receipt_for_every_source_and_so_adds_none(self):
         raised = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =")
         renumbered = raised + receipt_line(0)
         added = renumbered + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\nfirst_epoch = 2\n'
         for text, advice in [(raised + "resume_after = 0\n", "source 0 needs the `receipt`"),
-                             (raised + "first_epoch = 2\n", "source 0 has no `receipt`"),
-                             (added, "source 4 has no `receipt`")]:
+                             (raised + "first_epoch = 2\n", "source 0 needs the `receipt`"),
+                             (added, "must add no controller")]:
             self.inventory.write_text(text)
             self.assert_fails(run("toruscast", "init", self.inventory), advice)
         for text in (renumbered, added):
             self.inventory.write_text(text)
-            self.assertEqual(self.change("init", self.inventory), self.nodes)
+            self.assertEqual(self.change("init", self.inventory, "--stopped"), self.nodes)
 
     def test_it_can_read_the_configs_that_it_writes_for_many_domain_names(self):
         hosts = ",\\\n".join(f"{first}{second}.rack.hall.example.org" for first in "abcdefghij" for second in "klmnopqrst")
@@ -325,50 +176,38 @@ class Init(SiteTest):
         succeed("toruscast", "init", inventory)
         self.assertEqual(succeed("toruscast", "init", inventory), b"")
 
-    def test_it_names_a_setting_that_no_longer_exists_and_goes_on_once_that_is_removed(self):
-        configs = {file: file.read_text() for file in self.dir.glob("site/hosts/*/config.toml")}
-        for file, text in configs.items():
-            file.write_text("full_parity_bytes_per_s = 20000000\n" + text)
-        self.assert_fails(run("toruscast", "init", self.inventory), "unknown key `full_parity_bytes_per_s`; remove it")
-        for file, text in configs.items():
-            file.write_text(text)
-        self.assertEqual(self.change("init", self.inventory), [])
-
     def test_the_hosts_that_an_interrupted_run_changed_are_named_by_the_next(self):
-        readers = self.key("add", "cn1")
-        self.key("switch", "cn1")
+        self.edit("shape =", "skip_gaps = true\nshape =")
         obstacle = self.dir / "site/hosts/cn7/config.toml"
         obstacle.unlink()
         (obstacle / "full").mkdir(parents=True)
-        self.assertEqual(run("toruscast", "key", "revoke", self.inventory, "cn1").returncode, 1)
+        self.assertEqual(run("toruscast", "init", self.inventory).returncode, 1)
         shutil.rmtree(obstacle)
-        self.assertEqual(self.change("init", self.inventory), readers)
+        self.assertEqual(self.change("init", self.inventory), self.nodes)
         self.assertEqual(self.change("init", self.inventory), [])
 
-    def test_the_host_of_an_interrupted_switch_is_named_by_the_next_run(self):
-        self.key("add", "cn1")
+    def test_hosts_whose_names_could_not_be_printed_are_named_by_the_next_run(self):
+        self.edit('"policy"', '"routes"')
         with open("/dev/full", "wb") as full:
-            done = subprocess.run([BIN / "toruscast", "key", "switch", self.inventory, "cn1"],
+            done = subprocess.run([BIN / "toruscast", "init", self.inventory, "--stopped"],
                                   stdout=full, stderr=subprocess.PIPE)
         self.assertEqual(done.returncode, 1, done)
-        self.assertEqual(self.change("init", self.inventory), [self.nodes[1]])
+        self.assertEqual(self.change("init", self.inventory), self.nodes)
 
     def test_the_stale_config_of_a_returning_host_does_not_let_the_epoch_fall(self):
-        first = self.inventory.read_text().replace('host = "cn0"', 'host = "cn1"')
-        self.inventory.write_text(first)
-        self.change("init", self.inventory, "--forget")
-        self.edit('hosts = "cn[0-8]"', 'epoch = 2\nhosts = "cn9,cn[1-8]"')
-        self.edit("topics =", receipt_line(1) + "topics =")
+        first = self.inventory.read_text()
+        self.edit('hosts = "cn[0-8]"', 'epoch = 2\nhosts = "cn[0-7,9]"')
+        self.edit("topics =", receipt_line(0) + "topics =")
         succeed("toruscast", "init", self.inventory)
         self.inventory.write_text(first)
         self.assert_fails(run("toruscast", "init", self.inventory), "`epoch` must be 3")
 
     def test_a_grant_goes_only_to_the_hosts_where_it_has_an_effect(self):
-        def add(text):
+        def add(text, *options):
             self.inventory.write_text(self.inventory.read_text() + text)
-            return self.change("init", self.inventory)
+            return self.change("init", self.inventory, *options)
 
-        add('[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n')
+        add('[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n', "--stopped")
         self.assertEqual(add('[[grant]]\nusers = ["slurm"]\npublish = ["launch"]\n'), [self.nodes[0]])
         self.assertEqual(add('[[grant]]\ngroups = ["adm"]\npublish = ["routes"]\noperate = true\n'), self.nodes)
         operators = {"groups": ["adm"], "operate": True}
@@ -446,16 +285,6 @@ class Layout(ClusterTest):
         self.assertEqual((done.returncode, done.stdout), (0, b""), "racks change no config")
         return [line for line in done.stderr.decode().splitlines() if "warning" in line]
 
-    def test_a_new_node_key_changes_only_the_configs_of_those_who_read_it(self):
-        self.init("")
-
-        def readers(host):
-            return expand(succeed("toruscast", "key", "add", self.inventory, host).decode())
-
-        neighbours, beside_controller_0, other_controller = [0, 2, 5, 13, 17, 49], [3, 4, 12, 16, 48], [21]
-        self.assertEqual(readers("cn1"), sorted(neighbours + beside_controller_0 + other_controller))
-        self.assertEqual(readers("cn10"), [n for n in range(64) if n != 10], "it is a sentinel")
-
     def test_init_warns_of_a_rack_that_holds_three_neighbours_of_a_controller(self):
         self.assertNotIn(b"warning", self.init("").stderr)
         self.assertEqual(self.warnings('rack_shape = "4x1x1"\n[[rack]]\nname = "a"\nhosts = "cn[20-22]"'), [])
@@ -485,8 +314,6 @@ class Layout(ClusterTest):
 
 
 class UnderTraffic(SiteTest):
-    ROTATION = ["ed25519", "rsa"]  # the algorithms of the first signing key and of the second
-
     def setUp(self):
         super().setUp()
         for node in self.nodes:
@@ -527,38 +354,10 @@ class UnderTraffic(SiteTest):
             self.assertEqual(sorted(logged), wanted, node.folder)
             self.assertEqual([each["alarm"] for each in node.status()["sources"] if each["alarm"]], [])
 
-    def test_replacing_nodes_and_rotating_a_node_key(self):
-        node = self.nodes[1]
-        old_key = (node.folder / "node.key").read_text()
-
-        def key_tag():
-            """Of the newest segment's header."""
-            node.stop(signal.SIGTERM)
-            tag = max(node.data.glob("segment*")).read_bytes()[121:125]
-            node.start()
-            node.wait_ready()
-            return tag
-
-        # On so small a torus every node is a sentinel, whose key all the others read.
-        readers = [other for other in self.nodes if other != node]
-        tags = [key_tag()]
-        for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers), ("finish", [node])]:
-            self.assertEqual(self.key(step, "cn1"), affected)
-            self.roll(affected)
-            tags.append(key_tag())
-        tags.append(key_tag())
-        self.assertEqual([tags.index(tag) for tag in tags], [0, 0, 2, 3, 4, 4])
-        # The last step changes the tag by itself too, as it must if an earlier release took the others.
-        self.roll(self.key("finish", "cn1"))
-        self.assertNotIn(key_tag(), tags)
-
-        node.stop()
-        (node.folder / "node.key").write_text(old_key)
-        node.start()
-        status = wait_status(node, lambda status: all("key" in link["problem"] for link in status["links"]),
-                             "the old key is refused everywhere")
-        self.assertEqual(links_up(status), 0)
-        self.replace(node)
+    def test_rolling_a_change_of_tuning_and_replacing_nodes(self):
+        self.edit("shape =", "skip_gaps = true\nshape =")
+        self.roll(self.change("init", self.inventory))
+        self.replace(self.nodes[1])
         self.replace(self.controller)
         self.assert_nothing_lost()
 
@@ -572,25 +371,16 @@ class UnderTraffic(SiteTest):
             node.stop(signal.SIGTERM)
         return last, receipt
 
-    def test_a_source_that_moves_to_another_host_keeps_its_signing_keys(self):
+    def test_a_source_that_moves_to_another_host_gets_a_new_signing_key_and_keeps_its_stream(self):
         last, receipt = self.end_epoch()
         self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt}')
         self.edit("shape =", "epoch = 2\nshape =")
-        site = self.inventory.parent
-        before = {file: file.read_bytes() for file in site.rglob("*") if file.is_file()}
-        self.assert_fails(run("toruscast", "init", self.inventory), "Move the `signing` line")
-        self.assertEqual({file: file.read_bytes() for file in site.rglob("*") if file.is_file()}, before)
-
-        node_keys, line, signing_keys = (site / "keys/cn0.toml").read_text().partition("signing =")
-        (site / "keys/cn0.toml").write_text(node_keys)
-        with open(site / "keys/cn4.toml", "a") as record:
-            record.write(line + signing_keys)
-        (site / "hosts/cn0/signing.key").rename(site / "hosts/cn4/signing.key")
         copy_folder(self.nodes[0].data, self.nodes[4].data)
         wipe(self.nodes[8])  # it needs the old messages
         for node in self.change("init", self.inventory):
             self.push(node)
             node.start()
+        self.assertNotEqual(*[(self.nodes[n].folder / "signing.key").read_text() for n in (0, 4)])
         acknowledged = self.traffic.acknowledged
         retry = message_line(acknowledged[0, last], id=acknowledged[0, last][:16].hex())
         answer = json.loads(self.nodes[0].try_command("publish", "--jsonl", input=retry).stdout)
@@ -600,17 +390,6 @@ class UnderTraffic(SiteTest):
         self.traffic = Traffic(self.nodes[4])
         self.addCleanup(self.traffic.finish)
         self.assert_nothing_lost(acknowledged)
-
-    def test_a_controller_lists_its_own_node_keys_while_it_has_two(self):
-        """So it knows what it countersigned with the old one, when it starts with the new one."""
-        def own_keys():
-            peers = read_config(self.controller)["peer"]
-            return [len(peer["public_keys"]) for peer in peers if peer["node"] == 0]
-
-        for step, listed in [("add", [2]), ("switch", [2]), ("revoke", [])]:
-            self.roll(self.key(step, "cn0"))
-            self.assertEqual(own_keys(), listed)
-        self.assert_nothing_lost()
 
     def test_growing_the_torus(self):
         _, receipt = self.end_epoch()
@@ -666,141 +445,11 @@ class UnderTraffic(SiteTest):
         for node in self.nodes:
             node.wait_delivered(0, seq)
 
-    def test_rotating_a_signing_key(self):
-        signing_key = self.controller.folder / "signing.key"
-        old_key = signing_key.read_text()
-        self.roll(self.key("add", "cn0", "--signing", "--algorithm", self.ROTATION[1]))
-        self.roll(self.key("switch", "cn0", "--signing"))
-        self.assertEqual([key.split(":")[0] for key in (old_key, signing_key.read_text())], self.ROTATION)
-        last_seq = self.controller.delivered(0)
-        self.roll(self.key("revoke", "cn0", "--signing", "--last-seq", last_seq))
-        self.replace(self.nodes[8])  # it needs the old key's messages too
-        self.assert_nothing_lost()
-
-        self.controller.stop()
-        signing_key.write_text(old_key)
-        self.assert_fails(run("toruscastd", "--config", self.controller.config), "is revoked")
-        self.forget_revocation(self.controller)
-        before = stream(self.nodes[8].status())["last_entry"]
-        self.controller.start()
-        acceptors = [self.nodes[n] for n in (1, 2, 3, 6)]
-        for node in acceptors:
-            wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
-        for node in self.nodes[1:]:
-            self.assertEqual(stream(node.status())["last_entry"], before)
-        self.assertEqual(self.controller.status()["state"], "recovering")
-        others = [self.nodes[n] for n in (4, 5, 7, 8)]
-        for node in others:  # An alarm stays, so one from now would satisfy the check below.
-            self.assertFalse(stream(node.status())["alarm"])
-
-        # If the acceptors have missed the revocation too, all trees carry the entry, and its MACs are good.
-        self.controller.stop()
-        for node in acceptors:
-            node.stop()
-            self.forget_revocation(node)
-            node.start()
-        self.controller.start()
-        for node in others:
-            status = wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
-            self.assertEqual(stream(status)["last_entry"], before)
-
-    @staticmethod
-    def forget_revocation(node):
-        config = read_config(node)
-        del config["controller"][0]["keys"][0]["last_seq"]
-        write_config(node, config)
-
-    def test_adding_a_controller(self):
-        new = self.nodes[4]
-        self.inventory.write_text(
-            self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n')
-        first, *rest = [node for node in self.change("init", self.inventory) if node is not new]
-        self.roll([first])
-        wait_status(first, lambda status: stream(status, 4)["state"] == "ready", "it knows that there is nothing yet")
-        self.roll([*rest, new])
-        for node in self.nodes:
-            node.wait_ready()
-            self.assertEqual([link["bad_frames"] for link in node.status()["links"]], [0] * 4)
-        self.assertEqual(new.publish(b"table", topic="routes"), {"source": 4, "seq": 1})
-        self.assert_nothing_lost({(4, 1): b"table"})
-
-    def share_a_state_topic(self):
-        """Starts `apply` on a node. Returns a function that waits for it to install a new table."""
-        self.edit('topics = ["launch", "policy"]', 'topics = ["launch", "policy"]\nstate_topics = ["policy"]')
-        self.change("init", self.inventory)
-        self.roll([self.controller])
-        installed = self.dir / "installed"
-        installed.touch()
-        self.spawn("apply", "--socket", self.nodes[8].socket, "--topic", "policy", "--cursor", self.dir / "cursor",
-                   "--", "sh", "-c", f"cat >{installed}", stderr=subprocess.DEVNULL)
-
-        def install(table):
-            self.controller.publish(table, topic="policy")
-            wait_until(lambda: installed.read_bytes() == table, "it has been installed")
-
-        install(b"first")
-        return install
-
-    def test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added(self):
-        install = self.share_a_state_topic()
-        self.inventory.write_text(self.inventory.read_text() +
-                                  '[[controller]]\nhost = "cn4"\ntopics = ["policy"]\nstate_topics = ["policy"]\n')
-        self.change("init", self.inventory)
-        self.roll([self.nodes[8]])
-        install(b"second")
-        self.assertEqual(self.nodes[8].command("get", "policy", "k"), b"second")
-        self.assertEqual(self.nodes[8].try_command("get", "policy", "none", "--json").stdout, b"", "it denies nothing")
-
-    def test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll(self):
-        install, new, node = self.share_a_state_topic(), self.nodes[4], self.nodes[8]
-
-        def roll_and_get(nodes):
-            for each in nodes:
-                self.roll([each])
-                wait_until(lambda: node.try_command("get", "policy", "k").stdout == b"first", "it answers")
-
-        self.inventory.write_text(self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["other"]\n')
-        self.change("init", self.inventory)
-        roll_and_get([node, *self.nodes[:4], *self.nodes[5:8], new])
-        self.edit('["other"]', '["other", "policy"]\nstate_topics = ["policy"]')
-        self.change("init", self.inventory)
-        roll_and_get([new, node])
-        install(b"second")
-
-    def test_retiring_a_topic(self):
-        seq = self.controller.publish(b"old", topic="policy")["seq"]
-        self.edit(', "policy"]', ']\nretired_topics = [{ topic = "policy" }]')
-        self.change("init", self.inventory)
-        self.roll([self.controller])
-        self.assert_fails(self.controller.try_command("publish", "--topic", "policy"), "only these topics")
-
-        # One too low, as if the topic had just been deleted: a new disk stalls at the old message.
-        node = self.nodes[8]
-        self.edit('"policy" }', f'"policy", last_seq = {seq - 1} }}')
-        self.change("init", self.inventory)
-        node.stop()
-        wipe(node)
-        self.push(node)
-        node.start()
-        status = wait_status(node, lambda status: "topic" in stream(status)["alarm"], "it objects")
-        self.assertLess(stream(status)["delivered"], seq)
-
-        self.edit(f"last_seq = {seq - 1}", f"last_seq = {seq}")
-        self.change("init", self.inventory)
-        self.roll([node])
-        self.assert_nothing_lost({(0, seq): b"old"})
 
 
-class FromRsa(UnderTraffic):
-    """A site that began with RSA keys moves to the default."""
-
+class WithRsa(UnderTraffic):
     INVENTORY = 'signing_algorithm = "rsa"' + INVENTORY
-    ROTATION = ["rsa", "ed25519"]
-    test_replacing_nodes_and_rotating_a_node_key = None
-    test_adding_a_controller = None
-    test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added = None
-    test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll = None
-    test_retiring_a_topic = None
+    test_rolling_a_change_of_tuning_and_replacing_nodes = None
 
 
 if __name__ == "__main__":

@@ -9,18 +9,21 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from faults import start
+from faults import start, stop, wait_status, wipe
 from harness import ClusterTest, json_lines, message_line, run, succeed
 from make_sample import APPLIER, PRINT_SEQ, hosts_of, line_of, payload
+from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
 
 
-class FromLogFormat14(ClusterTest):
+class UpgradeTest(ClusterTest):
+    SAMPLE = "log-format-14"
+
     def setUp(self):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
-        shutil.unpack_archive(Path(__file__).parent / "samples/log-format-14.tar.xz", self.dir)
+        shutil.unpack_archive(Path(__file__).parent / f"samples/{self.SAMPLE}.tar.xz", self.dir)
         self.site = self.dir / "site"
         self.record = json.loads((self.site / "record.json").read_text())
         self.nodes = hosts_of(self.site)
@@ -37,8 +40,11 @@ class FromLogFormat14(ClusterTest):
         start(self.nodes)
         for node in self.nodes:
             node.wait_ready()
-            node.wait_delivered(0, len(self.record["sent"]))
+            for source, seq in {sent.get("source", 0): sent["seq"] for sent in self.record["sent"]}.items():
+                node.wait_delivered(source, seq)
 
+
+class FromLogFormat14(UpgradeTest):
     def apply(self, topic, count):
         options = ["--topic", topic, "--cursor", self.site / f"{topic}.cursor", "--count", count]
         return [int(seq) for seq in self.nodes[APPLIER].command("apply", *options, *PRINT_SEQ).split()]
@@ -96,6 +102,75 @@ class FromLogFormat14(ClusterTest):
         with toruscast.Publisher(controller.socket) as publisher, self.assertWarnsRegex(RuntimeWarning, "is gone"):
             self.assertEqual(publisher.publish(topic, "", b"", id=name), (0, gone[0]["seq"]))
         self.assertEqual(controller.publish(b"new")["seq"], len(sent) + 1)
+
+
+class WithAPast(UpgradeTest):
+    """See make_history_sample.py for what this site has been through."""
+
+    SAMPLE = "log-format-14-history"
+
+    def assert_has_everything(self, node):
+        node.wait_ready()
+        wait_status(node, lambda status: not status["log"]["has_holes"], "its log is whole")
+        old = self.record["logs"][0]
+        rows = [{key: row[key] for key in old[0]} for row in node.dump()]
+        self.assertEqual([row for row in old if row not in rows], [])
+        self.assertEqual([each["alarm"] for each in node.status()["sources"] if each["alarm"]], [])
+        sent = {(each["topic"], each["key"]): payload(each["id"], each["kind"]) for each in self.record["sent"]}
+        for kept in [("routes", "early"), ("routes", "late"), ("policy", "late")]:
+            self.assertEqual(node.command("get", *kept), sent[kept])
+        for gone in [("flags", "early"), ("quota", "early"), ("policy", "early")]:
+            done = node.try_command("get", *gone)
+            self.assertEqual((done.returncode, done.stdout), (1, b""), gone)
+
+    def replace(self, node):
+        node.stop()
+        wipe(node)
+        node.start()
+        self.assert_has_everything(node)
+
+    def test_every_node_keeps_all_and_an_empty_disk_accepts_the_entries_of_former_keys_and_topics(self):
+        self.upgrade()
+        for node in self.nodes:
+            self.assert_has_everything(node)
+        for number in (8, 3, 0, 4):
+            self.replace(self.nodes[number])
+
+    def test_the_lines_about_the_past_may_go_and_the_cluster_then_changes_and_renumbers(self):
+        self.upgrade()
+        tidy = [controller_setting(host, receipt=None, retired_topics=None, drop_state_topics=None)
+                for host in ("cn0", "cn4")]
+        self.assertEqual(succeed("toruscast", "init", edit_inventory(self.site, *tidy)), b"")
+        change_manifest(self, controller_setting("cn4", topics=["launch", "policy", "jobs"]))
+        self.nodes[4].publish(b"new", "--wait", "all", topic="jobs")
+
+        receipts = [self.nodes[source].command("end-epoch", "--epoch", 2).split(b'"')[-2] for source in (0, 4)]
+        stop(self.nodes)
+        inventory = edit_inventory(self.site, setting(epoch=3, hosts="cn[0-8]"),
+                                   controller_setting("cn0", receipt=receipts[0].decode()),
+                                   controller_setting("cn4", receipt=receipts[1].decode()))
+        succeed("toruscast", "init", inventory, "--after", 2)
+        start(self.nodes)
+        for node in self.nodes:
+            self.assert_has_everything(node)
+        self.replace(self.nodes[8])
+        self.assertIn("jobs", [row["topic"] for row in self.nodes[8].dump()])
+
+    def test_an_inventory_that_has_changed_since_is_refused_and_nothing_is_written(self):
+        inventory = self.site / "inventory.toml"
+        text, files = inventory.read_text(), sorted(self.site.rglob("*"))
+        for edit, advice in [(controller_setting("cn0", retired_topics=None), "would lose its topic quota"),
+                             (without_controller("cn4"), "have source 4 on node 3"),
+                             (setting(hosts="cn[2,1,3-8,0]"), "have other `hosts`"),
+                             (controller_setting("cn8", source=8, topics=["launch"]), "source 8 was forgotten")]:
+            self.assert_fails(run("toruscast", "init", edit_inventory(self.site, edit)), advice)
+            self.assertEqual(sorted(self.site.rglob("*")), files)
+            inventory.write_text(text)
+        (self.site / "keys/cn4.fencing").touch()
+        self.assert_fails(run("toruscast", "init", inventory), "`key fence` was interrupted")
+        (self.site / "keys/cn5.toml").unlink()
+        self.assert_fails(run("toruscast", "init", inventory), "restore it")
+        self.assert_fails(run("toruscast", "config", "sign", inventory, "--dry-run"), "run `toruscast init`")
 
 
 if __name__ == "__main__":

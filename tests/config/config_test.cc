@@ -21,17 +21,10 @@ socket = "client.sock"
 [[neighbour]]
 port = "-x"
 address = "10.0.0.0:7400"
-public_keys = ["left"]
 
 [[neighbour]]
 port = "+x"
 address = "10.0.0.2:7400"
-public_keys = ["right", "right, rotated"]
-
-[[controller]]
-node = 3
-topics = ["launch"]
-keys = [{ public_key = "old", last_seq = 17 }, { public_key = "new" }]
 )";
 
 std::string replaced(std::string_view from, std::string_view to) {
@@ -52,35 +45,31 @@ TEST(Config, ReadsAFileAndFillsInTheRest) {
   EXPECT_EQ(config.socket_mode, 0660);
   EXPECT_EQ(config.data_dir, "/node/data");
   EXPECT_EQ(config.node_key_file, "/etc/toruscast/node.key");
-  EXPECT_EQ(config.controllers.at(0).source, Source(3));
-  EXPECT_EQ(config.controllers.at(0).keys.at(0).last_seq, Seq(17));
-  EXPECT_EQ(config.controllers.at(0).keys.at(1).last_seq, std::nullopt);
+  EXPECT_EQ(config.signing_key_file, "/node/signing.key");
+  EXPECT_EQ(config.manifest_file, "/node/manifest");
 }
 
 TEST(Config, PutsNeighboursInTheOrderOfTheirPorts) {
   const Config config = parse_config(kRing, "/node").value();
-  EXPECT_EQ(config.neighbours.at(0).address, "10.0.0.2:7400");
-  EXPECT_EQ(config.neighbours.at(1).address, "10.0.0.0:7400");
+  EXPECT_EQ(config.neighbours.at(0), "10.0.0.2:7400");
+  EXPECT_EQ(config.neighbours.at(1), "10.0.0.0:7400");
 }
 
 TEST(Config, ReadsBackWhatItWrites) {
   Config config = parse_config(kRing, "/node").value();
   config.cluster = "a \"name\"\\\n\xc3\xa5";
   config.epoch = 7;
-  config.fault_budget = 0;
   config.socket_mode = 0600;
   config.pid_file = "/run/pid";
   config.memory_bytes = 100 * MiB;
   config.skip_gaps = true;
   config.prefer_pull = true;
   config.log = {.segment_bytes = MiB, .retain_bytes = 0, .retain_age = 90s, .spare_bytes = 3 * MiB};
-  config.controllers[0].source = Source(44);
 
   const Config again = parse_config(to_toml(config), "/elsewhere").value();
   EXPECT_EQ(to_toml(again), to_toml(config));
   EXPECT_EQ(again.cluster, config.cluster);
   EXPECT_EQ(again.epoch, 7);
-  EXPECT_EQ(again.fault_budget, 0);
   EXPECT_EQ(again.socket_mode, 0600);
   EXPECT_EQ(again.pid_file, "/run/pid");
   EXPECT_EQ(again.memory_bytes, 100 * MiB);
@@ -90,30 +79,16 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.log.retain_bytes, 0);
   EXPECT_EQ(again.log.retain_age, 90s);
   EXPECT_EQ(again.log.spare_bytes, 3 * MiB);
-  EXPECT_EQ(again.controllers[0].source, Source(44));
 }
 
 TEST(Config, ReadsBackLongListsOfTopicsWithDots) {
   Config config = parse_config(kRing, "/node").value();
-  ControllerConfig& controller = config.controllers[0];
-  for (int rack = 0; rack < 130; ++rack) {
-    controller.topics.push_back(fmt::format("rack.{}.job.launch", rack));
-    controller.retired_topics.push_back({fmt::format("rack.{}.job.kill", rack)});
-  }
+  Grant& grant = config.grants.emplace_back(Grant{.users = {"slurm"}});
+  for (int rack = 0; rack < 130; ++rack)
+    grant.publish.push_back(fmt::format("rack.{}.job.launch", rack));
   const Result<Config> again = parse_config(to_toml(config), "/node");
   ASSERT_TRUE(again) << again.error();
-  EXPECT_EQ(again->controllers[0].topics, controller.topics);
-  EXPECT_EQ(again->controllers[0].retired_topics.size(), 130);
-}
-
-TEST(Config, ARetirementMayNameTheEntryAtWhichItDropsState) {
-  Config config = parse_config(kRing, "/node").value();
-  config.controllers[0].retired_topics = {{"old"}};
-  EXPECT_TRUE(drop_warning(config.controllers[0]));
-  config.controllers[0].drop_state_at_entry = Index(7);
-  EXPECT_FALSE(drop_warning(config.controllers[0]));
-  EXPECT_EQ(parse_config(to_toml(config), "/node").value().controllers[0].drop_state_at_entry,
-            Index(7));
+  EXPECT_EQ(again->grants, config.grants);
 }
 
 TEST(Config, ReadsBackItsGrants) {
@@ -128,8 +103,6 @@ TEST(Config, RefusesAGrantThatCouldHaveNoEffect) {
   const std::string grant = kRing + "[[grant]]\n";
   EXPECT_THAT(complaint(grant + "operate = true"), HasSubstr("whom the grant is for"));
   EXPECT_THAT(complaint(grant + "users = ['a']"), HasSubstr("must list topics"));
-  EXPECT_THAT(complaint(grant + "users = ['a']\npublish = ['lunch']"),
-              HasSubstr("has lunch, which is in no controller's `topics`"));
 }
 
 TEST(Config, NamesAMisspeltKeyAndTheKeysThatItKnows) {
@@ -137,24 +110,7 @@ TEST(Config, NamesAMisspeltKeyAndTheKeysThatItKnows) {
               AllOf(HasSubstr("line 6: unknown key `datadir`"), HasSubstr("data_dir")));
   EXPECT_THAT(complaint(kRing + "[log]\nretain = 1"),
               AllOf(HasSubstr("`log.retain`"), HasSubstr("retain_bytes")));
-  EXPECT_THAT(complaint(replaced("last_seq", "last")), HasSubstr("`controller.keys.last`"));
-}
-
-TEST(Config, TheRatesAndTheLogsLimitsGiveALeastRetentionTime) {
-  const auto least = [](const std::string& more) {
-    const Config config = parse_config(kRing + more, "/node").value();
-    return parse_config(to_toml(config), "/node").value().least_retention() / 1s;
-  };
-  const std::string slow = "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\n";
-  EXPECT_EQ(least(""), 27);
-  EXPECT_EQ(least(slow), 3731);
-  // Full entries may come as often as the bytes need.
-  EXPECT_EQ(least("max_bytes_per_s = 1000000\nmax_entries_per_s = 2"),
-            least("max_bytes_per_s = 1000000\nmax_entries_per_s = 31"));
-  EXPECT_EQ(least(slow + "[log]\nretain_bytes = 0"), 18349);
-  EXPECT_EQ(least(slow + "[log]\nretain_age_s = 60"), 60);
-  EXPECT_EQ(least(slow + replaced("node = 3", "node = 4\n" + slow).substr(kRing.find("[[con"))),
-            1865);
+  EXPECT_THAT(complaint(replaced("address", "host")), HasSubstr("`neighbour.host`"));
 }
 
 TEST(Config, SaysWhatToChangeInABadValue) {
@@ -169,16 +125,11 @@ TEST(Config, SaysWhatToChangeInABadValue) {
       {replaced("\"-x\"", "\"-y\""), "must be one of this shape's ports: +x -x"},
       {replaced("\"-x\"", "\"+x\""), "`neighbour.port` is listed twice"},
       {replaced("\"5\"", "\"5x2\""), "lacks port +y"},
-      {replaced("[\"launch\"]", "[]"), "`controller.topics` must be a list"},
-      {replaced("[\"launch\"]", "[\"\"]"), "must each have 1 to 64 bytes"},
-      {replaced("node = 3", "node = 1"), "`signing_key_file` is missing"},
-      {kRing + kRing.substr(kRing.find("[[controller]]")), "list each once"},
-      {"signing_key_file = \"key\"\n" + kRing, "is for controllers"},
-      {"fault_budget = 1\n" + kRing, "`fault_budget` can be at most 0"},
+      {kRing + "[[controller]]\nnode = 3", "Run `toruscast init`"},
+      {"max_state_keys = 9\n" + kRing, "`max_state_keys` is the same on every node"},
       {"socket_mode = 660\n" + kRing, "such as 0o660"},
       {"memory_bytes = 64\n" + kRing, "`memory_bytes` must be a whole number, 55574528 or more"},
       {"skip_gaps = \"yes\"\n" + kRing, "must be true or false"},
-      {kRing + "max_entries_per_s = 0", "`controller.max_entries_per_s` must be a whole number"},
       {"log = 1\n" + kRing, "must be a table, headed [log]"},
       {"\n\n= 1", "line 3: not TOML"},
       {"\xc3\xa5 = 1", "line 1: not TOML"},

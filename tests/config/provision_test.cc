@@ -19,7 +19,7 @@ class Provision : public testing::Test {
     std::string name = testing::TempDir() + "toruscast-XXXXXX";
     ASSERT_NE(::mkdtemp(name.data()), nullptr);
     dir_ = name;
-    const Result<> done = provision(plan_, dir_);
+    const Result<> done = provision(plan_, keys_, dir_);
     ASSERT_TRUE(done) << done.error();
   }
   void TearDown() override { fs::remove_all(dir_); }
@@ -27,13 +27,17 @@ class Provision : public testing::Test {
   Config config(int node) {
     return load_config(dir_ / std::to_string(node) / "config.toml").value();
   }
+  LogOptions log_options(int node) {
+    return make_log_options(config(node), make_settings(config(node)).value());
+  }
 
   ClusterPlan plan_{.name = "test",
                     .shape = Shape::parse("3x3").value(),
                     .controllers = {NodeId(0), NodeId(4)},
-                    .topics = [](NodeId) { return std::vector<std::string>{"launch"}; },
+                    .set_policy = [](ControllerPolicy& policy) { policy.topics = {"launch"}; },
                     .address = [](NodeId node) { return fmt::format("host{}:7400", node); },
                     .adjust = [](Config& config) { config.memory_bytes = 100 * MiB; }};
+  const ClusterKeys keys_ = generate_keys(plan_.shape, plan_.controllers);
   fs::path dir_;
 };
 
@@ -63,32 +67,35 @@ TEST_F(Provision, GivesEachNodeAndEachControllerAKeyThatNoOtherPairHas) {
 }
 
 TEST_F(Provision, TakesNoMacsUnderAPublicKeyThatLacksItsExchangeKey) {
-  Config plain = config(1);
-  std::string& key = plain.controllers[0].keys[0].public_key;
+  ClusterKeys plain = keys_;
+  std::string& key = plain.controllers[NodeId(0)].public_key;
   key.erase(key.find(','));
-  EXPECT_FALSE(make_settings(plain).value().controllers[0].keys[0].mac_key);
+  ASSERT_TRUE(provision(plan_, plain, dir_ / "plain"));
+  const Config config = load_config(dir_ / "plain/1/config.toml").value();
+  EXPECT_FALSE(make_settings(config).value().controllers[0].keys[0].mac_key);
   key += ",ed25519:short";
-  EXPECT_FALSE(make_settings(plain));
+  EXPECT_FALSE(provision(plan_, plain, dir_ / "short"));
 }
 
 TEST_F(Provision, TellsAllOfANodesNeighboursTheSameOfIt) {
-  const Neighbour from_left = config(3).neighbours.at(0);
-  const Neighbour from_right = config(5).neighbours.at(1);
+  const Neighbour from_left = make_mesh_options(config(3)).value().neighbours.at(0);
+  const Neighbour from_right = make_mesh_options(config(5)).value().neighbours.at(1);
   EXPECT_EQ(from_left.address, "host4:7400");
   EXPECT_EQ(from_right.address, "host4:7400");
   EXPECT_EQ(from_left.public_keys, from_right.public_keys);
-  EXPECT_NE(from_left.public_keys, config(3).neighbours.at(1).public_keys);
+  EXPECT_NE(from_left.public_keys,
+            make_mesh_options(config(3)).value().neighbours.at(1).public_keys);
 }
 
 TEST_F(Provision, LeavesADiskThatIsKnownToBeNewAndNotLost) {
   const auto disk = open_directory(config(1).data_dir, Access::kReadWrite).value();
-  const auto log = Log::open(*disk, make_log_options(config(1)), {}).value();
+  const auto log = Log::open(*disk, log_options(1), {}).value();
   EXPECT_FALSE(log->acceptor_state(Source(0)).forgot);
 }
 
 TEST_F(Provision, OnlyAControllersNeighboursStageForIt) {
-  EXPECT_THAT(make_log_options(config(1)).staging_for, ElementsAre(Source(0), Source(4)));
-  EXPECT_THAT(make_log_options(config(8)).staging_for, IsEmpty());
+  EXPECT_THAT(log_options(1).staging_for, ElementsAre(Source(0), Source(4)));
+  EXPECT_THAT(log_options(8).staging_for, IsEmpty());
 }
 
 TEST_F(Provision, KeepsSecretKeysFromOtherUsers) {
@@ -103,7 +110,7 @@ TEST_F(Provision, KeepsSecretKeysFromOtherUsers) {
 TEST_F(Provision, AnotherControllersSigningKeyIsRefused) {
   Config mixed_up = config(0);
   mixed_up.signing_key_file = config(4).signing_key_file;
-  EXPECT_THAT(make_settings(mixed_up).error(), HasSubstr("matches none of controller 0's"));
+  EXPECT_THAT(make_settings(mixed_up).error(), HasSubstr("the manifest has for controller 0"));
 }
 
 TEST_F(Provision, LetsEveryNodeTellTheSentinelsSignaturesApart) {
@@ -119,25 +126,17 @@ TEST_F(Provision, LetsEveryNodeTellTheSentinelsSignaturesApart) {
   }
 }
 
-TEST_F(Provision, AConfigWithoutTheSentinelsKeysIsRefusedWithTheWayToGetThem) {
-  Config old = config(8);
-  old.peer_keys.erase(NodeId(2));
-  old.peer_keys.erase(NodeId(7));
-  EXPECT_THAT(make_settings(old).error(),
-              testing::AllOf(HasSubstr("`toruscast init`"), HasSubstr("these nodes: 2, 7")));
-}
-
 TEST_F(Provision, EachStartHasANewNonce) {
   EXPECT_NE(make_settings(config(0)).value().nonce, make_settings(config(0)).value().nonce);
 }
 
 TEST_F(Provision, NeverOverwritesACluster) {
-  EXPECT_THAT(provision(plan_, dir_).error(), HasSubstr("already holds a cluster"));
+  EXPECT_THAT(provision(plan_, keys_, dir_).error(), HasSubstr("already holds a cluster"));
 }
 
 TEST_F(Provision, RefusesAControllerOutsideTheShape) {
   plan_.controllers.push_back(NodeId(9));
-  EXPECT_THAT(provision(plan_, dir_ / "other").error(), HasSubstr("use ids from 0 to 8"));
+  EXPECT_THAT(provision(plan_, keys_, dir_ / "other").error(), HasSubstr("use ids from 0 to 8"));
 }
 
 }  // namespace

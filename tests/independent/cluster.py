@@ -5,11 +5,13 @@ import itertools
 import json
 import math
 import multiprocessing
+import pathlib
 import random
 import signal
 import subprocess
 import threading
 import time
+import tomllib
 
 import applier
 import publisher
@@ -25,16 +27,21 @@ def create(folder, shape, controllers, retain_bytes=0):
     log = ["--retain-mib", "0", "--segment-mib", "4"]  # The check reads whole histories, and damages old segments.
     for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers)), *log], ["down"]):
         subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
-    topics = 'topics = ["launch", "routes", "policy"'
-    for number in range(size_of(shape)):
-        node = Node(folder, number, None)
-        node.edit_config('state_topics = ["routes", "policy"]\n', "")  # This check chooses its own, below.
-        node.edit_config(topics, topics + ', "jobs"')
-        for keeper in controllers[1:]:  # The first keeps no state, so that both kinds of stream are tried.
-            table = f"[[controller]]\nnode = {keeper}\n"
-            node.edit_config(table + topics, f'{table}state_topics = ["state"]\n{topics}, "state"')
-        if retain_bytes:
-            node.edit_config("retain_bytes = 0", f"retain_bytes = {retain_bytes}")
+    inventory = folder / "site/inventory.toml"
+    head = inventory.read_text().partition("[[controller]]")[0]
+    text = f"{head}[log]\nsegment_bytes = {4 << 20}\nretain_bytes = {retain_bytes}\n"
+    for node in controllers:
+        state = ["state"] * (node != controllers[0])  # The first keeps none, so that both kinds of stream are tried.
+        text += f'[[controller]]\nhost = "{node}"\ntopics = {["launch", "routes", "policy", "jobs", *state]}\n'
+        text += f"state_topics = {state}\n" if state else ""
+    inventory.write_text(text)
+    subprocess.run(["toruscast", "init", inventory, "--stopped"], check=True, capture_output=True)
+
+
+def listed_controllers(folder):
+    """The inventory's tables, by node."""
+    inventory = tomllib.loads(pathlib.Path(folder, "site/inventory.toml").read_text())
+    return {int(each["host"].removeprefix("cn")): each for each in inventory["controller"]}
 
 
 def size_of(shape):
@@ -97,8 +104,8 @@ class Cluster:
         self.recorder = record.Recorder(record_folder, "nodes")
         config = Node(folder, numbers[0] if numbers else 0, self.recorder).config
         self.shape = config["shape"]
-        self.controllers = [controller["node"] for controller in config["controller"]]
-        self.keepers = [controller["node"] for controller in config["controller"] if "state_topics" in controller]
+        self.controllers = list(listed_controllers(folder))
+        self.keepers = [node for node, listed in listed_controllers(folder).items() if "state_topics" in listed]
         self.trims = config["log"]["retain_bytes"] > 0
         self.nodes = {n: Node(folder, n, self.recorder) for n in numbers or range(size_of(self.shape))}
         self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers,

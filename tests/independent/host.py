@@ -29,6 +29,9 @@ def spread(arguments):
         # The data goes along: on nothing but empty disks, a cluster waits for its lost history.
         shutil.copytree(folder / f"lab/nodes/{n}", home, ignore=shutil.ignore_patterns("*.log"))
         (home / "config.toml").write_text(text)
+    for host in hosts:
+        (folder / host / "site").mkdir()
+        shutil.copy(folder / "lab/site/inventory.toml", folder / host / "site")
     shutil.rmtree(folder / "lab")
 
 

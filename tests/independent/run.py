@@ -106,7 +106,7 @@ def play(cluster, rng, arguments):
     faults = SUITES[arguments.suite](cluster, rng)
     for node in cluster.nodes.values():
         if arguments.prefer_pull:
-            node.edit_config("max_state_keys = ", "prefer_pull = true\nmax_state_keys = ")
+            node.edit_config("skip_gaps = ", "prefer_pull = true\nskip_gaps = ")
         node.start()
     first = cluster.controllers[0]
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}

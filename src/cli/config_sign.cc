@@ -1,0 +1,119 @@
+// config sign and config cosign. Both print what the change does, and reach no node.
+#include "cli/output.h"
+#include "cli/planned_change.h"
+#include "config/files.h"
+#include "manifest/encoding.h"
+#include "site/racks.h"
+
+namespace toruscast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A slip could otherwise replace the inventory, a key or a device.
+Result<> check_replaceable(const fs::path& file) {
+  if (file.empty()) return fail("give --out FILE, or --dry-run");
+  if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
+    return fail("cannot write {}: there is no folder {}", file.string(), folder.string());
+  if (!fs::exists(file)) return {};
+  if (fs::is_regular_file(file) &&
+      (fs::is_empty(file) ||
+       read_small_file(file, kMaxManifestFileBytes).value_or("").starts_with("toruscast-change"))) {
+    return {};
+  }
+  return fail("{} exists, and is not a change; give --out another file", file.string());
+}
+
+Result<> write_change(const ManifestChange& change, const ManifestArchive& archive,
+                      const std::string& file) {
+  const Result<ManifestPtr> complete = apply_change(archive.parent_of(change), change);
+  TRY(replace_durably(file, complete ? change_to_text(change) : archive.to_draft_text(change),
+                      0644));
+  if (!complete) {
+    print_line(fmt::format("{}. The next holder runs: toruscast config cosign {} --key KEY",
+                           complete.error(), file));
+  } else if (check_pushable(change)) {
+    print_line(fmt::format("signed. On a controller, run: toruscast config push {}", file));
+  } else {
+    print_line(fmt::format("signed. Run: toruscast init INVENTORY --signed {}", file));
+  }
+  return flush_output();
+}
+
+void give_advice(const Site& site, const PlannedChange& plan) {
+  const Inventory& inventory = site.inventory();
+  for (const ManifestDraft::NewKey& key : plan.draft.new_keys) {
+    warn(fmt::format("give {} its new key first: {}", inventory.hosts[key.node.value],
+                     site.secret_file(key).string()));
+  }
+  if (const std::vector<NodeId> nodes = site.hosts_with_other_grants(); !nodes.empty()) {
+    warn(fmt::format(
+        "grants are not in the manifest. For those of {}, run `toruscast init`, give those hosts "
+        "their files, and reload them",
+        host_names(inventory, nodes)));
+  }
+  for (const std::string& warning : inventory_warnings(inventory)) warn(warning);
+  for (const std::string& warning : rack_warnings(inventory)) warn(warning);
+}
+
+// The same command gives the same change again, so a run that was cut short can be repeated, and
+// another holder can sign in the same folder.
+Result<> return_to_last_change(PlannedChange& plan) {
+  ManifestArchive& archive = plan.archive;
+  const ManifestChange* last = archive.last_change();
+  if (!last) {
+    return fail(
+        "there is nothing to sign: version {} of the manifest has all that the inventory says. "
+        "Addresses, paths, tuning and grants take `toruscast init`",
+        archive.newest().version);
+  }
+  warn(fmt::format("nothing has changed since version {} was signed, so this is that change again",
+                   last->version));
+  plan.change = *last;
+  return archive.discard_after(archive.parent_of(plan.change).version);
+}
+
+}  // namespace
+
+Result<> config_sign(const ConfigSignOptions& options) {
+  if (!options.dry_run) TRY(check_replaceable(options.out));
+  const Result<Site> site = Site::open(options.inventory);
+  TRY(site);
+  Result<PlannedChange> plan = plan_change(*site, options.signing);
+  TRY(plan);
+  if (plan->change.changes_nothing()) {
+    if (options.signing.after && !options.dry_run) TRY(site->save(plan->archive));
+    TRY(return_to_last_change(*plan));
+  }
+  const Manifest& parent = plan->archive.newest();
+  print_line(describe(plan->change, parent));
+  TRY(flush_output());
+  if (const Result<> pushable = check_pushable(plan->change); !pushable && !options.stopped)
+    return fail("{}. With every daemon stopped, use `toruscast init --stopped`", pushable.error());
+  if (options.dry_run) return {};
+
+  TRY(site->save_new_keys(plan->draft));
+  TRY(sign(plan->change, parent, options.signing, site->site_key_files()));
+  TRY(plan->archive.append(plan->change));
+  TRY(site->save(plan->archive));
+  give_advice(*site, *plan);
+  return write_change(plan->change, plan->archive, options.out);
+}
+
+Result<> config_cosign(const ConfigCosignOptions& options) {
+  if (!options.dry_run && options.signing.keys.empty())
+    return fail("give --key FILE, or --dry-run");
+  const Result<std::string> text = read_small_file(options.file, kMaxManifestFileBytes);
+  TRY(text);
+  const auto archive = about_file(options.file, ManifestArchive::from_draft_text(*text));
+  TRY(archive);
+  ManifestChange change = *archive->last_change();
+  const Manifest& parent = archive->parent_of(change);
+  print_line(describe(change, parent));
+  TRY(flush_output());
+  if (options.dry_run) return {};
+  TRY(sign(change, parent, options.signing, {}));
+  return write_change(change, *archive, options.file);
+}
+
+}  // namespace toruscast::cli

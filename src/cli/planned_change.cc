@@ -1,0 +1,53 @@
+#include "cli/planned_change.h"
+
+#include "site/site_keys.h"
+
+namespace toruscast::cli {
+
+Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options,
+                                  std::vector<Revocation> revocations) {
+  Result<ManifestArchive> archive = site.load_archive(options.base);
+  TRY(archive);
+  if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
+  Result<ManifestDraft> draft = site.draft(*archive);
+  TRY(draft);
+  ManifestChange change = diff(archive->newest(), draft->manifest, std::move(revocations));
+  TRY(preview_change(archive->newest(), change));
+  return PlannedChange{*std::move(archive), *std::move(draft), std::move(change)};
+}
+
+Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,
+              const std::vector<std::filesystem::path>& default_keys) {
+  const std::vector<std::filesystem::path> named(options.keys.begin(), options.keys.end());
+  return sign_with_keys(change, parent, named.empty() ? default_keys : named,
+                        options.after == parent.version.value);
+}
+
+// A topic with control characters could otherwise hide other lines from a holder who is to sign.
+static std::string without_controls(const std::string& line) {
+  std::string shown;
+  unsigned char before = 0;
+  for (const unsigned char c : line) {
+    const bool is_wide_control = std::exchange(before, c) == 0xc2 && c < 0xa0;
+    if (is_wide_control) shown.pop_back();
+    shown +=
+        c < ' ' || c == 0x7f || is_wide_control ? fmt::format("\\x{:02x}", c) : std::string(1, c);
+  }
+  return shown;
+}
+
+std::string describe(const ManifestChange& change, const Manifest& parent) {
+  std::string text =
+      fmt::format("version {} of {}:", change.version, without_controls(parent.cluster));
+  for (const std::string& line : describe_change(parent, change))
+    text += "\n  " + without_controls(line);
+  return text;
+}
+
+std::string host_names(const Inventory& inventory, const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(inventory.hosts[node.value]);
+  return fold_hostlist(names);
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,27 @@
+// What `init` and `config sign` share: the change that the inventory asks for, and its signing.
+#pragma once
+
+#include "cli/site_commands.h"
+#include "site/site.h"
+
+namespace toruscast::cli {
+
+struct PlannedChange {
+  ManifestArchive archive;  // up to the change's parent
+  ManifestDraft draft;
+  ManifestChange change;  // valid but for its signatures, and perhaps empty
+};
+
+// Writes nothing.
+Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options,
+                                  std::vector<Revocation> revocations = {});
+
+Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,
+              const std::vector<std::filesystem::path>& default_keys);
+
+// A heading, and an indented line for each difference.
+std::string describe(const ManifestChange& change, const Manifest& parent);
+
+std::string host_names(const Inventory& inventory, const std::vector<NodeId>& nodes);
+
+}  // namespace toruscast::cli

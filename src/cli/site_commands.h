@@ -1,0 +1,48 @@
+// The subcommands that work on a site's folder or on key files, and need no daemon.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+
+namespace toruscast::cli {
+
+struct SigningOptions {
+  std::vector<std::string> keys;  // by default, those in the site's folder
+  std::string base;               // a history that a node has saved
+  std::optional<uint32_t> after;  // the version in force; those signed after it are given up
+};
+
+struct InitOptions {
+  std::string inventory;
+  bool stopped = false;
+  SigningOptions signing;
+  std::string signed_change;  // has the signatures, if other holders had to give theirs
+};
+Result<> init(const InitOptions& options);
+
+struct ConfigSignOptions {
+  std::string inventory;
+  std::string out;
+  bool dry_run = false;
+  bool stopped = false;
+  SigningOptions signing;
+};
+Result<> config_sign(const ConfigSignOptions& options);
+
+struct ConfigCosignOptions {
+  std::string file;
+  bool dry_run = false;
+  SigningOptions signing;
+};
+Result<> config_cosign(const ConfigCosignOptions& options);
+
+struct KeyMakeOptions {
+  std::string use;  // node, signing or site
+  std::string file;
+  std::string algorithm = "ed25519";
+};
+Result<> key_make(const KeyMakeOptions& options);
+
+}  // namespace toruscast::cli

@@ -1,0 +1,53 @@
+// The versions of the manifest, as far as a signing tool knows them.
+//
+//     manifests/installed    the hosts' manifest file
+//     manifests/N.change     each signed change, by the version that it makes
+//     manifests/discarded/   those that were signed and then given up
+#pragma once
+
+#include <filesystem>
+
+#include "manifest/history.h"
+
+namespace toruscast {
+
+// The tool is offline, and never learns whether a change was pushed. So it takes each signed change
+// as final, and builds the next one on it. Then it cannot sign two drafts of one version by
+// mistake.
+class ManifestArchive {
+ public:
+  explicit ManifestArchive(ManifestHistory in_force);
+  // `base` is a history that a node has saved. It overrules the folder's changes.
+  static Result<ManifestArchive> load(const std::filesystem::path& folder,
+                                      const ManifestHistory& installed,
+                                      const std::optional<ManifestHistory>& base);
+  // Writes the changes, durably, and moves every other out of the way.
+  Result<> save(const std::filesystem::path& folder) const;
+
+  // The versions that are known to be in force. Later ones are only known to be signed.
+  const ManifestHistory& in_force() const { return in_force_; }
+  const std::vector<ManifestPtr>& versions() const { return versions_; }
+  const Manifest& newest() const { return *versions_.back(); }
+  const Manifest& parent_of(const ManifestChange& change) const;
+  // Null if all the versions are known to be in force.
+  const ManifestChange* last_change() const { return later_.empty() ? nullptr : &later_.back(); }
+
+  // The change may lack signatures, since other holders add theirs elsewhere.
+  Result<> append(ManifestChange change);
+  Result<> discard_after(ManifestVersion version);
+  // Takes all the versions to be in force. It fails for one that lacks signatures or a fence.
+  Result<> put_in_force();
+
+  // A change with the versions before it, from which another holder's tool shows what it does.
+  std::string to_draft_text(const ManifestChange& change) const;
+  static Result<ManifestArchive> from_draft_text(std::string_view text);
+
+ private:
+  ManifestHistory in_force_;
+  std::vector<ManifestChange> later_;  // without the fence steps
+  std::vector<ManifestPtr> versions_;  // from the first on
+};
+
+Result<ManifestChange> load_change(const std::filesystem::path& file);
+
+}  // namespace toruscast

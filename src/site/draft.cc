@@ -1,0 +1,194 @@
+#include "site/draft.h"
+
+#include <map>
+
+namespace toruscast {
+namespace {
+
+// By node, as in Inventory::hosts.
+std::vector<std::string> hosts_of(const Manifest& manifest) {
+  const uint32_t nodes = manifest.topology.shape.nodes();
+  const Hosts hosts = Hosts::parse(manifest.site.hosts, nodes).value_or(Hosts());
+  std::vector<std::string> names;
+  for (NodeId node; node.value < nodes; ++node) names.push_back(hosts.name(node));
+  return names;
+}
+
+// Null also for one that has been removed.
+const ControllerRecord* listed_in(const Manifest* manifest, Source source) {
+  const ControllerRecord* record = manifest ? manifest->controller(source) : nullptr;
+  return record && record->state != ControllerState::kRemoved ? record : nullptr;
+}
+
+auto needs_receipt(Source source, uint64_t epoch) {
+  return fail(
+      "in epoch {}, source {} needs the `receipt` that `toruscast end-epoch` has printed on its "
+      "controller in epoch {}. See renumbering.md",
+      epoch, source, epoch - 1);
+}
+
+// A stream that entered the new epoch without its receipt could use a seq twice. One that is left
+// behind without it could lose messages that were acknowledged.
+Result<> check_receipts(const Manifest& before, const Inventory& inventory) {
+  std::set<Source> listed;
+  for (const ListedController& controller : inventory.controllers) {
+    const ControllerPolicy& now = controller.policy;
+    const ControllerRecord* old = listed_in(&before, now.source);
+    if (!old) {
+      return fail(
+          "source {} is new, and a renumbering must add no controller. If it is one that has "
+          "moved, give it its old `source`. Otherwise add it once the new epoch runs",
+          now.source);
+    }
+    if (now.earlier_epoch_end == Seq()) return needs_receipt(now.source, inventory.common.epoch);
+    if (now.earlier_epoch_end <= std::max(old->policy.cancelled_end, now.cancelled_end)) {
+      return fail(
+          "the `receipt` of source {} is not past its `cancelled_end`; run `toruscast end-epoch` "
+          "again, in the old epoch and with that setting",
+          now.source);
+    }
+    listed.insert(now.source);
+  }
+  for (const auto& old : before.controllers) {
+    if (old->state == ControllerState::kRemoved || listed.contains(old->policy.source)) continue;
+    return fail("source {} is missing, and a renumbering must remove no controller; do that later",
+                old->policy.source);
+  }
+  return {};
+}
+
+Result<> check_numbering(const Manifest& before, const Inventory& inventory) {
+  const Config& after = inventory.common;
+  if (before.cluster != after.cluster) {
+    return fail("this folder holds the cluster {}; give another cluster its own", before.cluster);
+  }
+  bool moves = before.topology.shape != after.shape || hosts_of(before) != inventory.hosts;
+  for (const ListedController& now : inventory.controllers) {
+    const ControllerRecord* old = before.controller(now.policy.source);
+    moves |= old && old->policy.node != now.policy.node;
+  }
+  const uint64_t least = before.topology.epoch + moves;
+  if (after.epoch < least || after.epoch > before.topology.epoch + 1) {
+    return fail(
+        "`epoch` must be {}: it never falls, and rises by one when a host or a source moves. See "
+        "renumbering.md",
+        least);
+  }
+  return after.epoch == before.topology.epoch ? Result<>() : check_receipts(before, inventory);
+}
+
+class Drafter {
+ public:
+  Drafter(const Inventory& inventory, std::span<const KeyRecord> records,
+          std::span<const ManifestPtr> earlier)
+      : inventory_(inventory),
+        records_(records),
+        before_(earlier.empty() ? nullptr : earlier.back().get()) {
+    if (before_) hosts_before_ = hosts_of(*before_);
+    note_used_keys(earlier);
+  }
+
+  Result<ManifestDraft> make() {
+    const Config& common = inventory_.common;
+    Manifest& manifest = draft_.manifest;
+    manifest = {.cluster = common.cluster,
+                .topology = {common.epoch, common.shape, inventory_.fault_budget},
+                .site = inventory_.site,
+                .node_keys = NodeKeys(common.shape.nodes())};
+    // Another spelling of the same hosts is no change.
+    if (hosts_before_ == inventory_.hosts) manifest.site.hosts = before_->site.hosts;
+    if (before_ && manifest.site.site_keys.empty()) {
+      manifest.site.site_keys = before_->site.site_keys;
+      manifest.site.signatures_needed = before_->site.signatures_needed;
+    }
+    TRY(add_node_keys());
+    for (const ListedController& listed : inventory_.controllers) TRY(add_controller(listed));
+    return std::move(draft_);
+  }
+
+ private:
+  void note_used_keys(std::span<const ManifestPtr> earlier) {
+    NodeKeys previous;
+    for (const ManifestPtr& version : earlier) {
+      for (NodeId node; node.value < version->node_keys.size(); ++node) {
+        const NodeKeyBytes& key = version->node_keys[node];
+        if (node.value >= previous.size() || previous[node] != key) used_node_keys_.insert(key);
+      }
+      previous = version->node_keys;
+      for (const auto& record : version->controllers) {
+        used_signing_keys_.insert(record->policy.signing_key);
+        for (const auto& old : record->pre_manifest.signing_keys)
+          used_signing_keys_.insert(old.public_key);
+      }
+    }
+  }
+
+  Result<> add_node_keys() {
+    std::map<std::string_view, NodeKeyBytes> kept;  // by host, since the ids may change
+    for (NodeId node; node.value < hosts_before_.size(); ++node)
+      kept[hosts_before_[node.value]] = before_->node_keys[node];
+    std::map<NodeKeyBytes, std::string_view> offered;
+    for (NodeId node; node.value < inventory_.hosts.size(); ++node) {
+      const std::string& host = inventory_.hosts[node.value];
+      std::optional<NodeKeyBytes> key = records_[node.value].node;
+      if (key && !offered.emplace(*key, host).second) {
+        return fail("keys/{}.toml and keys/{}.toml have the same node key; make one on each host",
+                    offered[*key], host);
+      }
+      if (!key || used_node_keys_.contains(*key))
+        key = kept.contains(host) ? kept[host] : new_node_key(node);
+      draft_.manifest.node_keys.set(node, *key);
+    }
+    return {};
+  }
+
+  NodeKeyBytes new_node_key(NodeId node) {
+    const NodeKeyPair pair = generate_node_key();
+    draft_.new_keys.push_back({.node = node, .secret = pair.secret_key});
+    return parse_node_key(pair.public_key).value();
+  }
+
+  // A source that moves to another host gets a new key there, so no secret need move with it.
+  std::string signing_key_for(const ControllerPolicy& policy) {
+    const std::string& offered = records_[policy.node.value].signing;
+    if (!offered.empty() && used_signing_keys_.insert(offered).second) return offered;
+    const ControllerRecord* old = before_ ? before_->controller(policy.source) : nullptr;
+    if (old && hosts_before_[old->policy.node.value] == inventory_.hosts[policy.node.value])
+      return old->policy.signing_key;
+    const SigningKeyPair pair = generate_signing_key(inventory_.signing_algorithm);
+    draft_.new_keys.push_back({policy.node, true, pair.secret_key});
+    return pair.public_key;
+  }
+
+  Result<> add_controller(const ListedController& listed) {
+    ControllerPolicy policy = listed.policy;
+    const bool lacks_receipt = policy.earlier_epoch_end == Seq() && !listed.begins_in_this_epoch;
+    if (!before_ && lacks_receipt) return needs_receipt(policy.source, inventory_.common.epoch);
+    // The manifest keeps these, so that their lines may leave the inventory.
+    if (const ControllerRecord* old = before_ ? before_->controller(policy.source) : nullptr) {
+      if (lacks_receipt) policy.earlier_epoch_end = old->policy.earlier_epoch_end;
+      policy.cancelled_end = std::max(policy.cancelled_end, old->policy.cancelled_end);
+    }
+    policy.signing_key = signing_key_for(policy);
+    draft_.manifest.put({.policy = std::move(policy)});
+    return {};
+  }
+
+  const Inventory& inventory_;
+  const std::span<const KeyRecord> records_;
+  const Manifest* const before_;  // null for a new cluster
+  std::vector<std::string> hosts_before_;
+  std::set<NodeKeyBytes> used_node_keys_;
+  std::set<std::string> used_signing_keys_;
+  ManifestDraft draft_;
+};
+
+}  // namespace
+
+Result<ManifestDraft> make_draft(const Inventory& inventory, std::span<const KeyRecord> records,
+                                 std::span<const ManifestPtr> earlier) {
+  if (!earlier.empty()) TRY(check_numbering(*earlier.back(), inventory));
+  return Drafter(inventory, records, earlier).make();
+}
+
+}  // namespace toruscast
