@@ -5,7 +5,7 @@ install(TARGETS toruscastd toruscast DESTINATION bin)
 install(FILES packaging/man/toruscast.1 DESTINATION share/man/man1)
 install(FILES packaging/man/toruscastd.8 DESTINATION share/man/man8)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
-install(FILES python/toruscast.py DESTINATION lib/python3/dist-packages)
+install(DIRECTORY python/toruscast DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 
 # find_package(toruscast) gives toruscast::client.
 set_target_properties(toruscast_client PROPERTIES EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)

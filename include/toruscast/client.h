@@ -99,6 +99,8 @@ class Publisher {
   void on_progress(std::function<void(uint64_t sent_bytes, uint64_t size)> report);
   // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
   void shutdown();
+  // False once the daemon has hung up, even if next_answer() has yet to come to that.
+  bool is_connected() const;
 
  private:
   struct Parts;

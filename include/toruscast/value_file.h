@@ -17,6 +17,8 @@ class ValueFile {
   static std::shared_ptr<const ValueFile> open(const std::string& path);
   // The same for `head` and all that is left to read from `fd`, which stays the caller's.
   static std::shared_ptr<const ValueFile> from_descriptor(int fd, std::string_view head = {});
+  // A copy of the bytes, in memory.
+  static std::shared_ptr<const ValueFile> from_bytes(std::string_view bytes);
 
   // Takes over the descriptor of a regular file.
   explicit ValueFile(int fd);

@@ -14,7 +14,7 @@
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/keys.h"
-#include "cli/line_parser.h"
+#include "cli/message_line.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "wire/blob_ref.h"
@@ -24,6 +24,8 @@ namespace {
 
 using client::Answer;
 
+// The largest message fits, even with each character of its base64 escaped.
+constexpr size_t kMaxLineBytes = 1 * MiB;
 constexpr size_t kMaxLinesUnderWay = 16384;
 constexpr size_t kLinesPerWrite = 64;
 
@@ -42,17 +44,16 @@ class Input {
     }
   }
 
-  // Nothing at the end.
-  std::optional<LineParser> line() {
-    std::optional<LineParser> line;
+  // Nothing at the end. Of a line that is longer than `limit`, a part that still is.
+  std::optional<std::string> line(size_t limit) {
+    std::string line;
     while (begin_ < buffer_.size() || refill()) {
       const size_t end = std::min(buffer_.find('\n', begin_), buffer_.size());
-      if (!line) line = LineParser();
-      line->append(std::string_view(buffer_).substr(begin_, end - begin_));
+      if (line.size() <= limit) line.append(buffer_, begin_, end - begin_);
       begin_ = end + 1;
-      if (end < buffer_.size()) break;
+      if (end < buffer_.size()) return line;
     }
-    return line;
+    return line.empty() ? std::nullopt : std::optional(line);
   }
 
   // Whether line() would return without a read, which might block.
@@ -140,12 +141,22 @@ std::string to_json(const Answer& answer) {
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
 }
 
+Result<client::Message> parse_line(const std::string& line) {
+  if (line.size() <= kMaxLineBytes) {
+    Result<client::Message> message = parse_message(line);
+    if (!message || message->size() <= kMaxDataBytes) return message;
+  }
+  return fail(
+      "the line is too long; shorten the message to at most {} bytes, or use `publish FILE`",
+      kMaxDataBytes);
+}
+
 // Lines that were read together are written together. None waits for further input.
 void send_lines(Input& input, client::Publisher& publisher, LinesUnderWay& under_way) {
   std::vector<client::Message> batch;
-  while (auto line = input.line()) {
-    under_way.push(
-        line->finish().map([&](client::Message message) { batch.push_back(std::move(message)); }));
+  while (const auto line = input.line(kMaxLineBytes)) {
+    under_way.push(parse_line(*line).map(
+        [&](client::Message message) { batch.push_back(std::move(message)); }));
     if (batch.size() < kLinesPerWrite && input.has_line() && !under_way.is_full()) continue;
     publisher.send_all(batch);
     batch.clear();

@@ -109,6 +109,11 @@ Reply Connection::exchange(const Request& request, std::chrono::milliseconds tim
   return *reply;
 }
 
+bool Connection::is_hung_up() const {
+  pollfd hung_up{.fd = fd(), .events = POLLRDHUP};
+  return ::poll(&hung_up, 1, 0) != 0;
+}
+
 void Connection::shutdown() { ::shutdown(fd(), SHUT_RDWR); }
 
 void Connection::give_up(std::string reason) {

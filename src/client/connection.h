@@ -47,6 +47,8 @@ class Connection {
   // The last descriptor that the daemon has passed, if any.
   Fd take_descriptor() { return std::move(passed_); }
 
+  // Replies may still be unread.
+  bool is_hung_up() const;
   void shutdown();
   int fd() const { return fd_.get(); }
   [[noreturn]] void give_up(std::string reason);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 
 #include "base/limits.h"
 #include "client/connection.h"
@@ -53,22 +54,30 @@ struct Publisher::Parts {
 
   Connection connection;
   Bytes unwritten;
+  uint64_t sent = 0;
+  uint64_t answered = 0;
   std::mutex reading;
   std::function<void(uint64_t, uint64_t)> on_progress;
   // Why a value was cut short. It has its own lock, since a reader holds the other while it waits.
   std::mutex failing;
   std::string failure;
+  std::set<uint64_t> too_large;  // the numbers of unanswered messages, under the same lock
 };
 
 void Publisher::Parts::append(const Message& message) {
-  const bool is_large = message.size() > kMaxDataBytes;
+  ++sent;
+  if (!message.file && message.size() > kMaxDataBytes) {
+    const std::lock_guard lock(failing);
+    too_large.insert(sent);
+  }
+  const bool is_large = message.file && message.size() > kMaxDataBytes;
   const std::string small_file = message.file && !is_large ? message.file->read() : "";
-  const std::string& data = message.file || is_large ? small_file : message.data;
+  const std::string& data = message.file ? small_file : message.data;
   request::Publish request{{.topic = clipped(message.topic),
                             .key = clipped(message.key),
                             .publish_id = clipped(message.id),
                             .expires_unix_ms = message.expires_unix_ms,
-                            .data = as_bytes(data)}};
+                            .data = as_bytes(clipped(data))}};
   if (message.to) request.to.value = {true, clipped(*message.to)};
   if (is_large) request.value_bytes.value = message.size();
   const Bytes transaction = encode_transaction(message);
@@ -77,7 +86,7 @@ void Publisher::Parts::append(const Message& message) {
   if (!is_large || message.size() > kMaxValueBytes) return;
   write();
   write(value_frame_header(message.size()));
-  message.file ? write_file(*message.file) : write(as_bytes(message.data));
+  write_file(*message.file);
 }
 
 void Publisher::Parts::write() {
@@ -146,15 +155,20 @@ void Publisher::send_all(const std::vector<Message>& messages) {
 Answer Publisher::next_answer() {
   const std::lock_guard lock(parts_->reading);
   Answer answer = parts_->read_answer();
+  ++parts_->answered;
   if (answer.outcome == Answer::kAcknowledged) return answer;
   const std::lock_guard failure_lock(parts_->failing);
   answer.error.insert(0, parts_->failure);
+  if (parts_->too_large.erase(parts_->answered) > 0)
+    answer.error += ". A larger value goes in Message::file, as from ValueFile::from_bytes()";
   return answer;
 }
 
 void Publisher::on_progress(std::function<void(uint64_t, uint64_t)> report) {
   parts_->on_progress = std::move(report);
 }
+
+bool Publisher::is_connected() const { return !parts_->connection.is_hung_up(); }
 
 void Publisher::shutdown() { parts_->connection.shutdown(); }
 

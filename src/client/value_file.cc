@@ -1,6 +1,7 @@
 #include "toruscast/value_file.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <system_error>
@@ -99,6 +100,12 @@ std::shared_ptr<const ValueFile> ValueFile::from_descriptor(int fd, std::string_
   if (!is_the_value) return copy_to_temporary_file(fd, head);
   Fd file(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   if (!file) throw_errno("open the input");
+  return std::make_shared<const ValueFile>(file.release());
+}
+
+std::shared_ptr<const ValueFile> ValueFile::from_bytes(std::string_view bytes) {
+  Fd file(::memfd_create("value", MFD_CLOEXEC));
+  if (!file || !write_all(file.get(), bytes)) throw_errno("copy the value");
   return std::make_shared<const ValueFile>(file.release());
 }
 

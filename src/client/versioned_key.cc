@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "base/limits.h"
 #include "client/connection.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
@@ -72,6 +73,8 @@ std::optional<Delivery> VersionedKey::read_copy(Copy copy,
 
 Seq VersionedKey::publish(Message message, const GivesUp& gives_up) const {
   message.topic = topic;
+  if (!message.file && message.size() > kMaxDataBytes)
+    message.file = ValueFile::from_bytes(message.data);
   Publisher publisher(socket);
   auto pending = std::async(std::launch::async, [&] { return publisher.publish(message); });
   bool has_given_up = false;

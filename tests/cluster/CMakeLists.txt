@@ -43,12 +43,10 @@ set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 
 add_library(old_kernel MODULE old_kernel.cc)
 set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-add_executable(resuming_subscriber resuming_subscriber.cc)
-target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
-add_executable(keys_client keys_client.cc)
-target_link_libraries(keys_client PRIVATE toruscast_client)
-add_executable(large_value_client large_value_client.cc)
-target_link_libraries(large_value_client PRIVATE toruscast_client)
+foreach(program resuming_subscriber keys_client large_value_client reconnecting_client rollout_client)
+  add_executable(${program} ${program}.cc)
+  target_link_libraries(${program} PRIVATE toruscast_client)
+endforeach()
 
 # A daemon of a release with another tree rule. Its own topology_validator.cc takes the place
 # of the library's.

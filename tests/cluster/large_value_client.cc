@@ -18,7 +18,7 @@ int main(int /*argc*/, char** argv) {
   client::Subscriber in_memory(argv[2], {});
   client::Subscriber in_files(argv[2], {.large_in_files = true});
 
-  // They are pipelined, and the refusal of the second must not spoil those after it.
+  // They are pipelined, and a refusal must not spoil those after it.
   client::Publisher publisher(argv[1]);
   uint64_t progress = 0;
   publisher.on_progress([&](uint64_t sent, uint64_t size) { progress = sent <= size ? sent : 0; });
@@ -26,9 +26,14 @@ int main(int /*argc*/, char** argv) {
   publisher.send({.topic = "forbidden", .file = file});
   publisher.send({.topic = "launch", .data = "small"});
   publisher.send({.topic = "launch", .data = bytes});
-  for (const uint64_t seq : {1, 0, 2, 3})
+  publisher.send({.topic = "launch", .file = client::ValueFile::from_bytes(bytes)});
+  for (const uint64_t seq : {1, 0, 2, 0, 3})
     require(publisher.next_answer().seq == seq, "the answers");
   require(progress > 0, "the progress");
+  const client::Answer refusal = publisher.publish({.topic = "launch", .data = bytes});
+  require(refusal.outcome == client::Answer::kRefused &&
+              refusal.error.find("Message::file") != std::string::npos,
+          "the advice");
 
   require(in_memory.next().message.data == bytes, "a subscriber that has asked for no files");
   const client::Message first = in_files.next().message;

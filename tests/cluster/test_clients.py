@@ -190,6 +190,8 @@ class BadInput(ClusterTest):
                b'{"topic": "launch", "key": 7, "data": ""}\n',
                b'{"topic": "launch", "key": "k", "data": "a=b!"}\n',
                message_line(b"", topic="gossip"), message_line(b"", topic=""),
+               message_line(bytes(LARGEST + 1)), message_line(bytes(300_000)),
+               message_line(bytes(3_000_000)),
                message_line(b"", key="k" * (LARGEST + 1)), message_line(b"", key="k" * 300_000),
                message_line(b"", key="k" * 3_000_000)]
         lines = b"".join(line + message_line(b"good") for line in bad)

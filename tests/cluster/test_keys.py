@@ -171,9 +171,9 @@ class Commands(Small):
         wanted = {"large": os.urandom(300_000), "k" * 1024: b"long"}
         with toruscast.Publisher(self.controller.socket) as publisher:
             for key, data in wanted.items():
-                publisher.publish("routes", key, data, only_if={key: 0})
+                publisher.publish_large("routes", key, data, only_if={key: 0})
                 with self.assertRaisesRegex(toruscast.Refused, "a condition does not hold"):
-                    publisher.publish("routes", key, data, only_if={key: 0})
+                    publisher.publish_large("routes", key, data, only_if={key: 0})
         self.assertEqual(self.table(self.node), wanted)
         self.transact({"large": b"rival"}, source=8)
         listed = toruscast.list_keys("routes", "", self.node.socket).values
@@ -219,14 +219,14 @@ class Commands(Small):
         self.transact({"deleted": b"old", "replaced": b"old"})
         for key in range(40):  # more than its socket holds
             self.transact({str(key): bytes(60_000)})
-        with toruscast._Connection(self.node.socket) as reader:
-            request = toruscast._sized("routes") + bytes(5) + b"\1" + bytes(8)
-            fields = reader._ask(56, request, 5, 60)
+        with toruscast._connection.Connection(self.node.socket) as reader:
+            request = toruscast._wire.sized("routes") + bytes(5) + b"\1" + bytes(8)
+            fields = reader.ask(56, request, 60, 5)
             self.node.wait_delivered(0, self.transact({"replaced": b"new"}, "deleted"))
             sent = []
             while fields.kind == 5:
-                sent.append(toruscast._read_delivery(fields, {})[0])
-                fields = reader._receive(5, 56)
+                sent.append(toruscast._delivery.read_delivery(fields, {}))
+                fields = reader.read(toruscast._connection.deadline_after(60), 5, 56)
         self.assertEqual([(each.kind, each.key, each.data) for each in sent if not each.key.isdigit()],
                          [("state", "deleted", b"old"), ("state", "replaced", b"old"),
                           ("deleted", "deleted", b""), ("state", "replaced", b"new")])

@@ -132,7 +132,7 @@ class Commands(ValueCluster):
 
     def test_the_value_of_a_request_that_is_refused_unread_is_not_taken_for_requests(self):
         with toruscast.Publisher(self.controller.socket) as publisher:
-            self.assertRaises(toruscast.Refused, publisher.publish, "launch", "k" * 100_000,
+            self.assertRaises(toruscast.Refused, publisher.publish_large, "launch", "k" * 100_000,
                               raw.publish_frame(bytes(40_000)) * 2)
             self.assertEqual(publisher.publish("launch", "k", b"next"), (0, 1))
         self.assertEqual(self.subscribe(self.far, 1), [(1, sha256(b"next"))])
@@ -173,16 +173,13 @@ class Commands(ValueCluster):
         self.assertEqual([self.applied(node) for node in self.nodes[6:]],
                          [[sha256(b"")], [sha256(data)], [sha256(data)]])
 
-    def test_lines_of_json_may_be_large_and_a_bad_one_spoils_no_other(self):
-        values = [os.urandom(size) for size in (100_000, 5, 3 * MIB + 1, 2 * MIB)]
-        wrapped = json.dumps({"data": base64.encodebytes(values[3]).decode(), "topic": "launch", "key": '"'})
-        lines = [*map(message_line, values[:3]), message_line(bytes(2 * MIB)).replace(b"AAAA", "AAé".encode(), 1),
-                 message_line(b"", key="A" * 2 * MIB), message_line(bytes(2 * MIB))[:-9] + b"\n",
-                 wrapped.replace("/", "\\/").encode()]
-        answers = json_lines(self.controller.try_command("publish", "--jsonl", input=b"".join(lines)).stdout)
-        self.assertEqual([answer.get("seq", answer.get("outcome")) for answer in answers],
-                         [1, 2, 3, "refused", "refused", "refused", 4], answers)
-        self.assertEqual(self.subscribe(self.far, 4), list(enumerate(map(sha256, values), 1)))
+    def test_a_line_of_json_is_refused_with_the_way_to_send_it(self):
+        lines = [message_line(bytes(size)) for size in (65537, 100_000, 3 * MIB, 65536)]
+        *refusals, last = json_lines(self.controller.try_command("publish", "--jsonl", input=b"".join(lines)).stdout)
+        self.assertEqual([each["outcome"] for each in refusals], ["refused"] * 3)
+        for each in refusals:
+            self.assertRegex(each["error"], "at most 65536.*publish FILE")
+        self.assertEqual(last["seq"], 1)
 
     def test_a_client_that_knows_of_no_large_values_is_never_given_an_empty_one_instead(self):
         self.controller.publish(os.urandom(MIB), "--wait", "all", topic="routes")
@@ -204,8 +201,8 @@ class Commands(ValueCluster):
         progress = []
         tracemalloc.start()
         self.addCleanup(tracemalloc.stop)
-        self.assertRaises(toruscast.Refused, publisher.publish, "forbidden", "k", file)
-        self.assertEqual(publisher.publish("routes", "k", file, on_progress=lambda *each: progress.append(each)),
+        self.assertRaises(toruscast.Refused, publisher.publish_large, "forbidden", "k", file)
+        self.assertEqual(publisher.publish_large("routes", "k", file, on_progress=lambda *each: progress.append(each)),
                          (0, 1))
         for delivery in (subscriber.next(PATIENCE_S), toruscast.get("routes", "k", self.far.socket)):
             for _ in range(2):
@@ -217,7 +214,7 @@ class Commands(ValueCluster):
 
         with subprocess.Popen(["cat", file], stdout=subprocess.PIPE) as pipe:
             for value in (data, io.BytesIO(data), pipe.stdout):
-                publisher.publish("launch", "k", value)
+                publisher.publish_large("launch", "k", value)
         self.assertTrue(subscriber.next(PATIENCE_S).data == data)
         self.assertTrue(subscriber.next(PATIENCE_S)[8] == data)
         *_, unpacked = subscriber.next(PATIENCE_S)

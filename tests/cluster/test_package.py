@@ -125,7 +125,8 @@ class Libraries(ClusterTest):
         for _ in range(2):
             self.assertEqual(publisher.publish("routes", "\udcffé", data, id="a", expires_unix_ms=5), (4, 2))
         self.assertRaises(toruscast.Refused, publisher.publish, "other", "k", b"")
-        self.assertRaises(toruscast.Refused, publisher.publish, "launch", "k", bytes((1 << 30) + 1))
+        self.assertRaises(toruscast.Refused, publisher.publish, "launch", "k", bytes(1 << 20))
+        self.assertRaises(toruscast.Refused, publisher.publish_large, "launch", "k", bytes((1 << 30) + 1))
 
         subscriber = self.enterContext(toruscast.Subscriber(self.nodes[8].socket, after={4: 1}))
         self.assertEqual(next(iter(subscriber))._replace(durable_unix_ns=0), (4, 2, 0, 0, "routes", "\udcffé", "a", 5, data))

@@ -17,7 +17,7 @@ from pathlib import Path
 from unittest import mock
 
 from faults import configure, links_up, start, start_rogue, stop, wait_status, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -477,6 +477,13 @@ class History(RolloutTest):
         self.roll_back(versions[-1]["seq"], "--stage", "7", "--soak", 0)
         self.assertEqual((self.ran(7), self.get()), ("old second? third? second old?", value("old")))
 
+    def test_from_cpp(self):
+        self.begin_with_old()
+        self.assertEqual(succeed("rollout_client", self.nodes[0].socket).decode().splitlines(),
+                         ["withdrawn 4:3", "kept", "withdrawn", "withdrawn kept* withdrawn published ", "kept", "1"])
+        self.assertEqual(self.ran(4), "old bad? old new? cancelled? new old")
+        self.assertEqual((self.ran(7), self.get()), ("old new? old", value("old")))
+
     def test_from_python(self):
         self.begin_with_old()
         self.enterContext(mock.patch.dict(os.environ, PATH=f"{BIN}:{os.environ['PATH']}"))
@@ -485,7 +492,8 @@ class History(RolloutTest):
                                    on_progress=events.append)
         self.assertEqual((result.outcome, result.failures[0].exit_code), ("withdrawn", 3))
         self.assertEqual([each["event"] for each in events], ["trying", "going-back"])
-        kept = toruscast.rollout("routes", "table", value("new"), path, stages=["50%"], soak=0)
+        (self.dir / "new").write_bytes(value("new") + bytes(100_000))
+        kept = toruscast.rollout("routes", "table", self.dir / "new", path, stages=["50%"], soak=0)
         self.assertEqual(toruscast.history("routes", "table", path)[0][:2], (kept.seq, "kept"))
         self.assertEqual(toruscast.rollback("routes", "table", path=path).outcome, "kept")
         self.assertEqual(self.ran(7), "old new? old")

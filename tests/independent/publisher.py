@@ -32,7 +32,7 @@ def draw_message(rng, key):
     message = {"topic": rng.choice(TOPICS), "key": key, "bytes": rng.randint(low, high),
                "retry_id": rng.random() < 0.5, "valid": True}
     if rng.random() < 0.02:
-        message |= rng.choice([{"topic": "forbidden"}, {"key": key.ljust(1025, "-")}])
+        message |= rng.choice([{"topic": "forbidden"}, {"bytes": MAX_BYTES + 1}])
         message |= {"valid": False, "retry_id": False}
     return message
 

@@ -1,0 +1,48 @@
+// A publisher and a subscriber that go on when their daemon has restarted. Each is for one thread,
+// and its constructor throws Error if there is no daemon to begin with.
+#pragma once
+
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+
+// Sends again whatever is unanswered or kUnknown, so that each message is published once. A message
+// without an id is given one. After `give_up_after` of trying in vain, all unanswered messages
+// become kUnknown, and the next message tries afresh.
+class ReconnectingPublisher {
+ public:
+  explicit ReconnectingPublisher(const std::string& socket = default_socket(),
+                                 std::chrono::milliseconds give_up_after = std::chrono::seconds(60),
+                                 Wait wait = Wait::kUsual);
+  ~ReconnectingPublisher();
+
+  // These are as for a Publisher, but send() also blocks while the daemon is away.
+  Answer publish(Message message);
+  void send(Message message);
+  Answer next_answer();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// Subscribes again from where it stands, so that no delivery is missed or comes twice.
+class ReconnectingSubscriber {
+ public:
+  explicit ReconnectingSubscriber(
+      const std::string& socket = default_socket(), Subscription subscription = {},
+      std::chrono::milliseconds give_up_after = std::chrono::seconds(60));
+  ~ReconnectingSubscriber();
+
+  // These throw Error once the daemon has been away for `give_up_after`.
+  Delivery next();
+  std::optional<Delivery> next(std::chrono::milliseconds timeout);
+  // Where it stands in each source, for a later subscription with `from_start`.
+  const std::map<uint32_t, uint64_t>& after() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace toruscast::client

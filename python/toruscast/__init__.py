@@ -1,0 +1,31 @@
+"""Talks to the toruscastd on this machine. Each object is one connection, for one thread.
+
+    with toruscast.Publisher() as publisher:
+        source, seq = publisher.publish("routes", "table", b"...")
+
+    for delivery in toruscast.Subscriber(topics=["routes"]):
+        ...
+
+`path` is the node's socket: by default $TORUSCAST_SOCKET, or else the packaged one. Topics, keys
+and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates.
+"""
+
+from ._connection import default_socket, status
+from ._delivery import Delivery
+from ._errors import Error, Refused, Unknown
+from ._publisher import Pending, Publisher
+from ._reconnecting import ReconnectingPublisher, ReconnectingSubscriber
+from ._reporter import Reporter, forget_applier
+from ._results import ResultGroup, Results, applied
+from ._rollouts import RolloutResult, Version, history, rollback, rollout
+from ._state import Snapshot, get, get_many, get_prefix, list_keys
+from ._subscriber import Gap, Subscriber
+
+__all__ = [
+    "Error", "Refused", "Unknown", "default_socket", "status",
+    "Publisher", "ReconnectingPublisher", "Pending",
+    "Subscriber", "ReconnectingSubscriber", "Delivery", "Gap",
+    "get", "get_many", "get_prefix", "list_keys", "Snapshot",
+    "applied", "Results", "ResultGroup", "Reporter", "forget_applier",
+    "rollout", "rollback", "history", "RolloutResult", "Version",
+]

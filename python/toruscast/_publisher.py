@@ -1,0 +1,247 @@
+"""Publishing on a controller."""
+
+from __future__ import annotations
+
+import collections
+import dataclasses
+import warnings
+from collections.abc import Callable, Iterable, Mapping
+from typing import Literal, Optional, Union
+
+from ._connection import Closeable, Connection, SocketPath, deadline_after, socket_path
+from ._errors import Error, Refused, Unknown
+from ._large_values import FileChanged, Upload, Value, open_upload
+from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Reply, Request, extension, frame_header, listed,
+                    sized, to_bytes)
+
+Targets = Union[str, Iterable[Union[str, int]], None]
+Conditions = Optional[Mapping[str, int]]
+OnProgress = Optional[Callable[[int, int], object]]
+Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warning; or Refused or Unknown
+
+MAX_UNANSWERED = 8192
+_TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG = 1, 4, 5  # of a publish
+_WARNING_TAG = 2  # of its acknowledgement
+
+
+@dataclasses.dataclass
+class PublishRequest:
+    """The encoded fields before the id and after it, so that it can still be given one."""
+    head: bytes
+    id: str
+    tail: bytes
+    upload: Upload | None = None
+    on_progress: OnProgress = None
+    data_bytes: int = 0
+
+
+def _transaction(operations: list[bytes] | None, only_if: Conditions) -> bytes:
+    """Without operations, the conditions are those of the plain message."""
+    conditions = [sized(key) + U64.pack(seq) for key, seq in (only_if or {}).items()]
+    return extension(_TRANSACTION_TAG, listed(operations or []) + listed(conditions) + bytes([operations is None]))
+
+
+def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 0, to: Targets = None,
+             only_if: Conditions = None, upload: Upload | None = None) -> PublishRequest:
+    tail = U64.pack(expires_unix_ms) + sized(data)
+    if to is not None:
+        tail += extension(_TARGETS_TAG, b"\1" + sized(to if isinstance(to, (str, bytes)) else ",".join(map(str, to))))
+    if upload:
+        tail += extension(_VALUE_SIZE_TAG, U64.pack(upload.size))
+    if only_if:
+        tail += _transaction(None, only_if)
+    return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data))
+
+
+class Pending:
+    """A message that has been sent, and whose answer may not have come yet."""
+
+    __slots__ = ("_publisher", "_outcome")
+
+    def __init__(self, publisher: Publisher) -> None:
+        self._publisher = publisher
+        self._outcome: Outcome | None = None
+
+    def result(self, timeout: float | None = None) -> tuple[int, int]:
+        """Returns or raises what publish() would. At the timeout, all unanswered messages become Unknown."""
+        return self._result_by(deadline_after(timeout))
+
+    def _result_by(self, deadline: float) -> tuple[int, int]:
+        while self._outcome is None:
+            self._publisher._take_answer(deadline)
+        if isinstance(self._outcome, Error):
+            self._publisher._unseen_failures.pop(self, None)
+            raise self._outcome
+        source, seq, warning = self._outcome
+        if warning:
+            warnings.warn(warning.decode(), RuntimeWarning, stacklevel=3)
+        return source, seq
+
+
+class Publisher(Closeable):
+    """With `max_wait`, a publish that is not admitted within so many seconds raises Refused.
+
+    One with an id raises Unknown, since an earlier try may still be waiting.
+
+    With `wait="settled"`, a publish returns only once a quorum of the sentinels have it, as one on
+    a state topic always does.
+    """
+
+    def __init__(self, path: SocketPath = None, *, max_wait: float | None = None,
+                 wait: Literal["settled"] | None = None) -> None:
+        if wait not in (None, "settled"):
+            raise ValueError(f'wait is "settled" or None, and not {wait!r}')
+        self._path, self._max_wait, self._wait = socket_path(path), max_wait, wait
+        self._unanswered: collections.deque[Pending] = collections.deque()
+        self._unseen_failures: dict[Pending, Error] = {}
+        self._on_progress: OnProgress = None  # of the last request, since none is sent behind a large value
+        self._connection = self._connect()
+
+    def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
+                timeout: float | None = None, only_if: Conditions = None) -> tuple[int, int]:
+        """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
+
+        `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
+        of names or ids. None is every node. An empty one is refused, and so is any on a state topic.
+
+        On a state topic, it is refused unless each key in `only_if` has that seq, or with 0, no value.
+        """
+        deadline = deadline_after(timeout)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
+        return self._send(request, deadline)._result_by(deadline)
+
+    def publish_large(self, topic: str, key: str, value: Value, *, id: str = "", expires_unix_ms: int = 0,
+                      to: Targets = None, timeout: float | None = None, only_if: Conditions = None,
+                      on_progress: OnProgress = None) -> tuple[int, int]:
+        """As publish(), for up to 1 GiB: bytes, a str, a pathlib.Path, or what is left of a binary file.
+
+        While a value of over 64 KiB spreads, `on_progress` is called with the bytes sent and its size.
+        """
+        deadline = deadline_after(timeout)
+        with open_upload(value) as upload:
+            if upload.size <= MAX_DATA_BYTES:
+                request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if)
+            else:
+                request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload)
+            request.on_progress = on_progress
+            return self._send(request, deadline)._result_by(deadline)
+
+    def transact(self, topic: str, put: Mapping[str, Data] | None = None, delete: str | Iterable[str] = (), *,
+                 only_if: Conditions = None, id: str = "", timeout: float | None = None) -> tuple[int, int]:
+        """Puts and deletes up to 64 keys of a state topic, together or not at all. Otherwise it is as publish().
+
+        The seq that it returns is the last of theirs, and stands for them all in applied().
+        """
+        deadline = deadline_after(timeout)
+        operations = [b"\1" + sized(key) + sized(b"") for key in ([delete] if isinstance(delete, str) else delete)]
+        operations += [b"\0" + sized(key) + sized(data) for key, data in (put or {}).items()]
+        request = _request(topic, "", b"", id)
+        request.tail += _transaction(operations, only_if)
+        return self._send(request, deadline)._result_by(deadline)
+
+    def delete(self, topic: str, *keys: str, id: str = "", timeout: float | None = None) -> tuple[int, int]:
+        return self.transact(topic, delete=keys, id=id, timeout=timeout)
+
+    def send(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
+             timeout: float | None = None, only_if: Conditions = None) -> Pending:
+        """As publish(), but it does not wait for the answer. It blocks only while the cluster pushes back."""
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
+        return self._send(request, deadline_after(timeout))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits for every answer, and raises the first failure since the last flush that result() has not raised.
+
+        The end of a `with` block does this too, unless an exception ends it.
+        """
+        deadline = deadline_after(timeout)
+        while self._unanswered:
+            self._take_answer(deadline)
+        failures, self._unseen_failures = self._unseen_failures, {}
+        if failures:
+            raise next(iter(failures.values()))
+
+    def close(self) -> None:
+        self._give_up(Error("the publisher was closed before the answer came"))
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            if not exception or exception[0] is None:
+                self.flush()
+        finally:
+            self.close()
+
+    def _connect(self) -> Connection:
+        connection = Connection(self._path)
+        if self._wait:
+            connection.ask(Request.AWAIT_SETTLED, b"", 30, Reply.DONE)
+        if self._max_wait is not None:
+            connection.ask(Request.LIMIT_WAIT, U32.pack(round(self._max_wait * 1000)), 30, Reply.DONE)
+        return connection
+
+    def _send(self, request: PublishRequest, deadline: float) -> Pending:
+        pending = Pending(self)
+        if request.data_bytes > MAX_DATA_BYTES:
+            pending._outcome = self._unseen_failures[pending] = Refused(
+                f"the message has {request.data_bytes} bytes; shorten it to at most {MAX_DATA_BYTES}, "
+                "or use publish_large()")
+            return pending
+        while self._is_full():
+            self._take_answer(deadline)
+        try:
+            self._unanswered.append(pending)
+            self._on_progress = request.on_progress
+            self._write(request, deadline)
+        except FileChanged as refusal:
+            self._unanswered.pop()
+            self._give_up(refusal)  # the daemon drops a value whose bytes end early
+            raise
+        except BaseException as error:
+            self._give_up(error)
+        return pending
+
+    def _take_answer(self, deadline: float) -> None:
+        try:
+            self._resolve_oldest(self._read_answer(deadline))
+        except BaseException as error:
+            self._give_up(error)
+
+    def _resolve_oldest(self, outcome: Outcome) -> None:
+        pending = self._unanswered[0]
+        pending._outcome = outcome
+        self._unanswered.popleft()
+        if isinstance(outcome, Error):
+            self._unseen_failures[pending] = outcome
+
+    def _give_up(self, cause: BaseException) -> None:
+        """Closes the connection, or a late answer would be taken for the next message's."""
+        self._connection.close()
+        while self._unanswered:
+            self._resolve_oldest(Unknown(str(cause) or "it was interrupted"))
+        if not isinstance(cause, Error):
+            self._unseen_failures.clear()
+            raise cause
+
+    # A ReconnectingPublisher extends these three.
+
+    def _is_full(self) -> bool:
+        return len(self._unanswered) >= MAX_UNANSWERED
+
+    def _write(self, request: PublishRequest, deadline: float) -> None:
+        fields = request.head + sized(request.id) + request.tail
+        self._connection.write(frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
+        if request.upload and request.upload.size <= MAX_VALUE_BYTES:
+            self._connection.write(frame_header(Request.VALUE, request.upload.size), deadline)
+            for piece in request.upload.pieces():
+                self._connection.write(piece, deadline)
+
+    def _read_answer(self, deadline: float) -> Outcome:
+        while True:
+            try:
+                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.VALUE_PROGRESS)
+            except (Refused, Unknown) as failure:
+                return failure
+            if answer.kind == Reply.ACKNOWLEDGED:
+                source, seq = answer.numbers("IQ")
+                return source, seq, answer.extensions().get(_WARNING_TAG, b"")
+            if self._on_progress:
+                self._on_progress(*answer.numbers("QQ"))

@@ -1,0 +1,126 @@
+"""Telling a node what a program does with its messages. See docs/results.md."""
+
+from __future__ import annotations
+
+import collections
+import os
+import struct
+import threading
+from collections.abc import Iterable
+
+from ._connection import Connection, SocketPath, socket_path
+from ._delivery import Delivery
+from ._errors import Error
+from ._results import OUTCOMES, Outcome
+from ._wire import Reply, Request, listed, sized
+
+
+def forget_applier(name: str, path: SocketPath = None, timeout: float = 5) -> None:
+    """Drops a program that is gone for good, so that it no longer shows as dead."""
+    with Connection(path, timeout) as connection:
+        connection.ask(Request.FORGET_APPLIER, sized(name), timeout, Reply.DONE)
+
+
+class Reporter:
+    """Tells the daemon what this program does with the messages that it takes.
+
+    `name` tells it from other programs on these topics, and must be the same at each start. A message
+    that takes over `stuck_after` seconds shows as stuck, unless that is 0. Only the constructor raises
+    Error. After it a thread talks to the daemon, and tells a restarted one what it had not saved.
+    """
+
+    def __init__(self, name: str, topics: str | Iterable[str], path: SocketPath = None, *,
+                 stuck_after: int = 60) -> None:
+        self._path = socket_path(path)
+        self._topics = [topics] if isinstance(topics, str) else list(topics)
+        self._greeting = (sized(name) + os.urandom(8) + struct.pack("<I", stuck_after)
+                          + listed([sized(topic) for topic in self._topics]))
+        self._changed = threading.Condition()
+        self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque(maxlen=4096)
+        self._leaves: bool | None = None  # set by close()
+        # Only the thread uses the rest.
+        self._running: dict[tuple[int, int], bytes] = {}
+        self._unsaved: collections.deque[bytes] = collections.deque()
+        self._dropped = 0  # from `_unsaved`, of the reports that this connection has carried
+        self._thread = threading.Thread(target=self._keep_reporting, args=[self._connect()], daemon=True)
+        self._thread.start()
+
+    def began(self, delivery: Delivery, *, holds_up_others: bool = True) -> None:
+        """A message that holds up no others, such as a job, may take any time."""
+        self._report(delivery, "running", holds_up_others=holds_up_others)
+
+    def finished(self, delivery: Delivery, exit_code: int = 0, error: str = "", *,
+                 will_retry: bool = False) -> None:
+        """A failure that the program `will_retry` makes the node unwell until that key succeeds."""
+        self._report(delivery, "failed" if exit_code else "succeeded", exit_code, error, will_retry)
+
+    def expired(self, delivery: Delivery) -> None:
+        self._report(delivery, "expired")
+
+    def close(self, *, on_purpose: bool = True) -> None:
+        """Waits up to two seconds for the daemon. Unless it is `on_purpose`, the program shows as dead."""
+        with self._changed:
+            self._leaves = on_purpose
+            self._changed.notify()
+        self._thread.join(2)
+
+    def __enter__(self) -> Reporter:
+        return self
+
+    def __exit__(self, kind: type | None, *exception: object) -> None:
+        self.close(on_purpose=kind is None or not issubclass(kind, Exception))
+
+    def _report(self, delivery: Delivery, outcome: Outcome, exit_code: int = 0, error: str = "",
+                will_retry: bool = False, holds_up_others: bool = False) -> None:
+        if delivery.topic not in self._topics:
+            raise ValueError(f"this Reporter is not for the topic {delivery.topic}")
+        frame = (struct.pack("<IQ", delivery.source, delivery.seq) + sized(delivery.topic) + sized(delivery.key)
+                 + struct.pack("<Bh??", OUTCOMES.index(outcome), exit_code, will_retry, holds_up_others)
+                 + sized(error[:200]))
+        with self._changed:
+            self._unsent.append(((delivery.source, delivery.seq), frame, outcome != "running"))
+            self._changed.notify()
+
+    def _connect(self) -> Connection:
+        connection = Connection(self._path)
+        try:
+            connection.ask(Request.BEGIN_APPLYING, self._greeting, 5, Reply.SAVED)
+            for frame in [*self._unsaved, *self._running.values()]:
+                connection.ask(Request.REPORT_RESULT, frame, None, Reply.SAVED)
+        except Error:
+            connection.close()
+            raise
+        self._dropped = 0
+        return connection
+
+    def _keep_reporting(self, connection: Connection | None) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: (connection and self._unsent) or self._leaves is not None, 0.5)
+                leaves = self._leaves
+            try:
+                connection = connection or self._connect()
+                self._send_news(connection, leaves)
+            except Error:
+                if connection:
+                    connection.close()
+                connection = None
+            if leaves is not None:
+                break
+        if connection:
+            connection.close()
+
+    def _send_news(self, connection: Connection, leaves: bool | None) -> None:
+        while self._unsent:
+            message, frame, is_final = self._unsent.popleft()
+            self._running[message] = frame
+            if is_final:
+                self._unsaved.append(self._running.pop(message))
+            self._ask(connection, Request.REPORT_RESULT, frame)
+        self._ask(connection, Request.KEEP_ALIVE, struct.pack("<??", leaves is not None, bool(leaves)))
+
+    def _ask(self, connection: Connection, kind: int, fields: bytes) -> None:
+        (saved,) = connection.ask(kind, fields, None, Reply.SAVED).numbers("Q")
+        while self._unsaved and (self._dropped < saved or len(self._unsaved) > 4096):
+            self._unsaved.popleft()
+            self._dropped += 1
