@@ -21,6 +21,7 @@ class Publisher {
 
   // Whether the node took any.
   bool offer_to(Node& node) {
+    if (!node.own_source()) return false;  // it may become the controller again
     const size_t before = waiting_.size();
     for (; !waiting_.empty(); waiting_.pop_front()) {
       const auto seq = node.publish(ledger_.message(waiting_.front()).view());

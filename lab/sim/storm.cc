@@ -49,7 +49,7 @@ WorldOptions pick_world(Random& random, bool must_trim) {
   // nodes of every third one pull entries anyway.
   options.prefer_pull = options.seed % 3 == 0;
   // In some, every message is also kept as state.
-  if (options.seed / 3 % 8 == 0) options.machine.assembly.state_topics = {"routes"};
+  if (options.seed / 3 % 8 == 0) options.state_topics = {"routes"};
   // A start scans all of the log, or its last few segments, or the very last. And the scrub runs
   // all the time, or too seldom to matter.
   if (options.seed % 5 < 3) options.machine.log.scanned_bytes = options.seed % 5 * 32 * KiB;

@@ -13,9 +13,15 @@ Witness::Witness(const Settings& settings, Store& store, Links& links, SimLedger
       ledger_(ledger),
       clock_(clock),
       may_skip_(settings.skip_gaps) {
+  note_new_sources();
+}
+
+void Witness::note_new_sources() {
+  const Settings& settings = settings_;
   for (const Controller& controller : settings.controllers) {
+    if (roots_.contains(controller.source)) continue;
     roots_[controller.source] = family_roots(settings.shape, controller.node);
-    for (const StagedEntry& staged : store.staged(controller.source)) {
+    for (const StagedEntry& staged : store_.staged(controller.source)) {
       note_staged(*staged.entry);
       note_possible_vote(controller.source, staged.entry->index());
     }

@@ -17,6 +17,9 @@ class Witness final : public Store, public Links {
   Witness(const Settings& settings, Store& store, Links& links, SimLedger& ledger,
           const Clock& clock);
 
+  // The settings have a new version.
+  void note_new_sources();
+
   void set_links(Links& links) { links_ = &links; }
   void allow_skipping() { may_skip_ = true; }
   // Before the node is given the frame.

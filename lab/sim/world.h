@@ -22,6 +22,7 @@ struct WorldOptions {
   // If work has a cost: so many nodes with consecutive ids share so many cores.
   size_t nodes_per_computer = 1;
   double cores = 1;
+  std::vector<std::string> state_topics{};  // of each controller
   size_t tally_bytes = Settings().tally_bytes;
   bool prefer_pull = false;
   bool skip_gaps = false;

@@ -6,7 +6,6 @@
 #include "assembly/lost_disk_mark.h"
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
-#include "state/lookup.h"
 
 namespace toruscast {
 namespace {
@@ -23,6 +22,22 @@ uint8_t find_troubles(const state::Courier& courier, const results::ResultStore&
   return troubles;
 }
 
+void describe_sources(const Settings& settings, LogOptions& options) {
+  const Controller* own = settings.own_controller();
+  options.own_source = own ? std::optional(own->source) : std::nullopt;
+  options.staging_for.clear();
+  for (const Controller& controller : settings.controllers) {
+    if (settings.port_to(controller.node)) options.staging_for.push_back(controller.source);
+    options.rates.emplace_back(controller.source, controller.rate);
+    if (controller.generation() > Generation())
+      options.fences[controller.source] = {controller.fence(), controller.generation()};
+  }
+}
+
+size_t most_state_keys(const Settings& settings) {
+  return std::max(settings.max_state_keys, settings.most_state_keys_ever);
+}
+
 }  // namespace
 
 Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
@@ -30,7 +45,7 @@ Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
       disk_(disk),
       options_(std::move(options)),
       pacer_(options_.pace),
-      keeper_(std::make_unique<state::Keeper>(disk, options_.max_state_keys)) {
+      keeper_(std::make_unique<state::Keeper>(disk, most_state_keys(settings))) {
   if (!options_.blob_disk) return;
   large_values_ =
       std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk, *keeper_);
@@ -44,6 +59,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     *callback = [this, observer = std::move(*callback)](const Entry& entry) {
       if (observer) observer(entry);
       keeper_->apply(entry);
+      version_marks_.note(entry.header());
       if (large_values_) large_values_->note_entry(entry);
       if (quorum_) quorum_->note_logged(entry);
       if (manifests_) manifests_->note_logged(entry);
@@ -61,16 +77,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   };
   options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
-  for (const Controller& controller : settings_.controllers) {
-    options.rates.emplace_back(controller.source, controller.rate);
-    if (controller.generation() > Generation())
-      options.fences[controller.source] = {controller.fence(), controller.generation()};
-  }
+  describe_sources(settings_, options);
   options.node_key_tag = settings_.node_key_tag;
+  TRY(LostDiskMark::find_or_make(disk_).map([this](bool is_there) { has_lost_disk_ = is_there; }));
   if (std::ranges::count(settings_.sentinels, settings_.self, &Sentinel::node) > 0) {
-    const Result<bool> has_lost_disk = LostDiskMark::find_or_make(disk_);
-    TRY(has_lost_disk);
-    quorum_options_ = {static_cast<uint64_t>(now.time_since_epoch() / 1s), *has_lost_disk};
+    quorum_options_ = {static_cast<uint64_t>(now.time_since_epoch() / 1s), has_lost_disk_};
   }
   if (options_.manifests) {
     manifests_ = std::make_unique<reconfig::ManifestService>(settings_, *options_.manifests, disk_,
@@ -87,6 +98,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
 
 void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
+  own_up_to_lost_pledges(kFirstManifest);
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
@@ -118,24 +130,63 @@ void Assembly::start(Store& store, Links& links, Time now) {
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);
   router_->add(*result_service_, Router::Order::kBeforeProtocol);
+  equip_controller();
+}
 
-  const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
-  if (own == settings_.controllers.end()) return;
-  notary_ = std::make_unique<state::Notary>(*keeper_, *own, options_.state_topics,
-                                            options_.drop_state_topics,
-                                            options_.drop_state_at_entry, options_.kept_elsewhere);
+void Assembly::equip_controller() {
+  const std::optional<Source> own = node_->own_source();
+  if (!own || notary_) return;
+  notary_ = std::make_unique<state::Notary>(*keeper_, settings_, *own);
   node_->set_stamper(*notary_);
-  settle_window_ = std::make_unique<SettleWindow>(own->source, *log_, *quorum_, *node_,
-                                                  *clerk_->back_pressure());
+  settle_window_ =
+      std::make_unique<SettleWindow>(*own, *log_, *quorum_, *node_, *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
 }
 
+// Each part comes after those that it reads.
 void Assembly::adopt(Settings next, Time now) {
+  const ManifestVersion before = settings_.manifest;
+  const bool steps_down = node_->steps_down(next);
+  for (const Controller& controller : settings_.controllers) {
+    if (large_values_ && next.controller(controller.source)->generation() > controller.generation())
+      large_values_->note_fence(controller.source);
+  }
   settings_.adopt(std::move(next));
+
+  LogOptions sources;
+  describe_sources(settings_, sources);
+  log_->set_sources(sources);
+  log_->set_node_key_tag(settings_.node_key_tag);
+  own_up_to_lost_pledges(before);
+  keeper_->raise_max_keys(most_state_keys(settings_));
   quorum_->adopt(now);
+  node_->adopt(settings_, now);
+  if (steps_down) {
+    settle_window_.reset();
+    notary_.reset();
+  }
+  clerk_->adopt();
+  clerk_->set_history_bytes(log_->least_history_bytes());
+  result_service_->adopt();
+  if (large_values_) large_values_->adopt(*node_);
+  equip_controller();
 }
 
-// No neighbour is asked for the stream of a controller that has been retired.
+// A node that has lost its disk starts on an old manifest. So it learns only later of some
+// controllers to which it may have made promises.
+void Assembly::own_up_to_lost_pledges(ManifestVersion known) {
+  if (!has_lost_disk_) return;
+  for (const Controller& controller : settings_.controllers) {
+    if (controller.first_version <= known || !settings_.port_to(controller.node) ||
+        log_->acceptor_state(controller.source) != AcceptorState()) {
+      continue;
+    }
+    log_->set_acceptor_state(controller.source, {.forgot = true});
+    owned_up_at_ = log_->written();
+  }
+}
+
+// No neighbour is asked for the stream of a source that the manifest does not have.
 void Assembly::give_up_retired_holes() {
   damage_events_ = log_->damage_events();
   for (const Source source : log_->sources()) {
@@ -178,12 +229,6 @@ Status Assembly::status(Time now) const {
     const Source source = controller.source;
     const state::Table& table = keeper_->table(source);
     kept.push_back({source, table.is_proven() && keeper_->lacking(source).empty()});
-    for (const auto& [topic, since] : table.topics()) {
-      const bool is_foreign = state::has_foreign_rows(table, controller, topic);
-      if (is_foreign || state::may_lack_foreign_rows(*keeper_, controller, topic))
-        status.foreign_topics.push_back(topic);
-      kept.back().has_foreign_topic |= is_foreign;
-    }
   }
   Readiness::judge_state(status, kept);
   if (large_values_) large_values_->add_to(status);
@@ -195,11 +240,8 @@ void Assembly::note_suspension(Duration length) {
   quorum_->note_suspension(length);
 }
 
-// A config may be older than the stream, and a topic that has keys then stays.
 bool Assembly::is_own_state_topic(std::string_view topic) const {
-  const std::optional<Source> own = node_->own_source();
-  return own && (std::ranges::count(options_.state_topics, topic) > 0 ||
-                 keeper_->table(*own).topics().contains(topic));
+  return notary_ && notary_->keeps(topic);
 }
 
 void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
@@ -223,9 +265,9 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     chore_ = Chore::kResults;
   } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
-  } else if (quorum_options_.has_lost_disk && !quorum_->is_in_doubt() &&
-             !(manifests_ && manifests_->is_in_doubt())) {
-    quorum_options_.has_lost_disk = false;
+  } else if (has_lost_disk_ && quorum_->has_manifest_as_of() && log_->durable() >= owned_up_at_ &&
+             !quorum_->is_in_doubt() && !(manifests_ && manifests_->is_in_doubt())) {
+    has_lost_disk_ = false;
     chore = std::make_unique<LostDiskMark>(disk_);
     chore_ = Chore::kMark;
   } else if (now >= disk_answered_ + kDiskHung) {

@@ -5,6 +5,7 @@
 #include "assembly/large_values.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
+#include "assembly/version_marks.h"
 #include "node/router.h"
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_service.h"
@@ -18,13 +19,8 @@
 namespace toruscast {
 
 struct AssemblyOptions {
-  size_t max_state_keys = kDefaultStateKeys;
-  std::vector<std::string> state_topics;  // those that this node's own controller keeps as state
-  std::vector<std::string> drop_state_topics;  // and those that it is to stop keeping
-  Index drop_state_at_entry;                   // if it has kept them since this entry
-  state::UnkeptTopics kept_elsewhere;          // its topics that another controller keeps
-  std::optional<Duration> pace;                // a fixed interval between turns
-  blobs::BlobDisk* blob_disk = nullptr;        // without it the node carries no large values
+  std::optional<Duration> pace;          // a fixed interval between turns
+  blobs::BlobDisk* blob_disk = nullptr;  // without it the node carries no large values
   blobs::BlobLimits blob_limits{};
   // The versions that the settings were made of. After finish_chore() it may have saved more, which
   // the caller must then adopt(). Without it the node takes no part in changes.
@@ -83,9 +79,12 @@ class Assembly {
   const results::ResultFile& result_file() const { return *result_file_; }
   results::Collector* result_collector() const { return result_service_->collector(); }
   results::CursorVersions& cursor_versions() const { return result_service_->cursor_versions(); }
+  const VersionMarks& version_marks() const { return version_marks_; }
   Pacer& pacer() { return pacer_; }
 
  private:
+  void equip_controller();
+  void own_up_to_lost_pledges(ManifestVersion known);
   void give_up_retired_holes();
 
   Settings& settings_;
@@ -95,10 +94,13 @@ class Assembly {
 
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
+  VersionMarks version_marks_;
+  bool has_lost_disk_ = false;  // until its mark is removed
+  Lsn owned_up_at_;
   std::unique_ptr<state::Notary> notary_;  // on a controller
   std::unique_ptr<Node> node_;
   std::unique_ptr<Router> router_;
-  quorum::QuorumOptions quorum_options_;  // `has_lost_disk` holds until its mark is removed
+  quorum::QuorumOptions quorum_options_;
   std::unique_ptr<quorum::QuorumService> quorum_;
   std::unique_ptr<reconfig::ManifestService> manifests_;  // may be null
   std::unique_ptr<rollcall::Reporter> reporter_;

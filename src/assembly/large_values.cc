@@ -6,8 +6,8 @@ namespace toruscast {
 
 void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
                                std::optional<blobs::Blob::Key> key) {
-  const auto controller = std::ranges::find(settings_.controllers, id.source, &Controller::source);
-  const bool is_revoked = controller == settings_.controllers.end() || index <= controller->fence();
+  const Controller* controller = settings_.controller(id.source);
+  const bool is_revoked = !controller || index <= controller->fence();
   store_.note_message(id, seq, key, is_revoked);
   if (blobs::Blob* blob = store_.find(id); blob && blob->first_seq == seq)
     blob->first_index = index;
@@ -68,9 +68,27 @@ void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
       },
       now);
   service_.emplace(settings_, store_, disk_, static_cast<BlobHost&>(*this), node.links());
-  if (const std::optional<Source> own = node.own_source()) {
-    outbox_.emplace(settings_, *own, store_, *service_, disk_,
-                    [&node](const BlobOffers& offers) { return node.offer_blobs(offers); });
+  adopt(node);
+}
+
+void LargeValues::adopt(Node& node) {
+  follow_limit();
+  service_->adopt();
+  if (std::exchange(own_source_, node.own_source()) == node.own_source()) return;
+  outbox_.reset();
+  if (!own_source_) return;
+  outbox_.emplace(settings_, *own_source_, store_, *service_, disk_,
+                  [&node](const BlobOffers& offers) { return node.offer_blobs(offers); });
+}
+
+void LargeValues::follow_limit() {
+  store_.set_max_state_bytes(
+      std::max(settings_.max_state_value_bytes, settings_.most_state_value_bytes_ever));
+}
+
+void LargeValues::note_fence(Source source) {
+  for (const auto& [id, blob] : store_.blobs()) {
+    if (id.source == source && blob.is_named()) store_.find(id)->is_revoked = true;
   }
 }
 

@@ -13,7 +13,9 @@ class LargeValues final : private blobs::BlobHost {
   // All of these must outlive it.
   LargeValues(const Settings& settings, blobs::BlobLimits limits, blobs::BlobDisk& disk,
               const state::Keeper& keeper)
-      : settings_(settings), disk_(disk), keeper_(keeper), store_(limits, disk, *this) {}
+      : settings_(settings), disk_(disk), keeper_(keeper), store_(limits, disk, *this) {
+    follow_limit();
+  }
 
   // Each entry that is logged, after the state has seen it, also while the log is being opened.
   void note_entry(const Entry& entry);
@@ -23,6 +25,11 @@ class LargeValues final : private blobs::BlobHost {
                     std::optional<blobs::Blob::Key> key);
   void note_log(const Log& log, const LogLimits& limits);
   void start(Node& node, const Quorum& quorum, Time now);
+  // The node has adopted a new version. If it has stepped down as a controller, no publish of a
+  // large value may be left.
+  void adopt(Node& node);
+  // The source has been fenced, after all the entries that this node has of it.
+  void note_fence(Source source);
   // After the service's own step. Returns when to call it again.
   Time step(Time now);
 
@@ -46,6 +53,7 @@ class LargeValues final : private blobs::BlobHost {
     Incarnation incarnation;
   };
 
+  void follow_limit();
   bool has_trimmed(Source source, Seq seq) const override;
   Seq newest_seq(Source source, const Digest& slot) const override;
   bool has_whole_table(Source source) const override;
@@ -61,6 +69,7 @@ class LargeValues final : private blobs::BlobHost {
   blobs::BlobStore store_;
   std::optional<blobs::BlobService> service_;
   std::optional<blobs::Outbox> outbox_;
+  std::optional<Source> own_source_;        // whose outbox that is
   std::map<Source, Newest> newest_offers_;  // the entry whose offers are in force
   std::optional<uint64_t> shrink_to_free_;
 };

@@ -21,10 +21,16 @@ BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& d
       allocator_(store, disk, host),
       server_(settings, disk, links),
       peers_(settings.shape.links()) {
-  for (const Controller& controller : settings.controllers) {
+  adopt();
+}
+
+void BlobService::adopt() {
+  for (const Controller& controller : settings_.controllers) {
     const auto kib_per_s = static_cast<int64_t>(controller.rate.bytes_per_s / KiB);
-    origins_[controller.source] = {routes_at(settings.shape, controller.node, settings.self),
-                                   RateLimit::per_second(kib_per_s, kib_per_s / kRateBurstsPerS)};
+    Origin& origin = origins_[controller.source];
+    if (origin.kib_per_s == kib_per_s) continue;
+    origin = {routes_at(settings_.shape, controller.node, settings_.self), kib_per_s,
+              RateLimit::per_second(kib_per_s, kib_per_s / kRateBurstsPerS)};
   }
 }
 

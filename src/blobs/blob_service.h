@@ -44,6 +44,9 @@ class BlobService final : public Service {
   BlobService(const Settings& settings, BlobStore& store, BlobDisk& disk, BlobHost& host,
               Links& links);
 
+  // The settings have a new version.
+  void adopt();
+
   FrameRange frames() const override { return Frames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
@@ -76,6 +79,7 @@ class BlobService final : public Service {
   };
   struct Origin {
     Routes routes;
+    int64_t kib_per_s = 0;
     RateLimit rate;  // in KiB
   };
 

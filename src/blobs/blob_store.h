@@ -103,6 +103,7 @@ class BlobStore {
   // Forgets what is no longer wanted. A step does so once a second.
   void sweep();
 
+  void set_max_state_bytes(uint64_t bytes) { limits_.max_state_bytes = bytes; }
   const BlobLimits& limits() const { return limits_; }
   const Blobs& blobs() const { return blobs_; }
   Blob* find(const BlobId& id);
@@ -127,7 +128,7 @@ class BlobStore {
   void trim_history();
   void save_floor(Source source);
 
-  const BlobLimits limits_;
+  BlobLimits limits_;
   BlobDisk& disk_;
   BlobHost& host_;
   Blobs blobs_;

@@ -41,11 +41,11 @@ Result<> Outbox::check_state_limit(uint64_t size, const Digest& slot) {
       bytes += id.ref.size;
   }
   for (const Outgoing& other : outgoing_) bytes += other.id.ref.size;
-  if (bytes <= store_.limits().max_state_bytes) return {};
+  if (bytes <= settings_.max_state_value_bytes) return {};
   return fail(
       "the large values of this controller's state would come to {} bytes, and "
-      "`max_state_value_bytes` is {}; delete or shorten some, or raise that limit on every node",
-      bytes, store_.limits().max_state_bytes);
+      "`max_state_value_bytes` is {}; delete or shorten some, or raise that limit in the manifest",
+      bytes, settings_.max_state_value_bytes);
 }
 
 std::shared_ptr<Outgoing> Outbox::begin(uint64_t size, std::optional<Digest> slot, bool must_settle,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -21,7 +22,7 @@ class Agenda {
   // One stream's line in the agenda.
   class Item {
    public:
-    explicit Item(Agenda& agenda) : agenda_(agenda) {}
+    Item(Agenda& agenda, uint32_t place) : agenda_(agenda), place_(place) {}
 
     Need need() const { return need_; }
     void ask(Need need) {
@@ -48,6 +49,7 @@ class Agenda {
 
     Agenda& agenda_;
     Time wake_at_ = Time::max();
+    const uint32_t place_;
     Need need_ = Need::kNothing;
     bool wants_tick_ = false;
     bool is_listed_ = false;
@@ -56,10 +58,14 @@ class Agenda {
   // How often the neighbours hear news that nobody is waiting for.
   static constexpr Duration kTick = 200ms;
 
-  Agenda(size_t streams, Time now) : items_(streams, Item(*this)), next_tick_(now) {}
+  explicit Agenda(Time now) : next_tick_(now) {}
   Agenda(const Agenda&) = delete;
 
-  Item& item(size_t place) { return items_[place]; }
+  // It adds an item for the place after the last. Items never move.
+  Item& item(size_t place) {
+    if (place == items_.size()) items_.emplace_back(*this, place);
+    return items_[place];
+  }
 
   // Calls `visit(place)` for each stream that has asked for a step.
   void for_each_asking(const auto& visit) const {
@@ -94,7 +100,7 @@ class Agenda {
   }
 
  private:
-  size_t place_of(const Item& item) const { return &item - items_.data(); }
+  static size_t place_of(const Item& item) { return item.place_; }
 
   void begin_tick(Time now) {
     next_tick_ = now + kTick;
@@ -104,7 +110,7 @@ class Agenda {
     }
   }
 
-  std::vector<Item> items_;
+  std::deque<Item> items_;
   std::vector<Item*> listed_;  // every item that has a need or a timer
   Time next_tick_;
   size_t first_ = 0;         // the place that goes first in the next run

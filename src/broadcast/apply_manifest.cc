@@ -1,7 +1,6 @@
 #include "broadcast/apply_manifest.h"
 
 #include <algorithm>
-#include <set>
 
 #include "torus/sentinels.h"
 
@@ -49,6 +48,7 @@ void follow_signing_key(Controller& controller, const ControllerRecord& record,
     present->last_version = version - 1;
   }
   if (!record.is_running()) return;
+  controller.terms_since = version;
   controller.keys.push_back(
       {.verifier = make_verifier(wanted), .public_key = wanted, .first_version = version});
 }
@@ -57,19 +57,7 @@ void follow_topics(Controller& controller, const ControllerRecord& record,
                    ManifestVersion version) {
   static const ControllerPolicy kNoRights;
   const ControllerPolicy& policy = controller.is_removed() ? kNoRights : record.policy;
-  if (controller.topics == policy.topics && controller.state_topics == policy.state_topics) return;
-  std::map<std::string, TopicChange> changes;
-  for (const auto& topic : controller.topics) changes[topic].before = TopicRight::kOrdered;
-  for (const auto& topic : controller.state_topics) changes[topic].before = TopicRight::kState;
-  for (const auto& topic : policy.topics) changes[topic].after = TopicRight::kOrdered;
-  for (const auto& topic : policy.state_topics) changes[topic].after = TopicRight::kState;
-  for (auto& [topic, change] : changes) {
-    change.version = version;
-    if (change.before != change.after && version > controller.first_version)
-      controller.topic_changes[topic].push_back(change);
-  }
-  controller.topics = policy.topics;
-  controller.state_topics = policy.state_topics;
+  controller.set_topics(version, policy.topics, policy.state_topics);
 }
 
 void follow_node_key(Controller& controller, const ControllerRecord& record, const Manifest* parent,
@@ -86,6 +74,7 @@ void follow_node_key(Controller& controller, const ControllerRecord& record, con
     controller.former_node_keys.push_back(
         {parent->version, std::exchange(controller.node_keys, {})});
   }
+  controller.terms_since = manifest.version;
   for (const NodeKeyBytes& key : keys)
     controller.node_keys.push_back(make_verifier(node_key_text(key)));
 }
@@ -153,6 +142,8 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   settings.epoch = manifest.topology.epoch;
   settings.fault_budget = manifest.topology.fault_budget;
   settings.site_bytes_per_s = manifest.site.site_bytes_per_s;
+  const bool has_new_limits = settings.max_state_keys != manifest.site.max_state_keys ||
+                              settings.max_state_value_bytes != manifest.site.max_state_value_bytes;
   settings.max_state_keys = manifest.site.max_state_keys;
   settings.max_state_value_bytes = manifest.site.max_state_value_bytes;
   settings.most_state_keys_ever = std::max(settings.most_state_keys_ever, settings.max_state_keys);
@@ -169,6 +160,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
         (record->is_running() && !controller.is_running())) {
       controller.restarted_at = version;
     }
+    if (has_new_limits) controller.terms_since = version;
     follow_policy(controller, *record, settings.epoch);
     follow_topics(controller, *record, version);
     follow_fences(controller, *record, version, make_verifier);

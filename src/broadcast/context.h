@@ -26,12 +26,18 @@ struct Context {
         coder(settings.coder()),
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
+    adopted.fill(kFirstManifest);
     reads.assign(ports.size(), ReadBudget(settings.replay_bytes, now));
     repeats.assign(ports.size(), RateLimit::per_second(kRepeatBytesPerS, kRepeatBurstBytes));
   }
 
   bool is_congested() const { return links.is_congested(now); }
   bool can_send(Port port) const { return links.has_room(port); }
+  // Whether the neighbour has begun its work on the stream at the same version as this node. Until
+  // then it would lose what it is sent, and what it sends belongs to work that has ended here.
+  bool shares(Port port, const Controller& controller) const {
+    return adopted[port.value] >= controller.restarted_at;
+  }
 
   // These four say whether some work may be done now. If not, a step follows when it may.
   bool has_come(Time time) {
@@ -52,7 +58,7 @@ struct Context {
     return entry;
   }
 
-  const Settings settings;
+  Settings settings;  // only Node::adopt() changes them
   Store& store;
   LinkScheduler links;
   const Quorum* quorum = nullptr;  // set before the first step
@@ -71,6 +77,8 @@ struct Context {
   } furthest_behind;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
+  // By port, the version of the manifest that both ends have said that they have adopted.
+  std::array<ManifestVersion, kMaxLinks> adopted;
   Bytes scratch;                  // for ErasureCoder::cut
   Time now;                       // of this step
   std::vector<ReadBudget> reads;  // by port, across connections

@@ -9,6 +9,7 @@ namespace {
 
 std::span<const TopicChange> changes_after(const Controller& controller, ManifestVersion version,
                                            std::string_view topic) {
+  if (version >= controller.topics_changed_at) return {};
   const auto found = controller.topic_changes.find(topic);
   if (found == controller.topic_changes.end()) return {};
   const std::vector<TopicChange>& all = found->second;
@@ -17,8 +18,30 @@ std::span<const TopicChange> changes_after(const Controller& controller, Manifes
 
 }  // namespace
 
+void Controller::set_topics(ManifestVersion version, const std::vector<std::string>& all,
+                            const std::vector<std::string>& kept) {
+  if (topics == all && state_topics == kept) return;
+  std::map<std::string, TopicChange> changes;
+  for (const std::string& topic : topics) changes[topic].before = TopicRight::kOrdered;
+  for (const std::string& topic : state_topics) changes[topic].before = TopicRight::kState;
+  for (const std::string& topic : all) changes[topic].after = TopicRight::kOrdered;
+  for (const std::string& topic : kept) changes[topic].after = TopicRight::kState;
+  for (auto& [topic, change] : changes) {
+    if (change.before == change.after || version == first_version) continue;
+    change.version = terms_since = topics_changed_at = version;
+    topic_changes[topic].push_back(change);
+  }
+  topics = all;
+  state_topics = kept;
+}
+
 bool Controller::may_publish(std::string_view topic) const {
   return std::ranges::find(topics, topic) != topics.end();
+}
+
+bool Controller::could_publish(std::string_view topic, ManifestVersion version) const {
+  const auto later = changes_after(*this, version, topic);
+  return later.empty() ? may_publish(topic) : later.front().before != TopicRight::kNone;
 }
 
 TopicRight Controller::right(std::string_view topic) const {
@@ -33,9 +56,8 @@ TopicRight Controller::right_under(ManifestVersion version, std::string_view top
 
 bool Controller::ever_had(std::string_view topic, ManifestVersion until) const {
   const auto all = changes_after(*this, ManifestVersion(), topic);
-  return (!all.empty() && all.front().version <= until) ||
-         right_under(until, topic) != TopicRight::kNone ||
-         std::ranges::count(retired_topics, topic, &RetiredTopic::topic) > 0;
+  return (!all.empty() && all.front().version <= until) || could_publish(topic, until) ||
+         had_before_manifest(topic, Seq());
 }
 
 // Before the manifest a stream could keep a topic that `state_topics` did not list.
@@ -50,32 +72,16 @@ std::optional<Seq> Controller::retired_after(std::string_view topic) const {
   return retired == retired_topics.end() ? std::nullopt : retired->last_seq;
 }
 
-bool Controller::could_publish(std::string_view topic, Seq seq) const {
-  return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
-           return old.topic == topic && seq <= old.last_seq.value_or(seq);
-         });
-}
-
-bool Controller::could_publish(const Entry& entry) const {
-  Seq seq = entry.header().first_seq;
-  for (const StoredMessage& message : entry.messages()) {
-    if (!could_publish(message.topic, seq)) return ended_epoch(entry).has_value();
-    ++seq;
-  }
-  return true;
+bool Controller::had_before_manifest(std::string_view topic, Seq seq) const {
+  return std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
+    return old.topic == topic && seq <= old.last_seq.value_or(seq);
+  });
 }
 
 bool Controller::has_ended(uint64_t epoch, const Entry* last) const {
   return last && ended_epoch(*last) == epoch &&
          last->header().first_seq > std::max(cancelled_end, earlier_epoch_end) &&
          generation_of(last->header().incarnation) == generation();
-}
-
-bool Controller::belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const {
-  const Header& header = entry.header();
-  if (earlier_epoch_end < next || header.next_seq() <= earlier_epoch_end) return false;
-  return ended_epoch(entry) != epoch - 1 || header.first_seq != earlier_epoch_end ||
-         generation_of(header.incarnation) < earlier_epoch_generation;
 }
 
 Generation Controller::generation() const {
@@ -98,52 +104,6 @@ bool Controller::is_void(const Entry& entry) const {
   }
   // planted: no-fence
   return generation_of(entry.header().incarnation) != owner;
-}
-
-bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
-  VerifiedSeal none;
-  return has_signed(entry, cluster, none);
-}
-
-bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                            const ReceivedMacs* macs) const {
-  if (is_void(entry)) return false;
-  const Digest& seal = entry.seal_digest();
-  const auto by_any_key = [&](auto vouches) {
-    Generation generation;
-    for (const ControllerKey& key : keys) {
-      if (key.starts_after) ++generation;
-      if (!key.verifier || generation != generation_of(entry.header().incarnation) ||
-          entry.header().last_seq() > key.last_seq || !vouches(key)) {
-        continue;
-      }
-      last.digest = seal;
-      last.verifier = key.verifier.get();
-      return true;
-    }
-    return false;
-  };
-  const auto is_known = [&](const ControllerKey& key) {
-    // planted: any-mac-is-good
-    const auto is_good = [&](const SealMac& mac) { return is_seal_mac(mac, *key.mac_key, seal); };
-    // planted: a-checked-seal-holds-for-every-key
-    return (last.verifier == key.verifier.get() && last.digest == seal) ||
-           (macs && key.mac_key && std::ranges::any_of(*macs, is_good));
-  };
-  // planted: a-checked-seal-covers-any-entry
-  if (by_any_key(is_known)) return entry.is_named_by_seal();
-  return by_any_key([&](const ControllerKey& key) {
-    ++last.signature_checks;
-    return entry.signed_by(cluster, *key.verifier);
-  });
-}
-
-bool Controller::has_countersigned(const Entry& entry, const ClusterId& cluster) const {
-  return std::ranges::any_of(keys, [&](const ControllerKey& key) {
-    return std::ranges::any_of(node_keys, [&](const auto& node_key) {
-      return entry.countersigned_by(cluster, *key.verifier, *node_key);
-    });
-  });
 }
 
 }  // namespace toruscast

@@ -44,17 +44,6 @@ struct RetiredTopic {
   std::optional<Seq> last_seq;  // none while the controller may still be sending
 };
 
-// A node's MAC of one seal, as each tree has brought it.
-constexpr size_t kMacTrees = 2;
-using ReceivedMacs = std::array<SealMac, kMacTrees>;
-
-// The last seal whose signature was found good, so that the rest of its stretch needs no check.
-struct VerifiedSeal {
-  Digest digest{};
-  const Verifier* verifier = nullptr;
-  uint64_t signature_checks = 0;  // so far, good or bad
-};
-
 // What countersigned a controller's entries, up to the version before it was replaced.
 struct FormerNodeKeys {
   ManifestVersion last_version;
@@ -83,45 +72,41 @@ struct Controller {
   std::vector<std::string> state_topics{};         // in the newest version
   // Since it was added, each by rising version.
   std::map<std::string, std::vector<TopicChange>, std::less<>> topic_changes{};
-  std::vector<FormerNodeKeys> former_node_keys{};
+  ManifestVersion topics_changed_at;               // the last of those versions, or 0
+  std::vector<FormerNodeKeys> former_node_keys{};  // by rising version
+  // The last version that changed its topics, its keys or the limits on its state. Its entries name
+  // this one, so that no node has to wait for a later version that does not concern them.
+  ManifestVersion terms_since = kFirstManifest;
   // The last version that added it, fenced it or let it run again. Every node begins its work on
   // the stream anew at that version, and two nodes speak of the stream only if both have got so
   // far.
   ManifestVersion restarted_at = kFirstManifest;
 
+  // Gives it the topics of a version, and records how they differ from those before.
+  void set_topics(ManifestVersion version, const std::vector<std::string>& all,
+                  const std::vector<std::string>& kept);
+
   bool is_running() const { return state == ControllerState::kRunning; }
   bool is_removed() const { return state == ControllerState::kRemoved; }
   bool may_publish(std::string_view topic) const;
+  bool could_publish(std::string_view topic, ManifestVersion version) const;
   TopicRight right(std::string_view topic) const;
   TopicRight right_under(ManifestVersion version, std::string_view topic) const;
   // Whether an entry of that version or an earlier one may have the topic.
   bool ever_had(std::string_view topic, ManifestVersion until) const;
   // Whether a later version has taken away the keys that the topic had under this one.
   bool has_dropped_state(std::string_view topic, ManifestVersion since) const;
-  // The topic's last seq, if it is retired and that is known.
+  // The topic's last seq, if it was retired before the manifest and that is known.
   std::optional<Seq> retired_after(std::string_view topic) const;
-  // Whether it may publish the topic, or the message at `seq` has it from before the manifest.
-  bool could_publish(std::string_view topic, Seq seq) const;
-  bool could_publish(const Entry& entry) const;  // each of its messages
+  // Whether a message at `seq` may have the topic from before the manifest.
+  bool had_before_manifest(std::string_view topic, Seq seq) const;
   // Whether `last` ends that epoch, so that no entry may follow it there. A revoked controller's
   // end does not bind its successor.
   bool has_ended(uint64_t epoch, const Entry* last) const;
-  // Whether the entry takes the seq of the receipt, or leaves it out, and is not the end that the
-  // receipt stands for. `next` is the seq after the entry before it.
-  bool belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const;
   Generation generation() const;
   Index fence() const;  // the last entry of the earlier generations, or 0
   // Whether the entry is of another generation than its index, or a rival of a fence.
   bool is_void(const Entry& entry) const;
-  bool has_signed(const Entry& entry, const ClusterId& cluster) const;
-  // The same, but it consults and updates `last`, and takes a good MAC in place of the signature.
-  // Whether the key may sign this entry is still judged each time, since a key's term can end
-  // inside a stretch.
-  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                  const ReceivedMacs* macs = nullptr) const;
-  // Whether the controller itself sealed this entry, and so the chain before it, and no thief of
-  // its signing key. Demand this of an entry that neither a majority nor its own link has brought.
-  bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;
 };
 
 }  // namespace toruscast

@@ -21,6 +21,8 @@ RateLimit allowance_of(const Controller& controller) {
 LagBalancer::LagBalancer(Context& context, const Controller& controller)
     : context_(context), controller_(controller), allowance_(allowance_of(controller)) {}
 
+void LagBalancer::adopt() { allowance_ = allowance_of(controller_); }
+
 void LagBalancer::track(Index next, Index head) {
   next_ = next;
   head_ = head;

@@ -15,6 +15,9 @@ class LagBalancer {
  public:
   LagBalancer(Context& context, const Controller& controller);
 
+  // The controller's guaranteed rate may have changed.
+  void adopt();
+
   // At each step. `head` is the newest entry that the stream is known to have.
   void track(Index next, Index head);
   // `is_outpaced` says that this node, and not the stream, is what is slow.

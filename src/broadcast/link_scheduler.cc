@@ -75,6 +75,10 @@ void LinkScheduler::wake(Flow& flow) {
   }
 }
 
+void LinkScheduler::forget(const Flow& flow) {
+  for (Link& link : state_) std::erase(link.waiting, &flow);
+}
+
 void LinkScheduler::collect_credit(Time now) {
   if (now > last_step_)
     step_gap_ = std::clamp(now - std::exchange(last_step_, now), step_gap_ / 2, kLongestStepGap);

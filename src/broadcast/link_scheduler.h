@@ -15,6 +15,7 @@ namespace toruscast {
 class Flow {
  public:
   explicit Flow(uint32_t weight) : weight_(weight) {}
+  void set_weight(uint32_t weight) { weight_ = weight; }
 
   // A quick test, which may say yes although send_next() will find a reason to wait.
   virtual bool has_next(Port port) const = 0;
@@ -34,7 +35,7 @@ class Flow {
     bool is_waiting = false;
   };
 
-  const uint32_t weight_;
+  uint32_t weight_;
   std::array<Account, kMaxLinks> accounts_;  // by port
 };
 
@@ -57,6 +58,8 @@ class LinkScheduler final : public Links {
 
   // The flow may have something to send. It must outlive the scheduler's use.
   void wake(Flow& flow);
+  // Ends that use.
+  void forget(const Flow& flow);
   // Counts the credit that has come back. Call it at the start of a step.
   void collect_credit(Time now);
   // Sends from the flows while there is credit. `figures` goes into the pings that serve as marks.

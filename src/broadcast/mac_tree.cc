@@ -29,7 +29,7 @@ MacTree::MacTree(Context& context, const Controller& controller, const Relay& re
       source_(controller.source),
       links_{links_at(context.settings, controller.node, AxisOrder::kForward),
              links_at(context.settings, controller.node, AxisOrder::kReversed)} {
-  if (controller.node == context.settings.self && context.settings.mac_keys)
+  if (controller.node == context.settings.self)
     places_ = places_in_first_tree(context.settings.shape, controller.node);
 }
 

@@ -22,14 +22,17 @@ const Controller* Settings::controller(Source source) const {
 }
 
 const Controller* Settings::controller_at(NodeId node) const {
-  const auto found =
-      std::ranges::find(controllers.rbegin(), controllers.rend(), node, &Controller::node);
-  return found == controllers.rend() ? nullptr : &*found;
+  const auto found = std::ranges::find_if(controllers, [node](const Controller& each) {
+    return each.node == node && !each.is_removed();
+  });
+  return found == controllers.end() ? nullptr : &*found;
 }
 
-const Controller* Settings::own_controller() const {
-  const Controller* own = controller_at(self);
-  return own && !own->is_removed() ? own : nullptr;
+const Controller* Settings::own_controller() const { return controller_at(self); }
+
+const Controller* Settings::running_controller() const {
+  const Controller* own = own_controller();
+  return own && own->is_running() ? own : nullptr;
 }
 
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.

@@ -80,10 +80,12 @@ struct Settings {
 
   // Null if no version so far has that source.
   const Controller* controller(Source source) const;
-  // The one that was added last on that node, or null. Any earlier one there has been removed.
+  // Null unless that node has a controller that has not been removed.
   const Controller* controller_at(NodeId node) const;
   // Null unless this node is a controller that has not been removed.
   const Controller* own_controller() const;
+  // The same, but null also while it is revoked.
+  const Controller* running_controller() const;
   ErasureCoder coder() const;
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.

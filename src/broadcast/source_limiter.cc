@@ -6,10 +6,15 @@
 namespace toruscast {
 
 SourceLimiter::SourceLimiter(SourceRate rate, double share, Duration burst)
-    : bytes_per_s_(share * rate.bytes_per_s),
-      entries_per_s_(share * rate.entries_per_s),
-      full_entries_per_s_(share * rate.full_entries_per_s()),
-      burst_(burst) {}
+    : share_(share), burst_(burst) {
+  set_rate(rate);
+}
+
+void SourceLimiter::set_rate(SourceRate rate) {
+  bytes_per_s_ = share_ * rate.bytes_per_s;
+  entries_per_s_ = share_ * rate.entries_per_s;
+  full_entries_per_s_ = share_ * rate.full_entries_per_s();
+}
 
 void SourceLimiter::charge(size_t bytes, Time now) {
   charge_bytes(bytes, now);

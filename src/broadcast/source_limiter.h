@@ -21,6 +21,9 @@ class SourceLimiter {
     return {rate, kOwnShare, SourceRate::kBurst / 2};
   }
 
+  // The debt stays.
+  void set_rate(SourceRate rate);
+
   // For one entry of this size.
   void charge(size_t bytes, Time now);
   // For more bytes of an entry that has been charged.
@@ -32,9 +35,10 @@ class SourceLimiter {
   SourceLimiter(SourceRate rate, double share, Duration burst);
   void add_debt(Time& paid_at, double cost_s, double largest_cost_s, Time now) const;
 
-  double bytes_per_s_;
-  double entries_per_s_;
-  double full_entries_per_s_;
+  double bytes_per_s_ = 0;
+  double entries_per_s_ = 0;
+  double full_entries_per_s_ = 0;
+  double share_;
   Duration burst_;
   size_t last_entry_bytes_ = 0;
   Time bytes_paid_at_ = Time::min();

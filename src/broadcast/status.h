@@ -90,8 +90,7 @@ struct SourceStatus {
   bool on_spares = false;         // spare trees have lately decided its entries
 
   Seq resume_after;  // it must deliver this far, whatever the sentinels of this epoch say
-  // The trees agree on an entry with a topic that this node's config does not give the source.
-  bool has_unknown_topic = false;
+  ManifestVersion manifest = kFirstManifest;  // of the last entry
 
   // `state` follows from this, unless the node is the source's controller and cannot publish.
   Verdict verdict = Verdict::kReady;
@@ -138,8 +137,6 @@ struct Status {
   Duration manifest_age{};
   // Set if that is too long ago, and more sentinels than may lie have this version instead.
   std::optional<ManifestVersion> lacked_manifest;
-  // Of which some source has state, or may have, although this node's config does not give it them.
-  std::vector<std::string> foreign_topics;
 
   const SourceStatus& of(Source source) const;  // which is among `sources`
   // Of equally bad states, the first reason stays.

@@ -12,10 +12,12 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       agenda_(agenda),
       controller_(controller),
       source_(controller.source),
+      restarted_at_(controller.restarted_at),
       own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
+      validator_(context.settings, controller),
       lag_balancer_(context, controller),
       pull_server_(context, source()),
       heads_(context.settings),
@@ -25,6 +27,13 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
+  stir();
+}
+
+void Stream::adopt() {
+  set_weight(controller_.weight);
+  limiter_.set_rate(controller_.rate);
+  lag_balancer_.adopt();
   stir();
 }
 
@@ -156,7 +165,7 @@ bool Stream::send_next(Port port) {
 }
 
 EntryPtr Stream::decide() {
-  yields_ = waits_for_disk_ = false;
+  yields_ = waits_for_disk_ = waits_for_manifest_ = false;
   if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) return nullptr;
@@ -182,14 +191,14 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
   const EntryPtr pulled = puller_.next_entry();
   const EntryPtr entry = family.majority_entry(pulled ? pulled : staged_next());
   if (!entry) return nullptr;
-  if (const Result<> checked = check(*entry); !checked) {
-    objection_ = checked.error();
+  if (const Validity validity = check(*entry); validity != Validity::kValid) {
+    objection_ = describe(validity);
+    waits_for_manifest_ = validity == Validity::kUnknownVersion;
     // What a revoked controller left in the trees is no news, and its successor replaces it.
     const bool is_left_over = next() > controller_.fence() &&
                               generation_of(entry->header().incarnation) < controller_.generation();
-    if (is_left_over) return nullptr;
-    if (previous_ && !entry->follows(previous_.get()) &&
-        controller_.has_signed(*entry, context_.settings.cluster)) {
+    if (waits_for_manifest_ || is_left_over) return nullptr;
+    if (previous_ && validity == Validity::kDoesNotFollow && validator_.is_signed(*entry)) {
       of_another_history_ = {&family, entry->digest()};
     }
     alarm_ = fmt::format("a majority of the trees agreed on entry {}, but {}", next(), objection_);
@@ -205,31 +214,12 @@ bool Stream::is_contradicted() const {
   return majority && majority->digest == of_another_history_->second;
 }
 
-// Checks the hash chain, the topics and the signature. Within the fault budget, and with an honest
-// controller, a majority already implies all three.
-Result<> Stream::check(const Entry& entry) {
-  if (entry.source() != source() || entry.index() != next() ||
-      !(is_after_gap() ? !is_past_fence() : entry.follows(previous_.get()))) {
-    return fail("it does not continue the stream");
-  }
-  if (!controller_.could_publish(entry)) return fail("{}", kForeignTopic);
-  const uint64_t epoch = context_.settings.epoch;
-  if (controller_.has_ended(epoch, previous_.get())) return fail("it follows the epoch's end");
-  const Seq next_seq = is_after_gap() ? entry.header().first_seq : seq_after(previous_.get());
-  if (controller_.belies_receipt(epoch, next_seq, entry)) {
-    return fail("it reaches the seq of the `receipt`, and does not end the earlier epoch");
-  }
-  if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
-  const auto is_signed = [this](const Entry& each) {
-    return controller_.has_signed(each, context_.settings.cluster, verified_,
-                                  &macs_.mac_for(each.index()));
-  };
+Validity Stream::check(const Entry& entry) {
+  if (entry.index() != next() || (is_after_gap() && is_past_fence()))
+    return Validity::kDoesNotFollow;
   const Entry& newest = puller_.newest_to_vouch_for(entry);
-  // planted: no-signature-check
-  if (!is_signed(newest) && (&newest == &entry || !is_signed(entry))) {
-    return fail("it lacks the controller's signature");
-  }
-  return {};
+  return validator_.check_next({entry, &macs_.mac_for(entry.index())}, previous_.get(),
+                               {newest, &macs_.mac_for(newest.index())});
 }
 
 void Stream::accept(const EntryPtr& entry, Family by) {
@@ -310,6 +300,12 @@ void Stream::close_window() {
   window_open_ = false;
   for (Port port : context_.ports) own_.set_open(port, false);
   close_spares();
+}
+
+void Stream::open_window() {
+  window_open_ = true;
+  for (Port port : context_.ports) own_.set_open(port, true);
+  stir();
 }
 
 void Stream::close_spares() {

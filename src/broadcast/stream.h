@@ -3,6 +3,7 @@
 
 #include "broadcast/agenda.h"
 #include "broadcast/backfill.h"
+#include "broadcast/entry_validator.h"
 #include "broadcast/gap_policy.h"
 #include "broadcast/head_tracker.h"
 #include "broadcast/lag_balancer.h"
@@ -21,6 +22,7 @@ class Stream final : public Flow {
  public:
   Stream(Context& context, const Controller& controller, Agenda::Item& agenda);
   Stream(const Stream&) = delete;
+  ~Stream() { context_.links.forget(*this); }
 
   const Controller& controller() const { return controller_; }
   Source source() const { return source_; }
@@ -39,6 +41,11 @@ class Stream final : public Flow {
   MacTree& macs() { return macs_; }
   Relay& relay() { return own_.relay(); }
   TreeFamily& own_trees() { return own_; }
+
+  // The settings have a new version, which does not begin this stream anew.
+  void adopt();
+  // Whether that neighbour and this node speak of the stream. See Context::shares().
+  bool is_shared_with(Port port) const { return context_.adopted[port.value] >= restarted_at_; }
 
   void link_down(Port port);
   void receive(Port port, const Copy& copy);
@@ -66,6 +73,8 @@ class Stream final : public Flow {
   void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.
   void close_window();
+  // It does again once it has stepped down, since its neighbours may finish its last entries.
+  void open_window();
   // Frees what the spares hold. They open again once an entry is overdue.
   void close_spares();
 
@@ -104,16 +113,13 @@ class Stream final : public Flow {
   size_t spare_bytes() const { return spares_.tally_bytes(); }
 
  private:
-  static constexpr std::string_view kForeignTopic =
-      "it has a topic that the controller may not publish";
-
   bool is_own() const { return controller_.node == context_.settings.self; }
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
   void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
   void prefetch() const;
   EntryPtr decide_by(TreeFamily& family);
-  Result<> check(const Entry& entry);
+  Validity check(const Entry& entry);
   EntryPtr staged_next() const;
   void compare_with_staged(const Entry& decided);
   void follow_store();
@@ -146,11 +152,12 @@ class Stream final : public Flow {
   Agenda::Item& agenda_;
   const Controller& controller_;
   const Source source_;
+  const ManifestVersion restarted_at_;
   TreeFamily own_;
   SpareTrees spares_;
   SourceLimiter limiter_;
   EntryPtr previous_;
-  VerifiedSeal verified_;
+  EntryValidator validator_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
 
   bool window_open_ = true;
@@ -172,7 +179,8 @@ class Stream final : public Flow {
   Index long_committed_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind
-  bool waits_for_disk_ = false;  // the same, because its share of the log's backlog is full
+  bool waits_for_disk_ = false;      // the same, because its share of the log's backlog is full
+  bool waits_for_manifest_ = false;  // the same, because the entry names a later version
   LagBalancer lag_balancer_;
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;

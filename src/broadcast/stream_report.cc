@@ -31,7 +31,8 @@ void Stream::report(Time now, bool tick) {
   const bool is_held_up = yields_ || waits_for_disk_;  // then decide() has not looked
   if (is_held_up) ask_for_step();
   if (window_open_) {
-    agenda_.wake_by(spares_.open_lanes(is_held_up || (!kept_up_ && puller_.awaits_bytes()), now));
+    agenda_.wake_by(spares_.open_lanes(
+        is_held_up || waits_for_manifest_ || (!kept_up_ && puller_.awaits_bytes()), now));
   }
   agenda_.wake_by(review_at_);
   if (!tick || committed_ >= next()) agenda_.ask_for_tick();
@@ -42,7 +43,7 @@ void Stream::report(Time now, bool tick) {
     return;
   }
   for (Port port : context_.ports) {
-    if (!context_.port_status[port.value].up) continue;
+    if (!context_.port_status[port.value].up || !is_shared_with(port)) continue;
     report_windows(port, tick);
     if (in_full) report_range(port, tick);
   }

@@ -28,12 +28,12 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .alarm = alarm_,
       .port = source_port(),
       .forgot = source_port() && context_.store.acceptor_state(source()).forgot,
-      .signature_checks = verified_.signature_checks,
+      .signature_checks = validator_.signature_checks(),
       .late_macs = macs_.late(),
       .last_mac = macs_.last(),
       .on_spares = window_open_ && spares_.have_decided_lately(now),
       .resume_after = window_open_ ? controller_.resume_after : Seq(),
-      .has_unknown_topic = objection_ == kForeignTopic,
+      .manifest = newest ? newest->header().manifest : kFirstManifest,
   };
   stats_.fill_in(status, now);
   return status;

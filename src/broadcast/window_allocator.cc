@@ -14,6 +14,16 @@ WindowAllocator::WindowAllocator(size_t sources, size_t least_bytes, size_t tota
       total_bytes_(total_bytes),
       pool_bytes_(total_bytes - std::min(total_bytes, sources * least_bytes)) {}
 
+void WindowAllocator::grow(size_t sources, size_t least_bytes) {
+  shares_.resize(sources, Share{least_bytes});
+  least_bytes_ = least_bytes;
+  free_bytes_ = pool_bytes_ = total_bytes_ - std::min(total_bytes_, sources * least_bytes);
+  for (Share& share : shares_) {
+    share.bytes = std::clamp(share.bytes, least_bytes, least_bytes + free_bytes_);
+    free_bytes_ -= share.bytes - least_bytes;
+  }
+}
+
 bool WindowAllocator::note(size_t source, size_t decided_bytes) {
   shares_[source].recent_bytes += decided_bytes;
   if ((decided_bytes_ += decided_bytes) < least_bytes_) return false;

@@ -14,6 +14,9 @@ class WindowAllocator {
   // The shares never add up to more than `total_bytes`.
   WindowAllocator(size_t sources, size_t least_bytes, size_t total_bytes);
 
+  // Makes room for more sources. A busy one keeps as much of its share as still fits.
+  void grow(size_t sources, size_t least_bytes);
+
   size_t bytes(size_t source) const { return shares_[source].bytes; }
   // The source has decided this much more, as one lane counts it. True if any share has changed.
   bool note(size_t source, size_t decided_bytes);
@@ -25,9 +28,9 @@ class WindowAllocator {
   };
 
   std::vector<Share> shares_;
-  const size_t least_bytes_;
+  size_t least_bytes_;
   const size_t total_bytes_;
-  const size_t pool_bytes_;  // beyond the least shares
+  size_t pool_bytes_;  // beyond the least shares
   size_t free_bytes_ = pool_bytes_;
   size_t decided_bytes_ = 0;   // since the last division
   bool one_is_short_ = false;  // a source got far less than its due at the last division

@@ -13,8 +13,26 @@ using enum Place::Begin;
 void ApplyPlan::renew(reply::Streams description, bool is_same_daemon) {
   description_ = std::move(description);
   if (!is_same_daemon) ends_.clear();
-  for (const StreamDescription& each : streams()) cursor_.places.try_emplace(each.source);
+  const Place of_new_source = awaits_the_present() ? Place{.begin = kFromNow} : Place();
+  for (const StreamDescription& each : streams())
+    cursor_.places.try_emplace(each.source, of_new_source);
   for (const std::string& topic : options_.topics) update_exclusive(topic);
+}
+
+// Until some stream is ready, the node may be on an old manifest, as after a reimage. The sources
+// that it then comes to know are not new, and their orders may have run before.
+bool ApplyPlan::awaits_the_present() const {
+  const auto any_is = [this](Place::Begin begin) {
+    return std::ranges::any_of(streams(), [&](const StreamDescription& each) {
+      const auto place = cursor_.places.find(each.source);
+      return each.is_configured && place != cursor_.places.end() && place->second.begin == begin;
+    });
+  };
+  return any_is(kFromNow) && !any_is(kBegun);
+}
+
+bool ApplyPlan::knows(Source source) const {
+  return std::ranges::count(streams(), source, &StreamDescription::source) > 0;
 }
 
 const StreamDescription& ApplyPlan::stream(Source source) const {
@@ -177,10 +195,6 @@ bool ApplyPlan::is_undecided(const StreamDescription& stream, const std::string&
          (after == Seq() || stream.delivered < after);
 }
 
-bool ApplyPlan::has_unknown_publisher(const std::string& topic) const {
-  return !options_.source && std::ranges::count(description_.foreign_topics, topic) > 0;
-}
-
 bool ApplyPlan::sends_orders(const StreamDescription& stream, const std::string& topic) const {
   return role(stream, topic).kind == kOrdered && !is_ending(stream, topic);
 }
@@ -202,13 +216,15 @@ Result<> check_topics(const std::vector<std::string>& topics, const reply::Strea
   }
   if (unknown.empty()) return {};
   const std::string complaint = fmt::format(
-      "no controller in this node's config has the topic {}; give one --topic for each of those "
+      "no controller in the manifest has the topic {}; give one --topic for each of those "
       "that you want, out of: {}",
       fmt::join(unknown, " or "),
       printable(fmt::format("{}", fmt::join(description.configured_topics, ", "))));
-  // A node whose config is old will have the topic once that is mended.
-  if (unknown.size() == topics.size() && description.foreign_topics.empty())
-    return fail("{}", complaint);
+  // A node that is not ready may have yet to get the version that adds the topic.
+  const bool is_current = std::ranges::any_of(
+      description.streams,
+      [](const StreamDescription& each) { return each.is_configured && each.is_ready; });
+  if (unknown.size() == topics.size() && is_current) return fail("{}", complaint);
   warn(complaint);
   return {};
 }

@@ -18,6 +18,7 @@ class ApplyPlan {
   // Takes the node's answer to DescribeTopics. `is_same_daemon` as gave the last one.
   void renew(reply::Streams description, bool is_same_daemon);
   const std::vector<StreamDescription>& streams() const { return description_.streams; }
+  bool knows(Source source) const;
   const StreamDescription& stream(Source source) const;
   // With --source, that of another controller is kNone once its last orders are over.
   const TopicRole& role(const StreamDescription& stream, const std::string& topic) const;
@@ -42,8 +43,6 @@ class ApplyPlan {
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;
-  // Whether a source may have keys of the topic, although the node's config does not say so.
-  bool has_unknown_publisher(const std::string& topic) const;
   // Whether new orders on the topic are still to be expected of the source.
   bool sends_orders(const StreamDescription& stream, const std::string& topic) const;
   // Whether orders from before a topic became state, or was retired, have yet to finish. The
@@ -54,6 +53,7 @@ class ApplyPlan {
   bool is_excluded(Source source) const {
     return options_.source && *options_.source != source.value;
   }
+  bool awaits_the_present() const;
   const StreamDescription* chosen() const;
   bool chosen_keeps(const std::string& topic) const;
   bool is_state_anywhere(const std::string& topic) const;

@@ -182,6 +182,7 @@ std::optional<Seq> OrderReader::first_to_run_again(Source source, Seq from) cons
 
 Result<> OrderReader::read() {
   std::set<std::pair<std::string, Source>> changed;
+  bool has_new_source = false;
   Result<> outcome;
   has_more_ = true;
   for (size_t count = 0; count < kRepliesInBatch && outcome && !queue_.is_full(); ++count) {
@@ -197,6 +198,7 @@ Result<> OrderReader::read() {
       if (followed_.contains(gap->source)) outcome = take_gap(*gap);
     } else {
       const auto frame = client::expect<reply::Delivery>(connection_, *reply);
+      has_new_source |= !plan_.knows(frame.source);
       // State is only a prompt to look at the node's table.
       if ((frame.flags.value & reply::Delivery::kState) != 0) {
         changed.emplace(frame.message.topic, frame.source);
@@ -208,6 +210,7 @@ Result<> OrderReader::read() {
   report_earlier_epochs();
   if (has_unchecked_order_) check_version();
   TRY(outcome);
+  if (has_new_source) return refresh();
   for (const auto& [topic, source] : changed) {
     if (options_.source.value_or(source.value) != source.value) continue;
     // The source may have begun to keep the topic since the plan was made.

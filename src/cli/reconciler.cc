@@ -54,10 +54,6 @@ void Reconciler::refresh(std::optional<Source> only) {
     for (const Digest& slot : std::exchange(overwritten_[source], {})) note_change(slot);
   }
   knows_every_source_ |= all_listed;
-  if (!listed_.empty() && plan_.has_unknown_publisher(topic_)) {
-    knows_every_source_ = false;
-    report_waiting("this node's config is old, and may hide a rival; see its status");
-  }
 }
 
 void Reconciler::note_order(Source source, std::string_view key) {

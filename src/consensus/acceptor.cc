@@ -242,14 +242,12 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
 bool Acceptor::check_proposal(const Entry& entry) {
   // planted: acceptors-check-no-signature
   if (leader_->is_refused) return false;
-  const Controller& controller = stream_.controller();
-  const bool is_signed = controller.has_signed(entry, context_.settings.cluster, verified_);
-  if (is_signed && controller.could_publish(entry)) return true;
+  const Validity validity = validator_.check(entry);
+  if (validity == Validity::kValid) return true;
+  if (validity == Validity::kUnknownVersion) return false;
   leader_->is_refused = true;
-  stream_.raise_alarm(fmt::format("the controller proposed entry {}, but it {}", entry.index(),
-                                  is_signed
-                                      ? "has a topic that the controller may not publish"
-                                      : "lacks the signature of a key that this node accepts"));
+  stream_.raise_alarm(
+      fmt::format("the controller proposed entry {}, but {}", entry.index(), describe(validity)));
   return false;
 }
 

@@ -140,7 +140,7 @@ class Acceptor {
   Time poll_at_;  // when the poll next has a peer to ask
   RateLimit requests_;
   RateLimit queries_;
-  VerifiedSeal verified_;
+  EntryValidator validator_{context_.settings, stream_.controller()};
   Candidate candidate_;
   std::optional<Leader> leader_;
 };

@@ -335,14 +335,11 @@ void CatchUp::receive(const Fetched& fetched) {
   if (!entry) return;
   const bool is_new = entry->id() == transfer_->chain.wanted();
   if (!is_new && transfer_->chain.lowest()) return;
-  const Controller& controller = stream_.controller();
-  if (entry->source() == stream_.source() && entry->counted_size() <= kMaxEntryBytes &&
-      (!is_new || transfer_->chain.bytes() + entry->bytes().size() <= kMaxProposedBytes) &&
-      entry->header().incarnation <= log_.promised() && !controller.is_void(*entry) &&
-      controller.could_publish(*entry) &&
-      controller.has_signed(*entry, context_.settings.cluster, verified_) &&
-      (!transfer_->chain.empty() ||
-       controller.has_countersigned(*entry, context_.settings.cluster))) {
+  const Validity validity =
+      transfer_->chain.empty() ? validator_.check_tip(*entry) : validator_.check(*entry);
+  if (validity == Validity::kUnknownVersion) return;
+  if (validity == Validity::kValid && entry->header().incarnation <= log_.promised() &&
+      (!is_new || transfer_->chain.bytes() + entry->bytes().size() <= kMaxProposedBytes)) {
     add_to_transfer(std::move(entry));
   } else {
     has_refused_entry_ = true;
@@ -411,9 +408,8 @@ std::string CatchUp::obstacle() const {
   const std::string or_force = could_be_forced ? ", or see " + force_advice(stream_.source()) : "";
   if (has_refused_entry_) {
     return fmt::format(
-        "{}. They hold an entry that it cannot verify, or whose topic its config forbids. If that "
-        "controller's node key has just been replaced, list the old public key in its "
-        "`former_node_keys` until it is ready{}",
+        "{}. They hold an entry that is not valid under the version of the manifest that it "
+        "names{}",
         subject, or_force);
   }
   if (is_quorum(poll_.answers(), [](const Answer&) { return true; })) {

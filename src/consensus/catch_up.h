@@ -81,7 +81,7 @@ class CatchUp {
   // Its own lock has kept it from taking over a peer's. Only a leader can release that.
   bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
-  VerifiedSeal verified_;
+  EntryValidator validator_{context_.settings, stream_.controller()};
 };
 
 }  // namespace toruscast

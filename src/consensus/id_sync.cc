@@ -6,6 +6,7 @@ namespace toruscast {
 
 IdSync::IdSync(Context& context, const Controller& controller)
     : context_(context),
+      controller_(controller),
       source_(controller.source),
       history_(context.store.id_history(source_)),
       ports_(context.ports) {
@@ -33,7 +34,8 @@ void IdSync::step() {
   const auto missing = history_.missing();
   for (Port port : ports_) {
     Peer& peer = peers_[port.value];
-    if (missing && peer.asked_for != missing && context_.can_send(port)) {
+    if (missing && peer.asked_for != missing && context_.can_send(port) &&
+        context_.shares(port, controller_)) {
       context_.links.send(port, IdsWanted{source_, missing->number, missing->digest});
       peer.asked_for = missing;
     }

@@ -28,6 +28,7 @@ class IdSync {
   void answer(Port port, uint64_t last);
 
   Context& context_;
+  const Controller& controller_;
   Source source_;
   IdHistory& history_;
   std::vector<Port> ports_;  // that lead to the other holders

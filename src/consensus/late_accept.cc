@@ -27,13 +27,9 @@ bool LateAccept::receive(const Fetched& fetched) {
 // It makes the checks that a proposal gets, and gives the chain up if one fails.
 bool LateAccept::add(EntryPtr entry) {
   const size_t bytes = chain_.bytes() + entry->bytes().size();
-  const Controller& controller = stream_.controller();
-  const ClusterId& cluster = context_.settings.cluster;
-  if (entry->source() != stream_.source() || entry->counted_size() > kMaxEntryBytes ||
-      bytes > kMaxProposedBytes || !controller.could_publish(*entry) ||
-      (chain_.empty() &&
-       !(may_vouch_for(*entry) && controller.has_countersigned(*entry, cluster))) ||
-      !controller.has_signed(*entry, cluster, verified_)) {
+  if (bytes > kMaxProposedBytes || (chain_.empty() && !may_vouch_for(*entry)) ||
+      (chain_.empty() ? validator_.check_tip(*entry) : validator_.check(*entry)) !=
+          Validity::kValid) {
     give_up();
     return false;
   }

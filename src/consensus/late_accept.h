@@ -36,7 +36,7 @@ class LateAccept {
 
   ChainWalk chain_;
   Time moved_at_;
-  VerifiedSeal verified_;
+  EntryValidator validator_{context_.settings, stream_.controller()};
 };
 
 }  // namespace toruscast

@@ -35,6 +35,25 @@ Proposer::Proposer(Context& context, Stream& stream, Time now)
       ids_(context.store.id_history(stream.source()), context.settings.nonce,
            stream.controller().earlier_epoch_end) {}
 
+Proposer::~Proposer() {
+  if (replicator_) context_.links.forget(*replicator_);
+}
+
+void Proposer::adopt() {
+  if (!replicator_) return;
+  replicator_->set_weight(stream_.controller().weight);
+  const Settings& settings = context_.settings;
+  if (!settings.signer || end_of_epoch_) return;
+  const ManifestVersion version =
+      std::max(batch_.header.manifest, stream_.controller().terms_since);
+  seal_keys_[version] = {settings.signer, settings.mac_keys};
+  if (batch_.header.manifest == version) return;
+  if (batch_.header.count > 0) close_batch();
+  const ManifestVersion before = std::exchange(batch_.header.manifest, version);
+  if (stamper_) stamper_->adopt(batch_.header, before);
+  owes_entry_ = true;
+}
+
 void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
@@ -52,7 +71,9 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                       message.publish_id.empty() &&
                       message.key == std::to_string(context_.settings.epoch);
   if (const auto end = end_of_epoch(); end && is_end) return *end;
-  if (!is_end && !stream_.controller().may_publish(message.topic)) {
+  // A change of the manifest may be what ends a flood, so it does not wait for one.
+  const bool is_change = message.topic == kManifestTopic;
+  if (!is_end && !is_change && !stream_.controller().may_publish(message.topic)) {
     if (const auto earlier = first_try(message); !earlier || *earlier)
       return earlier.map([](auto seq) { return *seq; });
     return refuse(Refusal::kInvalid,
@@ -64,13 +85,13 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto earlier = ids_.find(message, seq);
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
-  if (admission_ && !admission_->may_admit()) {
+  if (!is_change && admission_ && !admission_->may_admit()) {
     batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
   }
   // A storm shows on these links long before the roll call tells of it. Meanwhile the nodes would
   // go on taking its shards, in the same queues as those of the other sources.
-  if (context_.links.is_backed_up(*replicator_) &&
+  if (!is_change && context_.links.is_backed_up(*replicator_) &&
       unsealed_bytes_ + total_bytes(proposed_) > kMostBytesBehindFullLinks) {
     batch_.header.marks |= Header::kBacklogged;
     if (admission_) admission_->note_no_room();
@@ -185,12 +206,14 @@ void Proposer::close_batch(const BlobOffers* offers) {
   stream_.charge_entry(std::exchange(batch_counted_size_, 0) + stamp_bytes);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
+  owes_entry_ = false;
   const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
   batch_ = {{.source = closed.source,
              .index = closed.index + 1,
              .incarnation = closed.incarnation,
              .first_seq = closed.next_seq(),
-             .ids = ids_after_batch_}};
+             .ids = ids_after_batch_,
+             .manifest = closed.manifest}};
 }
 
 // A controller that is held back admits its messages one by one, and each entry costs a full link
@@ -210,12 +233,16 @@ std::unique_ptr<SealJob> Proposer::begin_seal() {
   if (!can_begin_seal()) return nullptr;
   if (can_close_batch()) close_batch();
   std::vector<Draft> stretch;
+  const ManifestVersion version = drafts_.front().header.manifest;
+  seal_keys_.erase(seal_keys_.begin(), seal_keys_.find(version));
   for (; !drafts_.empty() && stretch.size() < kMaxStretchEntries; drafts_.pop_front()) {
+    if (drafts_.front().header.manifest != version) break;
     stretch.push_back(std::move(drafts_.front()));
   }
   stretch.front().header.previous = last_sealed_;
   sealing_entries_ = stretch.size();
-  return std::make_unique<SealJob>(std::move(stretch), context_.settings);
+  return std::make_unique<SealJob>(std::move(stretch), context_.settings.cluster,
+                                   seal_keys_.at(version));
 }
 
 void Proposer::finish_seal(const SealJob& job) {
@@ -234,6 +261,7 @@ void Proposer::finish_seal(const SealJob& job) {
 Time Proposer::step(Time now) {
   if (recovery_) {
     while (stream_.decide()) continue;
+    if (obstacle_to_sealing()) return Time::max();
     auto outcome = recovery_->step(now);
     if (!outcome) return recovery_->wake_at();
     recovery_.reset();
@@ -241,7 +269,7 @@ Time Proposer::step(Time now) {
   }
   commit();
   check_.follow(closing_, batch_.header.index - 1);
-  if (resume_stamper()) close_batch();
+  if (resume_stamper() || (owes_entry_ && has_room_for(0))) close_batch();
   replicator_->step();
   return can_begin_seal() ? now : Time::max();
 }
@@ -262,10 +290,12 @@ void Proposer::lead(Recovery::Outcome outcome) {
   for (const auto& link : outcome.tail.links()) stream_.charge(*link.entry);
   // planted: reused-seq
   for (const auto& link : outcome.tail.links()) propose(link.entry);
-  resume_stamper();
+  if (stamper_) stamper_->resume(stream_.previous(), proposed_);
 
   const EntryPtr last = proposed_.empty() ? stream_.previous() : proposed_.back();
   batch_.header = header_after(source(), last.get(), outcome.incarnation);
+  batch_.header.manifest = std::max(batch_.header.manifest, stream_.controller().terms_since);
+  adopt();
   ids_after_batch_ = batch_.header.ids;
   last_sealed_ = batch_.header.previous;
   closing_ = batch_.header.index;
@@ -287,7 +317,8 @@ void Proposer::lead(Recovery::Outcome outcome) {
 
 // True if it has news that should not wait for a message.
 bool Proposer::resume_stamper() {
-  return stamper_ && !end_of_epoch_ && stamper_->resume(stream_.previous(), proposed_);
+  return stamper_ && !end_of_epoch_ && batch_.header.manifest >= stream_.controller().terms_since &&
+         stamper_->resume(stream_.previous(), proposed_);
 }
 
 void Proposer::propose(EntryPtr entry) {
@@ -306,7 +337,21 @@ void Proposer::commit() {
   if (closing) recovered_at_ = context_.store.written();
 }
 
+std::optional<std::string> Proposer::obstacle_to_sealing() const {
+  const Settings& settings = context_.settings;
+  if (stream_.previous() && stream_.previous()->header().manifest > settings.manifest) {
+    return fmt::format("this controller waits for version {} of the manifest, which its log names",
+                       stream_.previous()->header().manifest);
+  }
+  if (settings.signer) return std::nullopt;
+  return fmt::format(
+      "this controller lacks the secret of a key that version {} of the manifest names for it; see "
+      "its `signing_key_file` and `node_key_file`",
+      settings.manifest);
+}
+
 std::optional<std::string> Proposer::obstacle() const {
+  if (auto reason = obstacle_to_sealing()) return reason;
   if (end_of_epoch() && !is_forked()) {
     return fmt::format(
         "this controller has ended epoch {}, and takes no publishes until the next. `toruscast "

@@ -22,7 +22,10 @@ namespace toruscast {
 class Proposer {
  public:
   Proposer(Context& context, Stream& stream, Time now);
+  ~Proposer();
 
+  // The settings have a new version, or new secrets. What it has admitted stays under the old ones.
+  void adopt();
   void link_down(Port port);
   // Each is null outside its own phase.
   Recovery* recovery() { return recovery_ ? &*recovery_ : nullptr; }
@@ -73,6 +76,7 @@ class Proposer {
  private:
   std::optional<Seq> end_of_epoch() const;
   void lead(Recovery::Outcome outcome);
+  std::optional<std::string> obstacle_to_sealing() const;
   bool resume_stamper();
   bool wants_small_entries() const;
   bool has_room_for(size_t bytes) const;
@@ -90,6 +94,9 @@ class Proposer {
   size_t batch_counted_size_ = 0;
   IdChain ids_after_batch_;
   std::deque<Draft> drafts_;
+  // From the version of the oldest draft to that of the batch.
+  std::map<ManifestVersion, SealKeys> seal_keys_;
+  bool owes_entry_ = false;     // no entry names the batch's version yet
   size_t sealing_entries_ = 0;  // in the SealJob that is out
   size_t unsealed_bytes_ = 0;   // the most that those and `drafts_` may come to as entries
   Digest last_sealed_{};

@@ -97,18 +97,19 @@ void Recovery::receive(Port port, const Promise& promise) {
   neighbour.answered = true;  // even if falsely, or a liar could have signatures checked for ever
   if (!promise.tip.empty()) {
     EntryPtr tip = Entry::decode_copy(promise.tip);
-    if (!tip || tip->source() != stream_.source() || !tip->body_matches() ||
-        !stream_.controller().has_signed(*tip, context_.settings.cluster)) {
+    // The neighbour is asked again in the next round.
+    if (tip && validator_.check_ancestor(*tip) == Validity::kUnknownVersion) return;
+    if (!tip || !tip->body_matches() || !validator_.is_signed(*tip)) {
       ++context_.port_status[port.value].bad_frames;
       return;
     }
     // Before the fence it may be the attacker's rival. A chain through the fence brings the true
-    // one. The fence itself is named in the config, by its digest.
+    // one. The fence itself is named in the manifest, by its digest.
     const Controller& own = stream_.controller();
     if (tip->index() >= own.fence()) {
-      neighbour.is_unproven =
-          !own.could_publish(*tip) ||
-          (tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster));
+      const Validity validity =
+          tip->index() > own.fence() ? validator_.check_tip(*tip) : validator_.check(*tip);
+      neighbour.is_unproven = validity != Validity::kValid;
       // planted: a-tip-inside-a-gap-is-ignored
       neighbour.tip_rank = rank(tip);
       neighbour.chain = ChainWalk(std::move(tip));
@@ -156,7 +157,7 @@ bool Recovery::extend(Port port, EntryPtr entry) {
   } else {
     return false;
   }
-  neighbour.is_unproven |= !stream_.controller().could_publish(*entry);
+  neighbour.is_unproven |= validator_.check_ancestor(*entry) != Validity::kValid;
   chain.add(std::move(entry));
   return true;
 }
@@ -314,6 +315,7 @@ bool Recovery::bid_is_known() const {
 
 void Recovery::ask(Port port, Time now) {
   Neighbour& neighbour = neighbours_[port.value];
+  if (!stream_.is_shared_with(port)) return;
   if (is_out_of_numbers() || context_.store.durable() < recorded_ || !context_.can_send(port))
     return;
   if (!std::exchange(neighbour.was_bid, true)) context_.links.send(port, Bid{incarnation_});
@@ -493,9 +495,7 @@ std::string Recovery::obstacle_to_adopting() const {
   if (!unproven.empty()) {
     text += fmt::format(
         ". Nodes {} name entries that this controller's node key has not countersigned, or whose "
-        "topics its config forbids. If that key has just been replaced, list the old public key in "
-        "`former_node_keys` for one start. If neither that nor an old config explains it, the "
-        "signing key is stolen, and they lie",
+        "topics the manifest forbids. So the signing key is stolen, and they lie",
         fmt::join(unproven, ", "));
   }
   return could_be_forced()

@@ -116,6 +116,7 @@ class Recovery {
 
   Context& context_;
   const Stream& stream_;
+  EntryValidator validator_{context_.settings, stream_.controller()};
   RestartCheck& check_;
   std::vector<Neighbour> neighbours_;  // by port
   Fetcher fetcher_;

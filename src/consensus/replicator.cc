@@ -188,7 +188,8 @@ void Replicator::step() {
     proposal_bytes_ -= proposals_.front().entry->bytes().size();
   }
   for (Port port : context_.ports) {
-    if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
+    if (context_.can_send(port) && stream_.is_shared_with(port) &&
+        !std::exchange(followers_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, head()});
     }
   }

@@ -4,19 +4,22 @@
 
 namespace toruscast {
 
+// What a controller seals the entries of one version of the manifest with.
+struct SealKeys {
+  std::shared_ptr<const Signer> signer;
+  std::shared_ptr<const std::vector<MacKey>> mac_keys;  // may be null
+};
+
 // Hashes and signs one stretch of entries, and makes each node its MAC. It shares nothing with the
 // protocol, so it may run on another thread, and may outlive its node.
 class SealJob {
  public:
-  SealJob(std::vector<Draft> drafts, const Settings& settings)
-      : drafts_(std::move(drafts)),
-        cluster_(settings.cluster),
-        signer_(settings.signer),
-        mac_keys_(settings.mac_keys) {}
+  SealJob(std::vector<Draft> drafts, const ClusterId& cluster, SealKeys keys)
+      : drafts_(std::move(drafts)), cluster_(cluster), keys_(std::move(keys)) {}
 
   void run() {
-    entries_ = Entry::seal_stretch(drafts_, cluster_, *signer_);
-    if (mac_keys_) macs_ = seal_macs(*mac_keys_, entries_.front()->seal_digest());
+    entries_ = Entry::seal_stretch(drafts_, cluster_, *keys_.signer);
+    if (keys_.mac_keys) macs_ = seal_macs(*keys_.mac_keys, entries_.front()->seal_digest());
   }
 
   const std::vector<Draft>& drafts() const { return drafts_; }
@@ -27,8 +30,7 @@ class SealJob {
  private:
   const std::vector<Draft> drafts_;
   const ClusterId cluster_;
-  const std::shared_ptr<const Signer> signer_;
-  const std::shared_ptr<const std::vector<MacKey>> mac_keys_;
+  const SealKeys keys_;
   std::vector<EntryPtr> entries_;
   Bytes macs_;
 };

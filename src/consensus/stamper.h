@@ -16,6 +16,9 @@ class Stamper {
   // Entries that it has already stamped may follow, unsealed. Called before the first admit() or
   // stamp(), and in every step. True if it wants an entry sealed even without a message.
   virtual bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) = 0;
+  // The entry with this header, which has no message yet, is the first of a new version of the
+  // manifest.
+  virtual void adopt(const Header& next, ManifestVersion before) = 0;
   // Unless it is refused, the message will be sent at this place.
   virtual std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) = 0;
   // Unless it is refused, admit() will take each of its messages.

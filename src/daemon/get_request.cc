@@ -142,7 +142,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
     // A key is denied only on statements that were made after the question. So no denial follows
     // an acknowledgement, however closely.
     const bool is_denial = !*found && question.wants_certain_absence;
-    const Duration age = state::age_of_answer(question, is_denial, status, core.settings());
+    const Duration age = state::age_of_answer(question, status, core.settings());
     if (age > (is_denial ? now - wait.asked_at : kMaxValueAge)) return renew(core, socket, now);
     if (!*found) return deny(request, core, socket);
     wait.source = (*found)->source;

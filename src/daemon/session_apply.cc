@@ -1,6 +1,7 @@
 // The handlers of the requests that `toruscast apply` has to itself.
 #include "daemon/disguised_state.h"
 #include "daemon/session.h"
+#include "state/lookup.h"
 #include "state/revocation.h"
 
 namespace toruscast {
@@ -9,13 +10,22 @@ namespace {
 // Each costs a role for every source.
 constexpr size_t kMaxDescribedTopics = 256;
 
-TopicRole role_of(std::string_view topic, const Controller& controller, const state::Table& table) {
+// Of a topic that the controller no longer has. Nothing if more may yet come.
+std::optional<Seq> last_seq_of(std::string_view topic, const Controller& controller,
+                               const Core& core) {
+  const auto changes = controller.topic_changes.find(topic);
+  if (changes == controller.topic_changes.end()) return controller.retired_after(topic);
+  return core.assembly().version_marks().last_seq_before(controller.source,
+                                                         changes->second.back().version);
+}
+
+TopicRole role_of(std::string_view topic, const Controller& controller, const Core& core) {
+  const state::Table& table = core.keeper().table(controller.source);
   TopicRole role;
   const auto kept = table.topics().find(topic);
   const auto dropped = table.dropped_topics().find(topic);
   if (dropped != table.dropped_topics().end()) role.state_until = dropped->second;
-  // A retirement without its last seq may be long over, and the topic back.
-  if (kept != table.topics().end() && controller.could_publish(topic, Seq(UINT64_MAX))) {
+  if (state::keeps_topic(controller, table, topic)) {
     role.kind = TopicRole::kState;
     role.kept_from = kept->second;
     if (const size_t keys = state::withheld_slots(controller, table, topic).size(); keys > 0)
@@ -23,10 +33,13 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const st
           state::explain_withholding(controller, fmt::format("{} of its keys of {}", keys, topic));
   } else if (controller.may_publish(topic) && role.state_until != state::kRetired) {
     role.kind = TopicRole::kOrdered;
-  } else if (controller.could_publish(topic, Seq())) {
+  } else if (controller.ever_had(topic, core.settings().manifest)) {
     role.kind = TopicRole::kRetired;
-    role.last_seq = controller.retired_after(topic).value_or(Seq(UINT64_MAX));
+    role.last_seq = last_seq_of(topic, controller, core).value_or(Seq(UINT64_MAX));
   }
+  // The manifest has dropped the state, and the controller has yet to say so.
+  if (role.kind != TopicRole::kState && kept != table.topics().end())
+    role.state_until = table.last_seq();
   return role;
 }
 
@@ -58,7 +71,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
         !status.paused && (judged.state == State::kReady || judged.has_all_within_reach);
     const auto disguised = disguised_topics(controller, core_);
     for (const std::string_view topic : request.topics) {
-      stream.roles.push_back(role_of(topic, controller, core_.keeper().table(source)));
+      stream.roles.push_back(role_of(topic, controller, core_));
       if (const auto found = disguised.find(topic); found != disguised.end())
         stream.roles.back().withheld = found->second;
     }
@@ -72,10 +85,6 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
                         {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
   }
   reply.configured_topics.assign(configured.begin(), configured.end());
-  for (const std::string_view topic : request.topics) {
-    if (status.lacked_manifest || std::ranges::count(status.foreign_topics, topic) > 0)
-      reply.foreign_topics.emplace_back(topic);
-  }
   return answer(reply);
 }
 

@@ -73,8 +73,7 @@ Result<bool> SnapshotRequest::confirm(const state::Question& question, Core& cor
   const Status status = core.node().status(now);
   auto found = state::find_whole_topic(question, status, core.settings(), core.keeper());
   if (!found && (now >= asked_at_ + kGetPatience || !has_just_grown_stale(status))) TRY(found);
-  if (!found || state::age_of_answer(question, /*is_denial=*/true, status, core.settings()) >
-                    now - asked_at_) {
+  if (!found || state::age_of_answer(question, status, core.settings()) > now - asked_at_) {
     needs_step_ = !std::exchange(has_challenged_, true);
     if (needs_step_) core.assembly().quorum().challenge();
     return false;

@@ -21,6 +21,9 @@ constexpr Duration kLiveFor = 1s;
 // A subscriber for which nothing comes is woken this often, and not for each commit.
 constexpr Duration kProgressEvery = 200ms;
 
+// A subscriber may resume on a node that has yet to get the versions that added some sources.
+constexpr size_t kMaxUnknownSources = 256;
+
 // These steps take about as long as copying so many bytes.
 constexpr size_t kWorkPerWrite = 4 * KiB;
 constexpr size_t kWorkPerEntry = 512;
@@ -53,14 +56,28 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
     positions_.push_back({.source = source, .next = after + 1});
   }
   for (const auto& [source, seq] : request.after) {
+    if (positions_.size() < sources.size() + kMaxUnknownSources) add(source);
     if (Position* position = find(source)) position->next = std::min(seq, Seq(UINT64_MAX - 1)) + 1;
   }
+  topic_bytes_ += (positions_.size() - sources.size()) * kBytesPerSource;
   find_sources_with_news(core);
   if (behind_.empty()) {
     ended_at_version_ = core.log_version();
   } else {
     behind_since_ = Time();
   }
+}
+
+void Subscription::add(Source source) {
+  if (find(source)) return;
+  positions_.insert(std::ranges::lower_bound(positions_, source, {}, &Position::source),
+                    {.source = source, .next = Seq(1)});
+}
+
+// Each is followed from its start, since the node has delivered nothing of it so far.
+void Subscription::add_new_sources(const Core& core) {
+  if (std::exchange(manifest_, core.settings().manifest) == core.settings().manifest) return;
+  for (const Controller& controller : core.settings().controllers) add(controller.source);
 }
 
 std::vector<std::pair<Source, Seq>> Subscription::after() const {
@@ -247,6 +264,7 @@ void Subscription::find_sources_with_news(const Core& core) {
     position.is_behind = true;
     behind_.push_back({position.source, position.next});
   };
+  add_new_sources(core);
   const uint64_t commits = core.log_version() - behind_at_version_;
   behind_at_version_ = core.log_version();
   if (commits == 1) {
@@ -264,7 +282,8 @@ Subscription::Position* Subscription::find(Source source) {
 }
 
 bool Subscription::wants(std::string_view topic) const {
-  return topics_.empty() || std::binary_search(topics_.begin(), topics_.end(), topic);
+  return topics_.empty() ? topic != kManifestTopic
+                         : std::binary_search(topics_.begin(), topics_.end(), topic);
 }
 
 }  // namespace toruscast

@@ -58,6 +58,8 @@ class Subscription {
   bool has(uint8_t option) const { return (options_ & option) != 0; }
   void pass_gaps_at_the_end(const Core& core, ClientSocket& socket);
   void find_sources_with_news(const Core& core);
+  void add(Source source);
+  void add_new_sources(const Core& core);
   Position* find(Source source);
   bool wants(std::string_view topic) const;
 
@@ -72,6 +74,7 @@ class Subscription {
   uint8_t options_;
   bool owes_progress_ = false;
   bool waits_for_disk_ = false;
+  ManifestVersion manifest_;  // it has the sources of this version
   Time next_progress_at_;
   uint64_t ended_at_version_ = 0;
   std::optional<Time> behind_since_;

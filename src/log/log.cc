@@ -34,12 +34,8 @@ void settle_acceptor_states(Recovered& recovered, const LogOptions& options) {
 void undo_gaps_past_fences(Recovered& recovered, const LogOptions& options) {
   for (auto& [source, stream] : recovered.streams) {
     const auto fence = options.fences.find(source);
-    if (fence == options.fences.end() || stream.next() <= fence->second.index) continue;
-    const auto is_present = [&](const EntryPtr& entry) {
-      return entry && generation_of(entry->header().incarnation) >= fence->second.generation;
-    };
-    if (is_present(stream.newest()) ||
-        (!stream.staged().empty() && is_present(stream.staged().back().entry))) {
+    if (fence == options.fences.end() ||
+        !stream.may_have_gap_past(fence->second.index, fence->second.generation)) {
       continue;
     }
     if (stream.undo_last_gap()) recovered.resumable.reset();  // a checkpoint has to record it

@@ -155,6 +155,10 @@ class Log : public Store {
   // Scans the whole log. Changes nothing, and needs no config.
   static Result<std::unique_ptr<Log>> inspect(Disk& disk);
 
+  // Takes over what the options say of the sources: `staging_for`, `own_source`, `rates` and
+  // `fences`. The manifest may change those while the log is open.
+  virtual void set_sources(const LogOptions& options) = 0;
+
   // All that waits to be written, as one group with one sync. Null if there is nothing, or while a
   // commit is under way. Call it at least once a second, for retention by age.
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;

@@ -24,6 +24,35 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
   }
 }
 
+void SegmentedLog::set_sources(const LogOptions& options) {
+  options_.staging_for = options.staging_for;
+  options_.own_source = options.own_source;
+  options_.rates = options.rates;
+  for (const auto& [source, rate] : options.rates) {
+    unserved_.erase(source);
+    const bool keeps_ids =
+        source == options.own_source || std::ranges::count(options.staging_for, source) > 0;
+    if (!keeps_ids || ids_.tracks(source)) continue;
+    ids_.track(source);
+    if (const EntryPtr& last = stream(source).newest()) ids_.add(*last, last_number_);
+  }
+  // A leap past a new fence would hide the successor's entries. A skip has passed only settled
+  // entries, and no fence lies below those.
+  for (const auto& [source, fence] : options.fences) {
+    LoggedStream& fenced = streams_[source];
+    if (std::exchange(options_.fences[source], fence).generation == fence.generation ||
+        !fenced.may_have_gap_past(fence.index, fence.generation)) {
+      continue;
+    }
+    const auto skips = fenced.facts().skips;
+    if (!fenced.undo_last_gap()) continue;
+    for (const Skip& skip : skips) {
+      if (skip.to > fenced.next()) fenced.skip(skip);
+    }
+    backlog_.add(source, 0);
+  }
+}
+
 EntryPtr SegmentedLog::read(Source source, Index index) {
   Place place = find(source, index);
   if (place.missing_page && load_page(source, *place.missing_page)) place = find(source, index);

@@ -95,6 +95,7 @@ class SegmentedLog final : public Log {
   bool waits_for_state() const override { return waits_for_state_; }
   void note_other_files(uint64_t free_bytes, WallTime now) override;
   bool is_making_room() const override;
+  void set_sources(const LogOptions& options) override;
   std::chrono::milliseconds least_retention() const override;
   uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }

@@ -76,6 +76,14 @@ void LoggedStream::skip(Skip skip) {
   advance();
 }
 
+bool LoggedStream::may_have_gap_past(Index fence, Generation generation) const {
+  const auto is_present = [&](const EntryPtr& entry) {
+    return entry && generation_of(entry->header().incarnation) >= generation;
+  };
+  return next_ > fence && !is_present(newest()) &&
+         (staged_.empty() || !is_present(staged_.back().entry));
+}
+
 bool LoggedStream::undo_last_gap() {
   const Index end = std::max(facts_.first, held_.highest() + 1);
   if (next_ == end) return false;

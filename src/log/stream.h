@@ -34,6 +34,8 @@ class LoggedStream {
   // Takes back the skips and leaps that no held entry follows, and drops a chain that was begun at
   // their end. False if there are none. Call it only before the log is in use.
   bool undo_last_gap();
+  // Whether it reaches past the fence, and has no entry of the generation that begins there.
+  bool may_have_gap_past(Index fence, Generation generation) const;
 
   // Called once, when recovery has told it of all records. The other four keep the list true.
   void find_holes();

@@ -3,13 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <list>
 
 #include "base/source_map.h"
 #include "broadcast/claims.h"
 #include "broadcast/window_allocator.h"
-#include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
 #include "consensus/proposer.h"
+#include "node/acceptor_set.h"
 #include "node/readiness.h"
 
 namespace toruscast {
@@ -29,13 +30,16 @@ concept Receives = requires(Part part, Port port, Kind frame) {
 struct Node::Parts {
   Parts(Settings settings, Store& store, Links& links, Time now);
 
+  void begin_source(const Controller& controller);
+  void find_controllers();
+  void agree_on_version(Port port);
+  void announce_version();
   void begin_step(Time now);
   Stream* find(Source source);
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
   bool route(Port port, const Kind& frame);
   bool route_detour(Port port, const Detour& detour);
-  Acceptor* wake_acceptor(Port port);
   Time step_acceptors();
   Time step_streams(Time now);
   void send_flows();
@@ -50,11 +54,13 @@ struct Node::Parts {
   Context context;
   Agenda agenda;  // in the order of `streams`
   SourceMap<std::optional<Stream>> streams_by_source;
-  std::vector<Stream*> streams;                                // in the order of their sources
-  std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
-  std::array<Time, kMaxLinks> acceptors_idle_until{};  // so that the idle are not even touched
-  std::unique_ptr<Proposer> proposer;                  // if this node is one
-  std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
+  std::vector<Stream*> streams;  // each keeps its place
+  AcceptorSet acceptors;
+  std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
+  std::unique_ptr<Proposer> proposer;                // if this node is one
+  // A job that is out when its proposer ends is dropped when it comes back.
+  enum class Seal { kNone, kOut, kOrphaned } seal = Seal::kNone;
+  std::list<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
   std::optional<Readiness> readiness;
 
   WindowAllocator shares;   // in the order of `streams`
@@ -69,6 +75,14 @@ struct Node::Parts {
   std::optional<Time> later_writes_since;  // when it first wrote more than `awaited`
   std::optional<Time> other_disk_wait_since;
 
+  // What the two ends of a link have said in Adopted.
+  struct Versions {
+    ManifestVersion told = kFirstManifest;
+    ManifestVersion heard = kFirstManifest;
+  };
+  std::array<Versions, kMaxLinks> versions;  // by port
+  bool owes_version = false;                 // on some link
+
   struct BadFrames {
     uint64_t count = 0;
     Time lately_until;
@@ -78,7 +92,7 @@ struct Node::Parts {
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
     : context(std::move(settings), store, links, now),
-      agenda(context.settings.controllers.size(), now),
+      agenda(now),
       shares(context.settings.controllers.size(), context.settings.least_lane_bytes(),
              context.settings.tally_bytes / context.ports.size()),
       wake_at(now) {
@@ -86,22 +100,64 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
   for (const Controller& controller : context.settings.controllers)
     sources.push_back(controller.source);
   std::ranges::sort(sources);
-  streams.resize(sources.size());
-  for (const Controller& controller : context.settings.controllers) {
-    const size_t place = std::ranges::lower_bound(sources, controller.source) - sources.begin();
-    Stream& stream =
-        streams_by_source[controller.source].emplace(context, controller, agenda.item(place));
-    streams[place] = &stream;
-    if (controller.node == context.settings.self) {
-      proposer = std::make_unique<Proposer>(context, stream, now);
-    } else if (const auto port = context.settings.port_to(controller.node)) {
-      acceptors[port->value] = std::make_unique<Acceptor>(context, stream, *port);
-    } else {
+  readiness.emplace(context);
+  for (const Source source : sources) begin_source(*context.settings.controller(source));
+  find_controllers();
+}
+
+// It does for one source what a start of the node does.
+void Node::Parts::begin_source(const Controller& controller) {
+  std::optional<Stream>& slot = streams_by_source[controller.source];
+  const size_t place = slot ? std::ranges::find(streams, &*slot) - streams.begin() : streams.size();
+  if (slot) acceptors.remove(*slot);
+  id_syncs.remove_if([&](const IdSync& sync) { return sync.source() == controller.source; });
+  Stream& stream = slot.emplace(context, controller, agenda.item(place));
+  if (place == streams.size()) streams.push_back(&stream);
+  readiness->begin(place, stream);
+
+  const bool is_own = &controller == context.settings.running_controller();
+  if (is_own) proposer = std::make_unique<Proposer>(context, stream, context.now);
+  if (stream.source_port()) acceptors.add(context, stream);
+  if (is_own || stream.source_port()) id_syncs.emplace_back(context, controller);
+}
+
+// To its neighbours, a controller that no longer runs has died. So they finish what it has left.
+void Node::Parts::find_controllers() {
+  streams_by_port = {};
+  for (Stream* stream : streams) {
+    const std::optional<Port> port = stream->source_port();
+    if (port && stream->controller().is_running()) {
+      streams_by_port[port->value] = stream;
+    } else if (port) {
+      acceptors.wake(*stream)->link_down();
+    }
+  }
+}
+
+void Node::Parts::agree_on_version(Port port) {
+  const ManifestVersion both = std::min(versions[port.value].told, versions[port.value].heard);
+  const ManifestVersion before = std::exchange(context.adopted[port.value], both);
+  if (before == both) return;
+  for (Stream* stream : streams) {
+    if (stream->controller().restarted_at <= before || !stream->is_shared_with(port)) continue;
+    stream->stir();
+    if (proposer && proposer->source() == stream->source()) proposer->link_down(port);
+  }
+}
+
+void Node::Parts::announce_version() {
+  owes_version = false;
+  for (Port port : context.ports) {
+    ManifestVersion& told = versions[port.value].told;
+    if (!context.port_status[port.value].up || told == context.settings.manifest) continue;
+    if (!context.can_send(port)) {
+      owes_version = true;
       continue;
     }
-    id_syncs.emplace_back(context, controller);
+    told = context.settings.manifest;
+    context.links.send(port, Adopted{told});
+    agree_on_version(port);
   }
-  readiness.emplace(context, streams);
 }
 
 Stream* Node::Parts::find(Source source) {
@@ -113,6 +169,10 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
+  } else if constexpr (std::is_same_v<Kind, Adopted>) {
+    versions[port.value].heard = std::max(versions[port.value].heard, frame.version);
+    agree_on_version(port);
+    return true;
   } else if constexpr (Receives<LinkScheduler, Kind>) {
     context.links.receive(port, frame);
     return true;
@@ -121,16 +181,20 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     return true;
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
-    if (stream) stream->receive(port, frame);
+    if (stream && stream->is_shared_with(port)) stream->receive(port, frame);
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
            std::is_same_v<Kind, SealMacs>;
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
-    Acceptor* acceptor = wake_acceptor(port);
-    if (acceptor) acceptor->receive(frame);
-    return true;  // the controller may be in the middle of being added or retired
+    const Stream* stream = streams_by_port[port.value];
+    if (stream && stream->is_shared_with(port)) acceptors.wake(*stream)->receive(frame);
+    return true;  // the controller may have yet to learn that it has been removed
   } else if constexpr (Receives<Recovery, Kind> || Receives<Replicator, Kind>) {
-    if (!proposer) return false;
+    // Its neighbours may have yet to learn that its run has ended.
+    const Settings& settings = context.settings;
+    if (!proposer)
+      return std::ranges::count(settings.controllers, settings.self, &Controller::node) > 0;
+    if (!find(proposer->source())->is_shared_with(port)) return true;
     if constexpr (Receives<Recovery, Kind>) {
       if (proposer->recovery()) proposer->recovery()->receive(port, frame);
     }
@@ -141,7 +205,8 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (Receives<IdSync, Kind>) {
     const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
     if (sync != id_syncs.end()) sync->receive(port, frame);
-    return sync != id_syncs.end() || !find(frame.source);
+    const Stream* stream = find(frame.source);
+    return sync != id_syncs.end() || !stream || !stream->controller().is_running();
   } else {
     static_assert(std::is_same_v<Kind, Poll>, "no part of the node receives this kind of frame");
     return false;  // it is sound only inside a Detour
@@ -157,24 +222,12 @@ bool Node::Parts::route_detour(Port port, const Detour& detour) {
   if (settings.shape.neighbour(controller.node, detour.to) != settings.self) {
     return forward(context, controller, port, detour);
   }
-  wake_acceptor(*stream->source_port())->receive(port, detour);
+  acceptors.wake(*stream)->receive(port, detour);
   return true;
 }
 
-// Null if there is no controller on this port.
-Acceptor* Node::Parts::wake_acceptor(Port port) {
-  acceptors_idle_until[port.value] = Time::min();
-  return acceptors[port.value].get();
-}
-
 Time Node::Parts::step_acceptors() {
-  Time wake = Time::max();
-  for (Port port : context.ports) {
-    Acceptor* acceptor = acceptors[port.value].get();
-    if (!acceptor || context.now < acceptors_idle_until[port.value]) continue;
-    wake = std::min(wake, acceptor->step());
-    acceptors_idle_until[port.value] = acceptor->idle_until();
-  }
+  const Time wake = acceptors.step(context.now);
   bound_tallies();
   return wake;
 }
@@ -214,7 +267,7 @@ Time Node::Parts::step_streams(Time now) {
     decide(place);
     stream.report(now, is_tick);
     context.links.wake(stream);
-    if (const auto port = stream.source_port()) wake_acceptor(*port);
+    if (stream.source_port()) acceptors.wake(stream);
   });
   send_flows();
   const Time wake = agenda.prune();
@@ -223,6 +276,7 @@ Time Node::Parts::step_streams(Time now) {
 
 void Node::Parts::begin_step(Time now) {
   context.now = now;
+  if (owes_version) announce_version();
   for (ReadBudget& budget : context.reads) budget.renew(now);
   context.links.collect_credit(now);
   context.round_trips.step();
@@ -271,7 +325,44 @@ Node::Node(Settings settings, Store& store, Links& links, Time now)
 
 Node::~Node() = default;
 
+bool Node::steps_down(const Settings& next) const {
+  const Controller* own = parts_->context.settings.running_controller();
+  const Controller* then = own ? next.controller(own->source) : nullptr;
+  return own && (!then->is_running() || then->restarted_at != own->restarted_at);
+}
+
+void Node::adopt(Settings next, Time now) {
+  Parts& parts = *parts_;
+  Settings& settings = parts.context.settings;
+  parts.context.now = now;
+  if (steps_down(next)) {
+    parts.find(parts.proposer->source())->open_window();
+    parts.proposer.reset();
+    if (parts.seal == Parts::Seal::kOut) parts.seal = Parts::Seal::kOrphaned;
+  }
+  const ManifestVersion before = settings.manifest;
+  // The parts that begin anew are new runs, and their peers tell runs apart by this number.
+  Reader{sha256(FixedBuffer<sizeof settings.nonce>(settings.nonce).bytes())}(next.nonce);
+  settings.adopt(std::move(next));
+
+  for (const Controller& controller : settings.controllers) {
+    if (controller.restarted_at > before) {
+      parts.begin_source(controller);
+    } else {
+      parts.find(controller.source)->adopt();
+    }
+  }
+  parts.acceptors.adopt();
+  parts.find_controllers();
+  if (parts.proposer) parts.proposer->adopt();
+  parts.shares.grow(parts.streams.size(), settings.least_lane_bytes());
+  for (size_t place = 0; place < parts.streams.size(); ++place)
+    parts.streams[place]->set_lane_bytes(parts.shares.bytes(place));
+  parts.owes_version = true;
+}
+
 void Node::link_up(Port port) {
+  parts_->owes_version = true;
   parts_->context.port_status[port.value].up = true;
   parts_->context.links.link_up(port);
   for (auto& stream : parts_->streams) stream->stir();
@@ -282,7 +373,10 @@ void Node::link_down(Port port) {
   parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
-  if (Acceptor* acceptor = parts_->wake_acceptor(port)) acceptor->link_down();
+  parts_->versions[port.value] = {};
+  parts_->context.adopted[port.value] = kFirstManifest;
+  if (const Stream* stream = parts_->streams_by_port[port.value])
+    parts_->acceptors.wake(*stream)->link_down();
   if (parts_->proposer) parts_->proposer->link_down(port);
   for (IdSync& sync : parts_->id_syncs) sync.link_down(port);
 }
@@ -306,7 +400,9 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                             parts_->context.settings.self)});
 }
 
-Seq Node::acknowledgeable() const { return parts_->proposer->acknowledgeable(); }
+Seq Node::acknowledgeable() const {
+  return parts_->proposer ? parts_->proposer->acknowledgeable() : Seq();
+}
 
 void Node::mark_awaited() { parts_->proposer->mark_awaited(); }
 
@@ -327,10 +423,16 @@ bool Node::may_be_retry(const MessageView& message) {
 
 std::unique_ptr<SealJob> Node::begin_seal(Time now) {
   parts_->context.now = now;
-  return parts_->proposer ? parts_->proposer->begin_seal() : nullptr;
+  if (!parts_->proposer || parts_->seal != Parts::Seal::kNone) return nullptr;
+  std::unique_ptr<SealJob> job = parts_->proposer->begin_seal();
+  if (job) parts_->seal = Parts::Seal::kOut;
+  return job;
 }
 
-void Node::finish_seal(const SealJob& job) { parts_->proposer->finish_seal(job); }
+void Node::finish_seal(const SealJob& job) {
+  if (std::exchange(parts_->seal, Parts::Seal::kNone) == Parts::Seal::kOut)
+    parts_->proposer->finish_seal(job);
+}
 
 void Node::set_quorum(const Quorum& quorum) { parts_->context.quorum = &quorum; }
 
@@ -360,7 +462,7 @@ Result<> Node::force_recovery(std::optional<Source> source) {
   std::vector<Source> waiting;
   for (const Stream* stream : parts_->streams) {
     const std::optional<Port> port = stream->source_port();
-    const bool waits = port ? parts_->acceptors[port->value]->obstacle().has_value()
+    const bool waits = port ? parts_->acceptors.find(*stream)->obstacle().has_value()
                             : stream->source() == own_source() && proposer->is_restarting();
     if (waits && stream->source() == source.value_or(stream->source()))
       waiting.push_back(stream->source());
@@ -372,9 +474,9 @@ Result<> Node::force_recovery(std::optional<Source> source) {
         fmt::join(waiting, ", "));
   }
   if (!waiting.empty()) {
-    const std::optional<Port> port = parts_->find(waiting.front())->source_port();
-    if (port ? parts_->wake_acceptor(*port)->force_recovery() : proposer->force()) return {};
-    if (!port) {
+    Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(waiting.front()));
+    if (acceptor ? acceptor->force_recovery() : proposer->force()) return {};
+    if (!acceptor) {
       return fail(
           "nothing to force yet: this controller lacks the answers of a majority of its neighbours "
           "that have kept their disks, or waits for something else; see its status. A neighbour "
@@ -390,14 +492,13 @@ Result<> Node::force_recovery(std::optional<Source> source) {
 void Node::relay(Time now) {
   Parts& parts = *parts_;
   parts.begin_step(now);
-  for (Port port : parts.context.ports) {
-    Acceptor* acceptor = parts.acceptors[port.value].get();
-    if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
-  }
+  parts.acceptors.cast_votes(now);
   parts.agenda.for_each_asking(
       [&](size_t place) { parts.context.links.wake(*parts.streams[place]); });
   parts.send_flows();
 }
+
+const Tally& Node::tally(Source source) const { return parts_->find(source)->own_trees().tally(); }
 
 Links& Node::links() { return parts_->context.links; }
 
@@ -461,11 +562,15 @@ Status Node::status(Time now) const {
   }
   parts.readiness->judge(status, now);
   for (size_t place = 0; place < parts.streams.size(); ++place) {
-    const std::optional<Port> port = parts.streams[place]->source_port();
-    if (auto advice = port ? parts.acceptors[port->value]->obstacle() : std::nullopt)
+    const Stream& stream = *parts.streams[place];
+    const Acceptor* acceptor =
+        stream.controller().is_removed() ? nullptr : parts.acceptors.find(stream);
+    if (auto advice = acceptor ? acceptor->obstacle() : std::nullopt)
       parts.readiness->judge_abstention(status, place, std::move(*advice), now);
   }
   if (parts.proposer) parts.readiness->judge_controller(status, *parts.proposer);
+  if (!std::ranges::is_sorted(status.sources, {}, &SourceStatus::source))
+    std::ranges::sort(status.sources, {}, &SourceStatus::source);
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;

@@ -16,6 +16,7 @@ namespace toruscast {
 class AdmissionControl;
 class Quorum;
 class Stamper;
+class Tally;
 
 // Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
 class Node final : public LinkListener {
@@ -23,6 +24,14 @@ class Node final : public LinkListener {
   // `settings` has passed check_settings().
   Node(Settings settings, Store& store, Links& links, Time now);
   ~Node() override;
+
+  // Goes on with a later version of the manifest, or with other secrets. A source that the change
+  // does not begin anew keeps all its work in progress. If steps_down() holds, nothing more is
+  // acknowledged. A node that becomes a controller then needs its stamper and its admission
+  // control.
+  void adopt(Settings next, Time now);
+  // Whether this controller's run would end with those settings.
+  bool steps_down(const Settings& next) const;
 
   void link_up(Port port) override;
   void link_down(Port port) override;
@@ -77,6 +86,8 @@ class Node final : public LinkListener {
   const RoundTrips& round_trips() const;
   // The round trip without queues on the slowest link, once the fault budget's worth are set aside.
   Duration least_round_trip() const;
+  // The undecided copies in the own trees of a source that the settings have.
+  const Tally& tally(Source source) const;
   // The scheduler, through which the parts beside the protocol send their frames too.
   Links& links();
 

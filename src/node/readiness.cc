@@ -20,12 +20,17 @@ constexpr Duration kSettlePatience = 5s;
 
 }  // namespace
 
-Readiness::Readiness(const Context& context, std::span<Stream* const> streams)
-    : context_(context), started_(context.now), lateness_(streams.size()) {
-  for (const Stream* stream : streams) {
-    tracks_.push_back({.stream = stream, .awaited_since = started_});
-    if (stream->controller().node == context.settings.self) own_stream_ = stream;
+void Readiness::begin(size_t place, const Stream& stream) {
+  tracks_.resize(std::max(tracks_.size(), place + 1));
+  lateness_.resize(tracks_.size());
+  tracks_[place] = {.stream = &stream, .began = context_.now, .awaited_since = context_.now};
+  lateness_[place] = {};
+  if (&stream.controller() == context_.settings.running_controller()) {
+    own_stream_ = &stream;
+    unsettled_ = {};
+    unsettled_since_.reset();
   }
+  review_at_ = context_.now;
 }
 
 Duration Readiness::age(std::optional<Time> as_of, Time now) const {
@@ -202,7 +207,7 @@ void Readiness::judge(Status& status, Time now) const {
 void Readiness::judge_abstention(Status& status, size_t place, std::string advice, Time now) const {
   SourceStatus& source = status.sources[place];
   source.abstains = true;
-  const bool has_waited = now >= started_ + kCatchUpPatience;
+  const bool has_waited = now >= tracks_[place].began + kCatchUpPatience;
   if (has_waited) source.stall = advice;
   // Its silence may be why the source is not ready, so its advice must not be hidden by that.
   if (source.state != State::kReady && status.reason == source.obstacle())
@@ -214,13 +219,6 @@ void Readiness::judge_abstention(Status& status, size_t place, std::string advic
 
 void Readiness::judge_state(Status& status, std::span<const KeptState> kept) {
   for (const KeptState& each : kept) {
-    if (each.has_foreign_topic) {
-      status.worsen(State::kCatchingUp,
-                    fmt::format("source {} keeps a topic that this node's config does not give it; "
-                                "compare that with the site's config. If the site has forgotten "
-                                "that topic, name it in the controller's drop_state_topics",
-                                each.source));
-    }
     if (each.is_complete) continue;
     status.worsen(
         State::kCatchingUp,

@@ -14,8 +14,11 @@ class Proposer;
 // is. docs/readiness.md has the argument.
 class Readiness {
  public:
-  // The streams must outlive it, and the statuses that it is shown list them in the same order.
-  Readiness(const Context& context, std::span<Stream* const> streams);
+  explicit Readiness(const Context& context) : context_(context), started_(context.now) {}
+
+  // For a stream that is new, or has begun anew. The statuses that it is shown list that stream at
+  // this place, which is at most one past the last.
+  void begin(size_t place, const Stream& stream);
 
   // At the end of each step. It needs none of its own, since judge() takes the time into account.
   void step(Time now);
@@ -32,14 +35,14 @@ class Readiness {
   struct KeptState {
     Source source;
     bool is_complete = true;
-    bool has_foreign_topic = false;  // one that this node's config does not give the source
   };
   // This comes last, for a node that keeps state.
   static void judge_state(Status& status, std::span<const KeptState> kept);
 
  private:
   struct Track {
-    const Stream* stream;
+    const Stream* stream = nullptr;
+    Time began;
     // The stream was known to reach this far at that time. The two move on once it is on disk.
     Index awaited;
     Time awaited_since;

@@ -85,6 +85,18 @@ Collector::Collector(const Settings& settings, Outbox& outbox, LocalResults& loc
       local_(local),
       last_number_(settings.first_incarnation.value << 8) {}
 
+void Collector::renew_keys() {
+  if (!keys_.empty()) sort_keys();
+}
+
+void Collector::sort_keys() {
+  keys_.resize(settings_.shape.nodes());
+  auto key = settings_.mac_keys->begin();
+  for (const NodeId node : shortest_path_preorder(settings_.shape, settings_.self)) {
+    keys_[node.value] = *key++;
+  }
+}
+
 std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<NodeId>& targets,
                                               Incarnation incarnation, Priority priority,
                                               Time now) {
@@ -96,13 +108,7 @@ std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<Nod
       bytes > room_bytes(settings_.shape.nodes()) / share) {
     return nullptr;
   }
-  if (keys_.empty()) {
-    keys_.resize(settings_.shape.nodes());
-    auto key = settings_.mac_keys->begin();
-    for (const NodeId node : shortest_path_preorder(settings_.shape, settings_.self)) {
-      keys_[node.value] = *key++;
-    }
-  }
+  if (keys_.empty()) sort_keys();
   incarnation_ = std::max(incarnation_, incarnation);
   Inquiry& inquiry = *inquiries_.emplace_back(std::make_shared<Inquiry>());
   inquiry.order_ = std::move(order);

@@ -67,6 +67,8 @@ class Collector {
   // `targets` are sorted, and `incarnation` is that of the controller's newest entry.
   std::shared_ptr<const Inquiry> ask(Order order, const std::vector<NodeId>& targets,
                                      Incarnation incarnation, Priority priority, Time now);
+  // The keys in the settings may have changed.
+  void renew_keys();
   // False if no healthy neighbour would have sent it.
   bool receive(Port port, const ResultAnswers& frame);
   Time step(Time now);
@@ -80,6 +82,7 @@ class Collector {
     std::array<size_t, kMaxLinks> checks_left{};
   };
 
+  void sort_keys();
   void forget_abandoned();
   Time look_at_self(Inquiry& inquiry, Time now);
   void send_query(Inquiry& inquiry, Time now);

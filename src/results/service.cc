@@ -12,29 +12,35 @@ size_t ResultService::most_bytes(const Settings& settings) {
 
 ResultService::ResultService(const Settings& settings, Links& links, LocalResults& local)
     : settings_(settings),
+      local_(local),
       outbox_(settings.shape, links),
       responder_(settings, outbox_, local),
       cursor_versions_(settings, links) {
-  if (settings.signer && settings.mac_keys) collector_.emplace(settings, outbox_, local);
+  adopt();
 }
 
-const Controller* ResultService::controller_of(Source source) const {
-  const auto found = std::ranges::find(settings_.controllers, source, &Controller::source);
-  return found == settings_.controllers.end() ? nullptr : &*found;
+void ResultService::adopt() {
+  if (!settings_.running_controller() || !settings_.signer || !settings_.mac_keys) {
+    collector_.reset();
+  } else if (collector_) {
+    collector_->renew_keys();
+  } else {
+    collector_.emplace(settings_, outbox_, local_);
+  }
 }
 
 bool ResultService::receive(Port port, ByteSpan frame) {
   return ResultFrames::dispatch(frame, [&](const auto& kind) { return handle(port, kind); });
 }
 
-// A controller that this node's config lacks may be being added.
+// A controller that this node lacks may be in a later version of the manifest.
 bool ResultService::handle(Port port, const ResultQuery& query) {
-  const Controller* controller = controller_of(query.order.source);
+  const Controller* controller = settings_.controller(query.order.source);
   return !controller || responder_.receive(port, *controller, query, last_step_);
 }
 
 bool ResultService::handle(Port port, const ResultAnswers& answers) {
-  const Controller* controller = controller_of(answers.source);
+  const Controller* controller = settings_.controller(answers.source);
   if (!controller) return true;
   if (controller->node != settings_.self) return responder_.receive(port, *controller, answers);
   return !collector_ || collector_->receive(port, answers);

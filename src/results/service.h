@@ -15,6 +15,9 @@ class ResultService final : public Service {
 
   ResultService(const Settings& settings, Links& links, LocalResults& local);
 
+  // The settings have a new version, or new secrets.
+  void adopt();
+
   FrameRange frames() const override { return kResultsRange; }
   bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
@@ -27,7 +30,6 @@ class ResultService final : public Service {
   CursorVersions& cursor_versions() { return cursor_versions_; }
 
  private:
-  const Controller* controller_of(Source source) const;
   bool handle(Port port, const ResultQuery& query);
   bool handle(Port port, const ResultAnswers& answers);
   bool handle(Port port, const CursorReport& frame) {
@@ -35,6 +37,7 @@ class ResultService final : public Service {
   }
 
   const Settings& settings_;
+  LocalResults& local_;
   Outbox outbox_;
   Responder responder_;
   CursorVersions cursor_versions_;

@@ -10,10 +10,20 @@ constexpr Duration kHurriedRound = 1ms;
 
 }  // namespace
 
-Keeper::Keeper(Disk& disk, size_t max_keys) : shelf_(disk), max_keys_(max_keys), empty_(max_keys) {
-  const size_t earlier = shelf_.recorded_limit();
-  table_limit_ = std::max(max_keys, earlier);
-  has_recorded_limit_ = earlier == max_keys;
+// The recorded limit counts too, since a node may start on an older manifest than it has run on.
+Keeper::Keeper(Disk& disk, size_t max_keys)
+    : shelf_(disk),
+      max_keys_(shelf_.recorded_limit()),
+      empty_(max_keys),
+      has_recorded_limit_(true) {
+  raise_max_keys(max_keys);
+}
+
+void Keeper::raise_max_keys(size_t max_keys) {
+  if (max_keys <= max_keys_) return;
+  max_keys_ = max_keys;
+  has_recorded_limit_ = false;
+  for (auto& [source, table] : tables_) table.set_max_keys(max_keys);
 }
 
 void Keeper::apply(const Entry& entry) {
@@ -21,7 +31,7 @@ void Keeper::apply(const Entry& entry) {
   if (Shown& shown = shown_[source]; entry.index() > shown.last) note_newest(entry, shown);
   if (entry.stamp().empty() && !agendas_.contains(source)) return;
   agendas_.try_emplace(source);
-  Table& table = tables_.try_emplace(source, table_limit_).first->second;
+  Table& table = tables_.try_emplace(source, max_keys_).first->second;
   const Table::OnChange track = tracker(source);
   gaps_ += entry.index() > table.at() + 1;
   // An entry that fills a hole is not the newest, and the newest may have no stamp.
@@ -201,15 +211,7 @@ Result<> Keeper::open(Store& log) {
   for (auto& [slot, file] : *found_) take_file(std::move(file));
   found_.reset();
 
-  table_limit_ = max_keys_;
   for (auto& [source, table] : tables_) {
-    if (table.rows().size() > max_keys_) {
-      return fail(
-          "this node keeps {} keys of the state of source {}, but `max_state_keys` has been "
-          "lowered to {}; raise it again. No state has been deleted",
-          table.rows().size(), source, max_keys_);
-    }
-    table.set_max_keys(max_keys_);
     std::ignore = table.fingerprint();
     note_if_whole(source);
   }

@@ -22,7 +22,7 @@ class Keeper {
   // And these two only then, if the disk is full.
   std::set<Index> unsaved_entries(Source source);
   Result<> save_now(const Entry& entry);
-  // Once the log is open. It fails if the limit has been lowered below the keys that the disk has.
+  // Once the log is open.
   Result<> open(Store& log);
 
   // A log that is never trimmed keeps the values itself, so nothing is copied until this is called.
@@ -33,8 +33,9 @@ class Keeper {
   Time step(Time now, bool is_log_waiting = false);
   Shelf& shelf() { return shelf_; }
 
-  // For each source.
+  // For each source. It never falls, so the keys that an earlier limit has allowed stay.
   size_t max_keys() const { return max_keys_; }
+  void raise_max_keys(size_t max_keys);
   const std::map<Source, Table>& tables() const { return tables_; }
   // How often a table has had to go on after entries that it was not shown.
   uint64_t gaps() const { return gaps_; }
@@ -113,9 +114,7 @@ class Keeper {
 
   Store* log_ = nullptr;
   Shelf shelf_;
-  const size_t max_keys_;
-  // During the start the earlier limit holds, so that the log trims nothing that it allowed.
-  size_t table_limit_;
+  size_t max_keys_;
   std::map<Source, Table> tables_;
   std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;

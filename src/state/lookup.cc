@@ -12,9 +12,10 @@ bool has_retired(const Table& table, std::string_view topic) {
   return dropped != table.dropped_topics().end() && dropped->second == kRetired;
 }
 
-// A retirement without its last seq may be long over, and the topic back.
+// A retirement from before the manifest may be long over if it has no last seq, and the topic back.
 bool may_go_on_with(const Controller& controller, std::string_view topic) {
-  return controller.could_publish(topic, Seq(UINT64_MAX));
+  return controller.may_publish(topic) ||
+         (!controller.is_removed() && controller.had_before_manifest(topic, Seq(UINT64_MAX)));
 }
 
 auto not_caught_up(const SourceStatus& stream) {
@@ -23,7 +24,7 @@ auto not_caught_up(const SourceStatus& stream) {
 }
 
 const Controller& controller_of(const Settings& settings, Source source) {
-  return *std::ranges::find(settings.controllers, source, &Controller::source);
+  return *settings.controller(source);
 }
 
 // Whether the stream ends in an attacker's stamp that leaves nothing of the topic to hand over. It
@@ -44,22 +45,34 @@ auto refuse_unusable(const Controller& revoked) {
       revoked.source);
 }
 
+// A controller that has yet to seal an entry with its new right stops no answer, even if it is
+// down.
+bool may_have_unkept_keys(const Controller& controller, const SourceStatus& stream,
+                          const Table& table, std::string_view topic) {
+  return stream.delivered > Seq() && !has_retired(table, topic) &&
+         controller.could_publish(topic, stream.manifest) &&
+         !controller.has_dropped_state(topic, stream.manifest);
+}
+
+auto refuse_unkept(const Controller& controller, std::string_view topic) {
+  return fail("source {} may publish this topic and does not keep it; {}, or name another source",
+              controller.source,
+              controller.right(topic) == TopicRight::kState
+                  ? "wait until its controller has begun to"
+                  : "add it to that controller's state_topics");
+}
+
 // The controllers whose word on a topic counts.
 struct Authorities {
   std::vector<Source> ready;
-  // The config does not give it the topic, but the node cannot check that against its stream.
-  std::optional<Source> unchecked;
-  // The config does not give it the topic, but it says that it publishes it without keeping it. A
-  // compromised one could say that of any topic, so this stops no answer that gives a value.
-  std::optional<Source> unlisted;
   // It may have had any key of the topic, but it was revoked and has left no usable table.
   const Controller* revoked = nullptr;
 };
 
-// Whether a value rests on this controller's stream.
+// Whether the answer rests on this controller's stream.
 bool is_concerned(const Controller& controller, const Question& question) {
-  if (question.source) return controller.source == *question.source;
-  return may_go_on_with(controller, question.topic);
+  return question.source.value_or(controller.source) == controller.source &&
+         may_go_on_with(controller, question.topic);
 }
 
 Result<Authorities> authorities(const Question& question, const Status& status,
@@ -68,43 +81,17 @@ Result<Authorities> authorities(const Question& question, const Status& status,
   Authorities found;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
-    if (question.source.value_or(source) != source) continue;
-    const auto stream = std::ranges::find(status.sources, source, &SourceStatus::source);
+    if (!is_concerned(controller, question)) continue;
+    const SourceStatus* stream = &status.of(source);
     const Table& table = keeper.table(source);
-    if (stream->has_unknown_topic || has_foreign_rows(table, controller, question.topic)) {
-      return fail(
-          "source {} has published a topic that this node's config does not give it; compare that "
-          "with the site's config",
-          source);
-    }
-    if (may_lack_foreign_rows(keeper, controller, question.topic)) {
-      return fail(
-          "source {} says that it keeps this topic, which this node's config does not give it, and "
-          "the node is asking its neighbours for that state; wait, or name a source",
-          source);
-    }
-    if (!controller.may_publish(question.topic) &&
-        !(may_go_on_with(controller, question.topic) && table.topics().contains(question.topic))) {
-      // It may have all that is settled, and be unready for another reason.
-      const bool is_fresh = stream->age <= kMaxReadyAge;
-      if (!is_fresh && is_concerned(controller, question)) return not_caught_up(*stream);
-      if (!is_fresh || (table.topics().contains(question.topic) && !table.is_proven()))
-        found.unchecked = source;
-      if (table.unkept_topics().contains(question.topic)) found.unlisted = source;
-      continue;
-    }
     if (stream->state != State::kReady) return not_caught_up(*stream);
     if (is_left_unusable(controller, *stream, table, question.topic)) {
       found.revoked = &controller;
       continue;
     }
-    if (!table.topics().contains(question.topic)) {
-      if (stream->delivered > Seq() && !has_retired(table, question.topic)) {
-        return fail(
-            "source {} may publish this topic and does not keep it; add it to that controller's "
-            "state_topics, or name another source",
-            source);
-      }
+    if (!keeps_topic(controller, table, question.topic)) {
+      if (may_have_unkept_keys(controller, *stream, table, question.topic))
+        return refuse_unkept(controller, question.topic);
       continue;
     }
     if (!table.is_proven()) {
@@ -119,22 +106,6 @@ Result<Authorities> authorities(const Question& question, const Status& status,
     return fail("no such controller has this topic in its state_topics");
   }
   return found;
-}
-
-Result<> check_no_other_publisher(const Authorities& sources) {
-  if (sources.unchecked) {
-    return fail(
-        "this node lacks part of source {}, so it cannot be sure that only other controllers have "
-        "this topic; see its status, or name a source",
-        *sources.unchecked);
-  }
-  if (sources.unlisted) {
-    return fail(
-        "source {} says that it may publish this topic, which this node's config does not give it; "
-        "compare the two configs, or name a source",
-        *sources.unlisted);
-  }
-  return {};
 }
 
 // Those that have published the key.
@@ -159,7 +130,6 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
     return fail("{}", explain_withholding(controller_of(settings, *holder), what));
   }
   if (sources.revoked) return refuse_unusable(*sources.revoked);
-  TRY(check_no_other_publisher(sources));
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
     if (since <= controller_of(settings, source).fence()) {
@@ -180,16 +150,9 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
 
 }  // namespace
 
-bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic) {
-  return !may_go_on_with(controller, topic) &&
-         !table.changed_after(topic, controller.retired_after(topic).value_or(Seq()), 1).empty();
-}
-
-bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
-                           std::string_view topic) {
-  return !may_go_on_with(controller, topic) &&
-         keeper.table(controller.source).topics().contains(topic) &&
-         keeper.is_filling_gap(controller.source);
+bool keeps_topic(const Controller& controller, const Table& table, std::string_view topic) {
+  return table.topics().contains(topic) && may_go_on_with(controller, topic) &&
+         !controller.has_dropped_state(topic, table.manifest());
 }
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
@@ -228,7 +191,6 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   const auto all = authorities(question, status, settings, keeper);
   TRY(all);
   if (all->revoked) return refuse_unusable(*all->revoked);
-  TRY(check_no_other_publisher(*all));
   WholeTopic whole{all->ready};
   for (const Source source : all->ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
@@ -241,12 +203,10 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   return whole;
 }
 
-Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
-                       const Settings& settings) {
+Duration age_of_answer(const Question& question, const Status& status, const Settings& settings) {
   Duration age = status.manifest_age;
   for (const Controller& controller : settings.controllers) {
-    if (is_concerned(controller, question) || (is_denial && !question.source))
-      age = std::max(age, status.of(controller.source).age);
+    if (is_concerned(controller, question)) age = std::max(age, status.of(controller.source).age);
   }
   return age;
 }

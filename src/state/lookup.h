@@ -20,12 +20,9 @@ struct Found {
   Bytes value;  // encoded
 };
 
-// Whether the table has keys of a topic that this node's config does not give the controller. Each
-// row was in an entry that some healthy node delivered, so the configs differ.
-bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic);
-// Whether it may turn out to have such rows, once the node has fetched what it missed.
-bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
-                           std::string_view topic);
+// Whether the table's keys of the topic are in force. The manifest ends that at once, even if the
+// controller is not there to drop them.
+bool keeps_topic(const Controller& controller, const Table& table, std::string_view topic);
 
 // Nothing if the key has not been published. An error whenever this node cannot be sure.
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
@@ -44,8 +41,7 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
                                     const Settings& settings, const Keeper& keeper);
 
 // How long ago the answer that look_up() has given was certainly the newest.
-Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
-                       const Settings& settings);
+Duration age_of_answer(const Question& question, const Status& status, const Settings& settings);
 
 // Asks for up to `count` keys of a source's topic whose newest seq is above `after`.
 struct KeyRange {

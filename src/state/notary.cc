@@ -15,120 +15,102 @@ Refusal lacks_state() {
 }  // namespace
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
-  if (draft_) return name_what_others_keep();
+  if (draft_) return false;
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
-  if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
+  if (last) {
+    const Header& header = last->header();
+    repeated_ = decode_stamp(last->stamp());
+    chosen_under_ = repeated_.chosen_under(header.manifest);
+    // Until it has fetched the table it repeats this stamp, and not the attacker's own.
+    if (generation_of(header.incarnation) < controller_.generation())
+      repeated_ = as_successor(std::move(repeated_), header);
+    if (header.index >= position_.next)
+      position_ = {header.index + 1, header.last_seq(), header.manifest};
+  }
+
   // Until the first entry after a gap is logged, the table is proven only for an older entry.
   const bool after_gap = !decided && last && proposed.front()->index() > Index(1);
-  const bool is_successor =
-      last && generation_of(last->header().incarnation) < controller_.generation();
-  const Seq last_seq = last ? last->header().last_seq() : Seq();
-  const Stamp earlier = is_successor ? as_successor(decode_stamp(last_stamp_), last->header())
-                                     : decode_stamp(last_stamp_);
-  const bool begins_empty = is_successor && earlier.topics.empty();
-  // Until it has fetched the table it repeats this stamp, and not the attacker's own.
-  if (is_successor && !begins_empty) last_stamp_ = encode_stamp(earlier);
-  Topics topics = earlier.topics;
-  std::erase_if(topics, [this](const auto& each) {
-    return (is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0) &&
-           each.second <= std::max(drop_at_, Index(1));
-  });
-
   const Table& table = keeper_.table(controller_.source);
-  if (begins_empty || (topics.empty() && to_keep_.empty())) {
+  if (still_kept(repeated_).empty()) {
     draft_.emplace(keeper_.max_keys());
   } else if (!after_gap && table.is_proven()) {
     draft_ = table;
     for (const EntryPtr& entry : proposed) draft_->apply(*entry);
-    // The tail may have more keys than a `max_state_keys` that has been lowered since.
-    if (!draft_->is_proven()) {
-      draft_.reset();
-      return false;
-    }
-  } else {
-    return false;
+    if (!draft_->is_proven()) draft_.reset();
   }
-  std::erase_if(topics, [this](const auto& each) {
-    return std::ranges::count(to_keep_, each.first) == 0 &&
-           draft_
-               ->changed_after(each.first, controller_.retired_after(each.first).value_or(Seq()), 1)
-               .empty();
-  });
-  // A topic is kept from entry 1 if no message came before, so that an absent key is certain. That
-  // is not done if it has been dropped before, since the config of that time could drop it again.
-  for (const std::string& topic : to_keep_) {
-    const bool is_late = last_seq > Seq() || earlier.dropped.contains(topic);
-    const Index since = is_late ? last->index() + 1 : Index(1);
-    if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
-  }
-  dropped_ = dropped_after(earlier, topics, last_seq);
-  unkept_ = kept_elsewhere_;
-  unkept_.insert(earlier.unkept.begin(), earlier.unkept.end());
-  std::erase_if(unkept_, [&](const std::string& topic) {
-    return topics.contains(topic) || !controller_.may_publish(topic);
-  });
-  const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
-  draft_->keep_only(std::move(topics));
-  name_what_others_keep();
-  return changed || unkept_ != earlier.unkept;
+  return draft_ && choose_topics(std::exchange(repeated_, {}));
 }
 
-// Its config need not list the others' state topics, so their stamps count too. No name is taken
-// back, so a false stamp costs at most one entry for each topic. True if a name is new.
-bool Notary::name_what_others_keep() {
-  const size_t before = unkept_.size();
-  for (const auto& [source, table] : keeper_.tables()) {
-    if (source == controller_.source) continue;
-    for (const auto& [topic, since] : table.topics()) {
-      if (controller_.may_publish(topic) && !draft_->topics().contains(topic))
-        unkept_.insert(topic);
-    }
+void Notary::adopt(const Header& next, ManifestVersion before) {
+  position_ = {next.index, next.first_seq - 1, before};
+  if (!draft_) return;
+  draft_->set_max_keys(keeper_.max_keys());
+  choose_topics({.topics = draft_->topics(), .dropped = dropped_});
+}
+
+Topics Notary::still_kept(const Stamp& stamp) const {
+  Topics topics = stamp.topics;
+  std::erase_if(topics, [this](const auto& each) {
+    return controller_.has_dropped_state(each.first, chosen_under_);
+  });
+  return topics;
+}
+
+// True if they differ from the earlier ones.
+bool Notary::choose_topics(const Stamp& earlier) {
+  const auto& [next, last_seq, last_version] = position_;
+  Topics topics = still_kept(earlier);
+  std::erase_if(topics, [this](const auto& each) {
+    const Seq retired_after = controller_.retired_after(each.first).value_or(Seq());
+    return !should_keep(each.first) && draft_->changed_after(each.first, retired_after, 1).empty();
+  });
+  // A topic is kept from entry 1 if no earlier message can have had it, so that an absent key is
+  // certain.
+  for (const std::string& topic : controller_.state_topics) {
+    const bool is_late = last_seq > Seq() && (controller_.ever_had(topic, last_version) ||
+                                              controller_.generation() > Generation());
+    if (topics.size() < kMaxStateTopics) topics.emplace(topic, is_late ? next : Index(1));
   }
-  return unkept_.size() > before;
+  chosen_under_ = controller_.terms_since;
+  dropped_ = dropped_after(earlier, topics, last_seq);
+  const bool has_changed = topics != earlier.topics || dropped_ != earlier.dropped;
+  draft_->keep_only(std::move(topics));
+  return has_changed;
 }
 
 // It must name the state that it does not keep, or `apply` would take the old values for orders. A
 // false stamp can thus hide only messages from before the fence.
 Stamp Notary::as_successor(Stamp revoked, const Header& last) const {
-  const bool takes_over =
-      good_state_until(controller_) > Seq() && !revoked.topics.empty() &&
-      std::ranges::all_of(revoked.topics, [&](const auto& each) {
-        return std::ranges::count(to_keep_, each.first) > 0 && each.second <= last.index;
-      });
+  const bool takes_over = good_state_until(controller_) > Seq() && !revoked.topics.empty() &&
+                          std::ranges::all_of(revoked.topics, [&](const auto& each) {
+                            return should_keep(each.first) && each.second <= last.index;
+                          });
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
-  std::erase_if(revoked.dropped, [this](const auto& each) {
-    return !controller_.may_publish(each.first) && !is_retired(each.first);
-  });
-  if (!takes_over)
-    return {.dropped = std::move(revoked.dropped), .unkept = std::move(revoked.unkept)};
+  std::erase_if(revoked.dropped,
+                [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
+  if (!takes_over) return {.dropped = std::move(revoked.dropped)};
   revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());
   return revoked;
 }
 
-bool Notary::is_retired(std::string_view topic) const {
-  return std::ranges::count(controller_.retired_topics, topic, &RetiredTopic::topic) > 0;
+bool Notary::keeps(std::string_view topic) const {
+  return should_keep(topic) ||
+         (draft_ ? *draft_ : keeper_.table(controller_.source)).topics().contains(topic);
+}
+
+bool Notary::should_keep(std::string_view topic) const {
+  return std::ranges::count(controller_.state_topics, topic) > 0;
 }
 
 // If the stamp has no room for them all, those that were dropped first are forgotten.
 DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const {
   DroppedTopics dropped = earlier.dropped;
-  // Only until the first message does it name topics of which no message was state.
-  std::erase_if(dropped,
-                [&](const auto& each) { return last_seq > Seq() && each.second == Seq(); });
   for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
-  // Before the first message there is nothing to replay, but resume() must know of every drop.
-  if (last_seq == Seq()) {
-    for (const std::string& topic : to_drop_) dropped.try_emplace(topic);
-    for (const RetiredTopic& retired : controller_.retired_topics)
-      dropped.try_emplace(retired.topic);
-  }
   for (const auto& [topic, since] : kept) dropped.erase(topic);
   for (auto& [topic, last] : dropped) {
-    if (is_retired(topic)) last = kRetired;
-    if (controller_.may_publish(topic)) last = std::min(last, last_seq);
+    last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
   }
-  if (last_seq > Seq())
-    std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
+  std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
   while (dropped.size() + kept.size() > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }
@@ -138,36 +120,31 @@ DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Se
 std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
   if (!draft_) {
     // The stamp that it repeats would hide a message of a topic that has come out of retirement.
-    const Stamp repeated = decode_stamp(last_stamp_);
-    const auto dropped = repeated.dropped.find(message.topic);
-    const bool was_retired = dropped != repeated.dropped.end() && dropped->second == kRetired;
-    const bool is_unnamed =
-        kept_elsewhere_.contains(message.topic) && !repeated.unkept.contains(message.topic);
-    if (std::ranges::count(to_keep_, message.topic) == 0 &&
-        !repeated.topics.contains(message.topic) && !was_retired && !is_unnamed) {
+    const auto dropped = repeated_.dropped.find(message.topic);
+    const bool was_retired = dropped != repeated_.dropped.end() && dropped->second == kRetired;
+    if (!should_keep(message.topic) && !repeated_.topics.contains(message.topic) && !was_retired) {
       return std::nullopt;
     }
     return lacks_state();
   }
   if (!draft_->topics().contains(message.topic)) {
-    if (std::ranges::count(to_keep_, message.topic) == 0) return std::nullopt;
-    return Refusal{
-        Refusal::kInvalid,
-        fmt::format("this controller already keeps {} other topics, which is the most; name one "
-                    "of them in drop_state_topics",
-                    kMaxStateTopics)};
+    if (!should_keep(message.topic)) return std::nullopt;
+    return Refusal{Refusal::kInvalid,
+                   fmt::format("this controller already keeps {} other topics, which is the most; "
+                               "take one of them out of its `topics`",
+                               kMaxStateTopics)};
   }
   if (!message.targets.empty()) {
     return Refusal{Refusal::kInvalid,
                    "every node keeps this topic as state, so its messages cannot have targets; "
                    "leave them out, or use an ordered topic"};
   }
-  if (!message.change.is_deletion && draft_->rows().size() >= keeper_.max_keys() &&
+  if (!message.change.is_deletion && draft_->rows().size() >= settings_.max_state_keys &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
     return Refusal{Refusal::kInvalid, fmt::format("this controller already keeps {} keys, which is "
                                                   "max_state_keys; delete one, or publish "
                                                   "under one of them, or on another controller",
-                                                  keeper_.max_keys())};
+                                                  settings_.max_state_keys)};
   }
   draft_->put({index, seq, message}, false);
   return std::nullopt;
@@ -197,16 +174,20 @@ std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& 
     if (rows.contains(slot_of(topic, operation.key))) --keys;
     if (!operation.is_deletion) ++keys;
   }
-  if (keys <= keeper_.max_keys()) return std::nullopt;
+  if (keys <= std::max(rows.size(), settings_.max_state_keys)) return std::nullopt;
   return refuse(
       fmt::format("this controller would keep {} keys, and its max_state_keys is {}; delete some",
-                  keys, keeper_.max_keys()));
+                  keys, settings_.max_state_keys));
 }
 
 Bytes Notary::stamp() const {
-  if (!draft_) return last_stamp_;
-  if (draft_->topics().empty() && dropped_.empty() && unkept_.empty()) return {};
-  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_, unkept_});
+  if (!draft_) {
+    Stamp stamp = repeated_;
+    if (chosen_under_ < controller_.terms_since) stamp.repeated_from = chosen_under_;
+    return encode_stamp(stamp);
+  }
+  if (draft_->topics().empty() && dropped_.empty()) return {};
+  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_});
 }
 
 }  // namespace toruscast::state

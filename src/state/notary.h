@@ -15,47 +15,49 @@ namespace toruscast::state {
 // named a last good seq, and the last stamp keeps no topic that the config does not, does it take
 // the table over. The attacker's rows are then in it, but every node withholds them: revocation.h.
 //
-// A config may be older than the stream, as after a restore from a backup. So a topic that has keys
-// stays, unless the config drops or retires it by name. Even so, a topic that has been kept only
-// since after entry `drop_at` stays, since the config may be of an earlier time that it was
-// dropped or retired.
+// A topic loses its keys when a version of the manifest takes it out of `state_topics` or `topics`,
+// even if the controller is down until a later version has put it back. One that was kept before
+// the manifest, and that no version has listed, stays for as long as it has keys.
 //
-// A controller that has never kept state has an empty stamp, unless its config dropped or retired
-// a topic before its first message, or gives it a topic that another controller keeps.
+// A controller that has never kept state has an empty stamp.
 class Notary final : public Stamper {
  public:
-  Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> to_keep,
-         std::vector<std::string> to_drop = {}, Index drop_at = {},
-         UnkeptTopics kept_elsewhere = {})
-      : keeper_(keeper),
-        controller_(controller),
-        to_keep_(std::move(to_keep)),
-        to_drop_(std::move(to_drop)),
-        drop_at_(drop_at),
-        kept_elsewhere_(std::move(kept_elsewhere)) {}
+  // Both must outlive it. The settings have the source.
+  Notary(const Keeper& keeper, const Settings& settings, Source source)
+      : keeper_(keeper), settings_(settings), controller_(*settings.controller(source)) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
+  void adopt(const Header& next, ManifestVersion before) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   std::optional<Refusal> check(std::string_view topic,
                                const Transaction& transaction) const override;
   Bytes stamp() const override;
 
+  // Whether it keeps the topic, or is about to.
+  bool keeps(std::string_view topic) const;
+
  private:
-  bool name_what_others_keep();
+  // Where the stream stands, with the entries that are not yet sealed.
+  struct Position {
+    Index next{1};
+    Seq last_seq;
+    ManifestVersion last_version;  // of the entry before
+  };
+
+  Topics still_kept(const Stamp& stamp) const;
+  bool choose_topics(const Stamp& earlier);
   Stamp as_successor(Stamp revoked, const Header& last) const;
-  bool is_retired(std::string_view topic) const;
+  bool should_keep(std::string_view topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 
   const Keeper& keeper_;
+  const Settings& settings_;
   const Controller& controller_;
-  const std::vector<std::string> to_keep_;
-  const std::vector<std::string> to_drop_;
-  const Index drop_at_;
-  const UnkeptTopics kept_elsewhere_;  // its topics that others keep, by its config
-  Bytes last_stamp_;
+  Position position_;  // as of the last choice of topics, or the last attempt at one
+  ManifestVersion chosen_under_;
+  Stamp repeated_;  // while there is no draft
   std::optional<Table> draft_;
   DroppedTopics dropped_;
-  UnkeptTopics unkept_;
 };
 
 }  // namespace toruscast::state

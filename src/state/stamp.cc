@@ -11,9 +11,10 @@ namespace {
 constexpr size_t kItemBytes = 4 + 8;  // beside its name
 // The numbers of the items with an empty name, which begin the later lists.
 constexpr uint64_t kDroppedFollow = 0;
-constexpr uint64_t kUnkeptFollow = 1;
+// The list numbered 1 is from before the manifest, and is passed over.
+constexpr uint64_t kRepeated = uint64_t{1} << 32;  // plus the version
 
-static_assert(sizeof(Digest) + (kMaxStateTopics + 1) * (kItemBytes + kMaxTopicBytes) <=
+static_assert(sizeof(Digest) + kMaxStateTopics * (kItemBytes + kMaxTopicBytes) + 2 * kItemBytes <=
               kMaxStampBytes);
 
 }  // namespace
@@ -25,12 +26,8 @@ Bytes encode_stamp(const Stamp& stamp) {
   for (const auto& [topic, since] : stamp.topics) out(std::string_view(topic), since);
   if (!stamp.dropped.empty()) out(std::string_view(), kDroppedFollow);
   for (const auto& [topic, last] : stamp.dropped) out(std::string_view(topic), last);
-  if (!stamp.unkept.empty() && bytes.size() + kItemBytes <= kMaxStampBytes)
-    out(std::string_view(), kUnkeptFollow);
-  for (const std::string& topic : stamp.unkept) {
-    if (bytes.size() + kItemBytes + topic.size() <= kMaxStampBytes)
-      out(std::string_view(topic), uint64_t{0});
-  }
+  if (stamp.repeated_from > ManifestVersion())
+    out(std::string_view(), kRepeated + stamp.repeated_from.value);
   return bytes;
 }
 
@@ -44,10 +41,9 @@ Stamp decode_stamp(ByteSpan bytes) {
     in(topic, place);
     if (topic.empty()) {
       list = place;
-    } else if (list == kUnkeptFollow) {
-      stamp.unkept.emplace(topic);
+      if (place / kRepeated == 1) stamp.repeated_from = ManifestVersion(uint32_t(place));
     } else if (list) {
-      stamp.dropped.emplace(topic, place);
+      if (list == kDroppedFollow) stamp.dropped.emplace(topic, place);
     } else {
       stamp.topics.emplace(topic, place);
     }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -20,18 +19,19 @@ using DroppedTopics = std::map<std::string, Seq, std::less<>>;
 // In place of that seq, if the controller no longer publishes the topic at all.
 constexpr Seq kRetired{UINT64_MAX};
 
-// The topics that the controller may publish and does not keep, although another controller does.
-// They tell a node whose config lacks that right that a key which it has not got may yet exist.
-using UnkeptTopics = std::set<std::string, std::less<>>;
-
 struct Stamp {
   Topics topics;
   Digest fingerprint{};  // of the controller's table, with this entry in it
   DroppedTopics dropped;
-  UnkeptTopics unkept;
+  // If the stamp only repeats one from an earlier version of the manifest, that version; else 0.
+  ManifestVersion repeated_from;
+
+  // The version under which its topics were chosen, given that of its entry.
+  ManifestVersion chosen_under(ManifestVersion entry) const {
+    return repeated_from == ManifestVersion() ? entry : std::min(repeated_from, entry);
+  }
 };
 
-// It names as many unkept topics as fit into kMaxStampBytes.
 Bytes encode_stamp(const Stamp& stamp);
 // What is empty, malformed or has too many topics keeps no topic.
 Stamp decode_stamp(ByteSpan bytes);

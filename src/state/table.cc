@@ -69,7 +69,7 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
     stamp_.dropped = std::move(stamp.dropped);
-    stamp_.unkept = std::move(stamp.unkept);
+    manifest_ = stamp.chosen_under(entry.header().manifest);
     keep_only(std::move(stamp.topics), on_change);
   }
   Seq seq = entry.header().first_seq;

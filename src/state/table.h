@@ -78,7 +78,8 @@ class Table {
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
   const DroppedTopics& dropped_topics() const { return stamp_.dropped; }
-  const UnkeptTopics& unkept_topics() const { return stamp_.unkept; }
+  // The version of the manifest under which the controller chose those topics.
+  ManifestVersion manifest() const { return manifest_; }
   const Rows& rows() const { return rows_; }
   const Tombstones& tombstones() const { return tombstones_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
@@ -108,6 +109,7 @@ class Table {
   Index at_;
   Index proven_at_;
   Seq last_seq_;
+  ManifestVersion manifest_ = kFirstManifest;
   Stamp stamp_;
   Rows rows_;
   Tombstones tombstones_;

@@ -19,7 +19,7 @@ struct TopicRole {
   uint8_t kind = kNone;
   // For kState, the first entry that counts. Earlier entries may hold orders.
   Index kept_from;
-  // For kRetired, the last seq that the node accepts on the topic.
+  // For kRetired, no message after this seq has the topic.
   Seq last_seq;
   // If the source has dropped the topic's state, the last seq that may have been state.
   Seq state_until;
@@ -69,10 +69,7 @@ struct Streams {
   static constexpr uint8_t kType = 15;
   std::vector<StreamDescription> streams;
   std::vector<std::string> configured_topics;  // of all controllers, to suggest in place of a typo
-  // Those of the request's topics of which a source may have keys, although the node's config does
-  // not give it the topic, or does not have the source.
-  std::vector<std::string> foreign_topics;
-  auto fields() { return std::tie(streams, configured_topics, foreign_topics); }
+  auto fields() { return std::tie(streams, configured_topics); }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;

@@ -137,8 +137,16 @@ struct BackfillReply {
   auto fields() { return std::tie(source, last, entries); }
 };
 
+// To every neighbour: I have adopted this version of the manifest. Until I say so, it is the first.
+// Two nodes speak of a stream only once both have the version at which it last began anew.
+struct Adopted {
+  static constexpr uint8_t kType = 13;
+  ManifestVersion version;
+  auto fields() { return std::tie(version); }
+};
+
 // Type 12 is retired.
 using BroadcastFrames = FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert,
-                                 SealMacs, Ping, Pong, BackfillRequest, BackfillReply>;
+                                 SealMacs, Ping, Pong, BackfillRequest, BackfillReply, Adopted>;
 
 }  // namespace toruscast

@@ -16,4 +16,8 @@ SealMac seal_mac(const MacKey& key, const Digest& seal_digest);
 Bytes seal_macs(std::span<const MacKey> keys, const Digest& seal_digest);
 bool is_seal_mac(const SealMac& mac, const MacKey& key, const Digest& seal_digest);
 
+// A node's MAC of one seal, as each tree has brought it.
+constexpr size_t kMacTrees = 2;
+using ReceivedMacs = std::array<SealMac, kMacTrees>;
+
 }  // namespace toruscast

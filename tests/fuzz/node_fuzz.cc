@@ -475,6 +475,8 @@ class Siege final : public Links {
         return IdsSent{source, choose_.near(ids_wanted_), bytes};
       case kKind<BackfillRequest>:
         return BackfillRequest{source, choose_.near(Index{1}), index};
+      case kKind<Adopted>:
+        return Adopted{choose_.near(kFirstManifest)};
       case kKind<BackfillReply>:
         nested_.clear();
         if (!choose_.rarely()) Writer{nested_}(bytes);

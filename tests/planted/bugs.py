@@ -103,7 +103,7 @@ BUGS = {
         ("++index) offer_shard(index);", "++index) continue;"),
     ],
     "no-signature-check": [
-        ("if (!is_signed(newest)", "if (false && !is_signed(newest)"),
+        (WHOLE, "return kValid;"),
     ],
     "any-mac-is-good": [
         ("is_seal_mac(mac, *key.mac_key, seal)", "!mac.empty()"),
@@ -125,7 +125,7 @@ BUGS = {
         ("(is_known)) return entry.is_named_by_seal();", "(is_known)) return true;"),
     ],
     "a-checked-seal-holds-for-every-key": [
-        ("last.verifier == key.verifier.get() && ", ""),
+        ("its_verifier_ == key.verifier.get() && ", ""),
     ],
     "a-stretch-of-one-may-be-spelt-out": [
         ("stretch.size() > 2 * sizeof(Digest)", "stretch.size() >= 2 * sizeof(Digest)"),

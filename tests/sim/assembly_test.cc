@@ -27,8 +27,8 @@ TEST(Assembly, ANodeWithAnEmptyDiskGetsTheStateThatRetentionHasPassed) {
   World world(
       {.shape = *Shape::parse("3x3x3"),
        .controllers = {NodeId(0)},
-       .machine = {.log = {.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes},
-                   .assembly = {.state_topics = {"routes"}}},
+       .machine = {.log = {.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes}},
+       .state_topics = {"routes"},
        .skip_gaps = true});
   constexpr size_t kKeys = 60;
   for (size_t key = 0; key < kKeys; ++key) {

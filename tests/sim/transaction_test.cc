@@ -83,8 +83,8 @@ class Transactions : public testing::TestWithParam<uint64_t> {
       {.shape = *Shape::parse("3x3x3"),
        .controllers = {NodeId(0)},
        .seed = GetParam(),
-       .machine = {.log = {.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes},
-                   .assembly = {.state_topics = {"routes"}}},
+       .machine = {.log = {.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes}},
+       .state_topics = {"routes"},
        .skip_gaps = true}};
 };
 

@@ -41,18 +41,14 @@ class Files : public testing::Test {
   Holder node;
 };
 
-TEST_F(Files, ALimitThatIsLoweredBelowTheKeysIsRefused) {
+TEST_F(Files, ALimitThatIsLoweredBelowTheKeysTakesNoneAway) {
   publish_keys();
   outlast_retention();
   node.max_keys = kKeys - 1;
-  const Result<> opened = node.try_open();
-  ASSERT_FALSE(opened);
-  EXPECT_NE(opened.error().find("keeps 20 keys"), std::string::npos) << opened.error();
-  node.max_keys = kKeys;
   expect_all_keys_after_a_start();
 }
 
-TEST_F(Files, AStartThatIsRefusedTrimsNoValueThatIsOnlyInTheLog) {
+TEST_F(Files, AStartUnderALowerLimitTrimsNoValueThatIsOnlyInTheLog) {
   ASSERT_TRUE(node.deliver(author.publish("routes", "saved", "")));
   pass_seconds();
   outlast_retention();
@@ -60,8 +56,7 @@ TEST_F(Files, AStartThatIsRefusedTrimsNoValueThatIsOnlyInTheLog) {
   node.open();
   node.wall += 48h;
   node.max_keys = 1;
-  EXPECT_FALSE(node.try_open());
-  node.max_keys = kDefaultStateKeys;
+  node.open();
   expect_all_keys_after_a_start();
 }
 

@@ -265,7 +265,8 @@ TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
   Holder reimaged;
   ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
 
-  Notary notary(*reimaged.keeper, kController, {"policy"});
+  author.controller.state_topics = {"policy"};
+  Notary notary(*reimaged.keeper, author.settings, kKeeping);
   EXPECT_FALSE(notary.resume(author.last, {}));
   EXPECT_TRUE(notary.admit({.topic = "routes"}, Index(3), Seq(3)));
   EXPECT_TRUE(notary.admit({.topic = "policy"}, Index(3), Seq(3)));
@@ -278,13 +279,12 @@ TEST(Notary, WithoutItsStateItAdmitsNoTopicThatItsStampCallsRetired) {
   Author author({"policy", "routes"});
   author.publish("policy", "a", "1");
   author.publish("routes", "a", "1");
-  author.controller.topics = {"launch", "routes"};
-  author.controller.retired_topics = {{"policy"}};
-  author.restart({"routes"}, {});
+  author.restart({"routes"}, {"launch"});
   Holder reimaged;
   ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
 
-  Notary notary(*reimaged.keeper, kController, {"routes"});
+  author.change({"routes"});
+  Notary notary(*reimaged.keeper, author.settings, kKeeping);
   notary.resume(author.last, {});
   ASSERT_EQ(decode_stamp(notary.stamp()).dropped, (DroppedTopics{{"policy", kRetired}}));
   const auto refusal = notary.admit(uncompressed({.topic = "policy"}), Index(4), Seq(4));
@@ -303,11 +303,8 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   EXPECT_EQ(dropped(), (DroppedTopics{{"routes", Seq(1)}}));
   author.restart({"policy"});
   EXPECT_EQ(dropped(), (DroppedTopics{{"routes", Seq(1)}}));
-  author.controller.topics = {"launch", "routes"};
-  author.controller.retired_topics = {{"policy"}};
-  author.restart({"routes"});
+  author.restart({"routes"}, {"launch"});
   EXPECT_EQ(dropped(), (DroppedTopics{{"policy", kRetired}}));
-  author.controller = kController;
   author.restart({"routes"});
   EXPECT_EQ(dropped(), (DroppedTopics{{"policy", Seq(4)}}));
 
@@ -318,46 +315,79 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
 }
 
-TEST(Notary, AnOldConfigOfARetirementDropsNothing) {
+TEST(Notary, AnEarlierRetirementDropsNoLaterKeys) {
   Author author;
-  const auto retire = [&](Index at) {
-    author.controller.topics = {"launch"};
-    author.controller.retired_topics = {{"routes"}};
-    author.restart({}, {}, at);
-    author.publish("launch", "", "");
-  };
-  const Index first = author.publish("routes", "a", "1")->index();
-  retire(first);
+  author.publish("routes", "a", "1");
+  author.restart({}, {"launch"});
+  author.publish("launch", "", "");
   EXPECT_TRUE(author.rows().empty());
-  author.controller = kController;
-  author.restart({"routes"}, {});
+  author.restart({"routes"});
   author.publish("routes", "b", "2");
-  for (const Index at : {Index(), first}) {
-    retire(at);
-    EXPECT_EQ(author.rows().size(), 1);
-  }
-  retire(author.last->index());
+  author.restart({"routes", "policy"});
+  author.publish("launch", "", "");
+  EXPECT_EQ(author.rows().size(), 1);
+  author.restart({}, {"launch"});
+  author.publish("launch", "", "");
   EXPECT_TRUE(author.rows().empty());
 }
 
-// Or they would outlast the topic's place in the configs, and look like proof of an old one.
-TEST(Notary, ARetirementWithItsLastSeqDropsKeysThatAreNoNewer) {
-  Author author(std::vector<std::string>{});
+TEST(Notary, DropsATopicThatWasTakenOutAndPutBackWhileItWasDown) {
+  Author author({"policy", "routes"});
+  author.publish("policy", "a", "1");
+  author.publish("routes", "a", "1");
+  author.change({"policy"});
+  author.change({"policy", "routes"});
+  const Table& table = author.keeper.table(kKeeping);
+  EXPECT_FALSE(keeps_topic(author.controller, table, "routes"));
+  EXPECT_TRUE(keeps_topic(author.controller, table, "policy"));
+  author.restart({"policy", "routes"});
   author.publish("launch", "", "");
-  author.restart({"routes"}, {});
+  EXPECT_TRUE(keeps_topic(author.controller, table, "routes"));
+  EXPECT_TRUE(table.is_proven());
+  ASSERT_EQ(author.rows().size(), 1);
+  EXPECT_TRUE(author.rows().contains(slot_of("policy", "a")));
+}
+
+TEST(Notary, ADropOutlastsTheStampsThatItRepeatsWithoutItsState) {
+  Author author({"policy", "routes"});
+  author.publish("policy", "a", "1");
+  author.publish("routes", "a", "1");
+  Holder reimaged;
+  ASSERT_TRUE(reimaged.deliver(author.last));
+  author.change({"policy"});
+  author.notary.emplace(*reimaged.keeper, author.settings, kKeeping).resume(author.last, {});
+  author.publish("launch", "", "");
+  EXPECT_EQ(author.rows().size(), 2);
+  EXPECT_FALSE(keeps_topic(author.controller, author.keeper.table(kKeeping), "routes"));
+  author.restart({"policy"});
+  author.publish("launch", "", "");
+  EXPECT_EQ(author.rows().size(), 1);
+}
+
+TEST(Notary, KeepsANewTopicFromTheStartOnlyIfNoEarlierMessageCanHaveIt) {
+  Author author;
+  author.publish("launch", "an", "order");
+  author.restart({"routes", "launch", "new"});
+  EXPECT_EQ(decode_stamp(author.notary->stamp()).topics,
+            (Topics{{"routes", Index(1)}, {"launch", Index(2)}, {"new", Index(1)}}));
+}
+
+TEST(Notary, ARetirementFromBeforeTheManifestDropsKeysThatAreNoNewer) {
+  Author author;
+  author.publish("launch", "", "");
   author.publish("routes", "a", "1");
   author.publish("routes", "b", "2");
   author.controller.topics = {"launch"};
   for (const Seq last_seq : {Seq(2), Seq(3)}) {
     EXPECT_EQ(author.rows().size(), 2);
     author.controller.retired_topics = {{"routes", last_seq}};
-    author.restart({}, {});
+    author.restart_as_before({});
     author.publish("launch", "", "");
   }
   EXPECT_TRUE(author.rows().empty());
 }
 
-TEST(Lookup, TheConfigOfARetirementDeniesNoKeyThatCameAfterIt) {
+TEST(Lookup, ARetirementFromBeforeTheManifestDeniesNoKeyThatCameAfterIt) {
   Author author;
   Holder node;
   for (const char* key : {"before", "after"})
@@ -369,42 +399,34 @@ TEST(Lookup, TheConfigOfARetirementDeniesNoKeyThatCameAfterIt) {
     return look_up({"routes", slot_of("routes", "after")}, status, settings, *node.keeper);
   };
   EXPECT_TRUE(get(std::nullopt).value_or(std::nullopt));
-  EXPECT_NE(get(Seq(1)).error().find("does not give it"), std::string::npos);
+  EXPECT_FALSE(get(Seq(1)));
 }
 
-// Source 2 has a stamp that names "routes", and rows that the node lacks. Its config does not give
-// that source the topic.
-Result<std::optional<Found>> get_beside_an_unproven_rival(bool has_missed_an_entry) {
-  Author author;
-  Holder node;
-  EXPECT_TRUE(node.deliver(author.publish("routes", "table", "value")));
-  const EntryPtr later = author.publish("launch", "", "");
-  const EntryPtr first =
-      Entry::seal(header_after(Source(2), nullptr, Incarnation(1)), {}, {}, Unsigned());
-  if (has_missed_an_entry) {
-    node.log->skip_to(Source(2), Index(2));
-  } else {
-    node.log->append(first);
+// Source 2 may not publish "routes". Its stamp names that topic, and rows that the node lacks.
+TEST(Lookup, AFalseStampStopsNoTopicOfAnotherSource) {
+  for (const bool has_missed_an_entry : {false, true}) {
+    Author author;
+    Holder node;
+    EXPECT_TRUE(node.deliver(author.publish("routes", "table", "value")));
+    const EntryPtr later = author.publish("launch", "", "");
+    const EntryPtr first =
+        Entry::seal(header_after(Source(2), nullptr, Incarnation(1)), {}, {}, Unsigned());
+    if (has_missed_an_entry) {
+      node.log->skip_to(Source(2), Index(2));
+    } else {
+      node.log->append(first);
+    }
+    Bytes body;
+    append_stamp(body, later->stamp());
+    node.log->append(
+        Entry::seal(header_after(Source(2), first.get(), Incarnation(1)), body, {}, Unsigned()));
+    EXPECT_FALSE(node.keeper->table(Source(2)).is_proven());
+
+    const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
+    const Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
+    EXPECT_TRUE(look_up({"routes", slot_of("routes", "table")}, status, settings, *node.keeper)
+                    .value_or(std::nullopt));
   }
-  Bytes body;
-  append_stamp(body, later->stamp());
-  node.log->append(
-      Entry::seal(header_after(Source(2), first.get(), Incarnation(1)), body, {}, Unsigned()));
-  EXPECT_FALSE(node.keeper->table(Source(2)).is_proven());
-
-  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
-  const Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
-  return look_up({"routes", slot_of("routes", "table")}, status, settings, *node.keeper);
-}
-
-TEST(Lookup, AnOldConfigOverlooksNoRivalWhoseTableTheNodeIsFetching) {
-  const auto found = get_beside_an_unproven_rival(true);
-  ASSERT_FALSE(found);
-  EXPECT_NE(found.error().find("source 2 says that it keeps this topic"), std::string::npos);
-}
-
-TEST(Lookup, AFalseStampStopsNoTopicOfAnotherSourceAtANodeThatHasMissedNothing) {
-  EXPECT_TRUE(get_beside_an_unproven_rival(false).value_or(std::nullopt));
 }
 
 // Source 2 may not publish the topic, and its compromised controller keeps the node from being
@@ -424,109 +446,70 @@ class LookupBesideAStalledStream : public testing::TestWithParam<State> {
 
   Author author;
   Holder node;
-  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
+  Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
   Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
 };
 
-TEST_P(LookupBesideAStalledStream, GivesTheKeysOfOthersAndDeniesNone) {
+TEST_P(LookupBesideAStalledStream, AnswersAsOfTheManifestsAge) {
   EXPECT_TRUE(get("table").value_or(std::nullopt));
-  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/false, status, settings), 0s);
-  EXPECT_FALSE(get("none"));
+  ASSERT_TRUE(get("none"));
+  EXPECT_FALSE(*get("none"));
+  for (const Duration age : {Duration(), Duration(300ms), kUnknownAge}) {
+    status.manifest_age = age;
+    EXPECT_EQ(age_of_answer({"routes"}, status, settings), age);
+  }
 }
 
 TEST_P(LookupBesideAStalledStream, AnswersNothingOnAnOldManifest) {
-  status.manifest_age = kUnknownAge;
-  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/false, status, settings), kUnknownAge);
   status.lacked_manifest = ManifestVersion(2);
-  ASSERT_FALSE(get("table"));
-  EXPECT_NE(get("table").error().find("version 2 of the manifest"), std::string::npos);
-  EXPECT_FALSE(get("table", kKeeping));
+  for (const char* key : {"table", "none"}) {
+    EXPECT_FALSE(get(key));
+    EXPECT_FALSE(get(key, kKeeping));
+  }
 }
 
-TEST_P(LookupBesideAStalledStream, DeniesAKeyOnceTheNodeHasAllThatIsSettled) {
-  status.sources[1].age = 300ms;
-  ASSERT_TRUE(get("none"));
-  EXPECT_FALSE(*get("none"));
-  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/true, status, settings), 300ms);
-  status.manifest_age = kUnknownAge;
-  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/true, status, settings), kUnknownAge);
+TEST_P(LookupBesideAStalledStream, NeedsTheSourceNamedOnceThatStreamHasTheTopicToo) {
+  settings.controllers[1].set_topics(++settings.manifest, {"routes"}, {"routes"});
+  EXPECT_NE(get("table").error().find("on source 2"), std::string::npos);
+  EXPECT_FALSE(get("none"));
+  EXPECT_TRUE(get("table", kKeeping).value_or(std::nullopt));
+
+  // Its controller is down, and so has sealed nothing under that version.
+  status.sources[1].state = State::kReady;
+  EXPECT_TRUE(get("table").value_or(std::nullopt));
+  status.sources[1].manifest = settings.manifest;
+  EXPECT_NE(get("table").error().find("does not keep it"), std::string::npos);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LookupBesideAStalledStream,
                          testing::Values(State::kCatchingUp, State::kBehindRetention));
 
-TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
-  Author author;
-  author.restart({}, {"routes"});
-  Bytes body;
-  append_stamp(body, author.notary->stamp());
-  author.last =
-      Entry::seal(header_after(kKeeping, nullptr, Incarnation(1)), body, ClusterId{}, Unsigned());
-  author.keeper.apply(*author.last);
-  author.restart({"routes"}, {});
-  author.publish("routes", "a", "1");
-  author.restart({}, {"routes"});
-  author.publish("launch", "", "");
-  EXPECT_EQ(author.rows().size(), 1);
-}
-
 TEST(Notary, DoesNotNameARetiredTopicOfWhichNoMessageWasState) {
   Author author;
-  author.restart({}, {"routes"});
+  author.restart({});
   author.publish("routes", "an", "order");
-  author.controller.topics = {"launch"};
-  author.controller.retired_topics = {{"routes"}};
-  author.restart({}, {});
+  author.restart({}, {"launch"});
   EXPECT_TRUE(decode_stamp(author.notary->stamp()).dropped.empty());
 }
 
-TEST(Notary, NamesATopicThatOnlyAnotherControllerKeeps) {
-  SimDisk disk(1);
-  Keeper keeper(disk, kDefaultStateKeys);
-  Notary notary(keeper, kController, {"policy"}, {}, {}, {"policy", "routes"});
-  EXPECT_TRUE(notary.resume(nullptr, {}));
-  EXPECT_EQ(decode_stamp(notary.stamp()).unkept, UnkeptTopics{"routes"});
+TEST(Stamp, PassesOverTheListThatOnlyStampsFromBeforeTheManifestHave) {
+  const Stamp stamp{.topics = {{"routes", Index(1)}}, .dropped = {{"policy", Seq(7)}}};
+  Bytes bytes = encode_stamp(stamp);
+  Writer{bytes}(std::string_view(), uint64_t{1}, std::string_view("launch"), uint64_t{0});
+  EXPECT_EQ(encode_stamp(decode_stamp(bytes)), encode_stamp(stamp));
 }
 
-TEST(Notary, LearnsOfSuchATopicFromTheOthersStreamAndRemembersIt) {
-  Author keeping;
-  Controller other{Source(2), NodeId(2), {"launch", "routes"}};
-  SimDisk disk(1);
-  Keeper keeper(disk, kDefaultStateKeys);
-  Notary notary(keeper, other, {});
-  EXPECT_FALSE(notary.resume(nullptr, {}));
-  keeper.apply(*keeping.publish("routes", "a", "1"));
-  EXPECT_TRUE(notary.resume(nullptr, {}));
-  EXPECT_FALSE(notary.resume(nullptr, {}));
-
-  Bytes body;
-  append_stamp(body, notary.stamp());
-  const EntryPtr last =
-      Entry::seal(header_after(other.source, nullptr, Incarnation(1)), body, {}, Unsigned());
-  const auto named_after_a_reimage = [&] {
-    const Keeper empty(disk, kDefaultStateKeys);
-    Notary again(empty, other, {});
-    again.resume(last, {});
-    return decode_stamp(again.stamp()).unkept;
-  };
-  EXPECT_EQ(named_after_a_reimage(), UnkeptTopics{"routes"});
-  other.topics = {"launch"};
-  EXPECT_EQ(named_after_a_reimage(), UnkeptTopics{});
-}
-
-TEST(Stamp, LeavesOutTheUnkeptTopicsForWhichItHasNoRoom) {
-  for (size_t length = 1; length <= kMaxTopicBytes; ++length) {
-    Stamp stamp{.dropped = {{std::string(length, 'z'), kRetired}}};
-    for (char name = 'a'; stamp.topics.size() + 1 < kMaxStateTopics; ++name)
-      stamp.topics.emplace(std::string(length, name), Index(1));
-    for (char name = 'A'; name <= 'Z'; ++name) stamp.unkept.emplace(length, name);
-    const Bytes bytes = encode_stamp(stamp);
-    ASSERT_LE(bytes.size(), kMaxStampBytes);
-    const Stamp decoded = decode_stamp(bytes);
-    EXPECT_EQ(decoded.topics, stamp.topics);
-    EXPECT_EQ(decoded.dropped, stamp.dropped);
-    EXPECT_TRUE(std::ranges::includes(stamp.unkept, decoded.unkept));
-  }
+TEST(Stamp, TheLargestFits) {
+  Stamp stamp{.dropped = {{std::string(kMaxTopicBytes, 'z'), kRetired}},
+              .repeated_from = ManifestVersion(UINT32_MAX)};
+  for (char name = 'a'; stamp.topics.size() + 1 < kMaxStateTopics; ++name)
+    stamp.topics.emplace(std::string(kMaxTopicBytes, name), Index(1));
+  const Bytes bytes = encode_stamp(stamp);
+  ASSERT_LE(bytes.size(), kMaxStampBytes);
+  const Stamp decoded = decode_stamp(bytes);
+  EXPECT_EQ(decoded.topics, stamp.topics);
+  EXPECT_EQ(decoded.dropped, stamp.dropped);
+  EXPECT_EQ(decoded.repeated_from, stamp.repeated_from);
 }
 
 TEST(Notary, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
@@ -536,7 +519,7 @@ TEST(Notary, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
   SimDisk disk(1);
   Keeper keeper(disk, /*max_keys=*/1);
   keeper.apply(*decided);
-  Notary notary(keeper, kController, {"routes"});
+  Notary notary(keeper, author.settings, kKeeping);
   notary.resume(decided, {tail});
   EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }
@@ -548,7 +531,7 @@ TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
   author.publish("policy", "withdrawn", "old");
 
   author.controller.keys.push_back({.starts_after = author.last->id()});
-  author.restart({}, {});
+  author.restart({});
   const Stamp stamp = decode_stamp(author.notary->stamp());
   EXPECT_TRUE(stamp.topics.empty());
   EXPECT_EQ(stamp.dropped, (DroppedTopics{{"routes", Seq(1)}, {"policy", Seq(2)}}));
@@ -562,11 +545,13 @@ TEST(Notary, RefusesTargetsOnlyOnATopicThatItKeeps) {
   EXPECT_FALSE(author.notary->admit(message, Index(1), Seq(1)));
 }
 
-TEST(Notary, KeepsATopicThatAnOlderConfigDoesNotName) {
+TEST(Notary, KeepsATopicFromBeforeTheManifestThatNoVersionLists) {
   for (const auto& older : std::vector<std::vector<std::string>>{{"routes"}, {}}) {
     Author author({"policy", "routes"});
     author.publish("policy", "firewall", "deny all");
-    author.restart(older, {});
+    author.restart_as_before(older);
+    author.publish("launch", "", "");
+    author.restart({"launch"});
     author.publish("launch", "", "");
     EXPECT_TRUE(author.rows().contains(slot_of("policy", "firewall")));
     EXPECT_TRUE(author.keeper.table(kKeeping).is_proven());
@@ -576,7 +561,7 @@ TEST(Notary, KeepsATopicThatAnOlderConfigDoesNotName) {
 TEST(Notary, GivesUpATopicWithoutKeysThatItsConfigDoesNotName) {
   Author author({"policy", "routes"});
   author.publish("routes", "a", "1");
-  author.restart({"routes"}, {});
+  author.restart_as_before({"routes"});
   EXPECT_FALSE(decode_stamp(author.publish("launch", "", "")->stamp()).topics.contains("policy"));
 }
 
@@ -586,12 +571,12 @@ TEST(Notary, KeepsANewTopicInThePlaceOfOneWithoutKeysAndOtherwiseRefusesIt) {
   Author author(topics);
   author.publish("launch", "", "");
   topics.back() = "routes";
-  author.restart(topics, {});
+  author.restart_as_before(topics);
   author.publish("routes", "a", "1");
   EXPECT_TRUE(author.rows().contains(slot_of("routes", "a")));
 
   topics.back() = "policy";
-  author.restart(topics, {});
+  author.restart_as_before(topics);
   StoredMessage message;
   message.topic = "policy";
   EXPECT_TRUE(author.notary->admit(message, Index(3), Seq(3)));
@@ -608,7 +593,7 @@ TEST(Notary, BuildsNoTableOnATailThatFollowsAGap) {
   const EntryPtr tail = author.publish("routes", "b", "2");
 
   Holder reimaged;
-  Notary notary(*reimaged.keeper, kController, {"routes"});
+  Notary notary(*reimaged.keeper, author.settings, kKeeping);
   EXPECT_FALSE(notary.resume(nullptr, {tail}));
   EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }
@@ -620,7 +605,7 @@ TEST(Notary, CountsTheUndecidedTailThatItAdopts) {
   ASSERT_TRUE(restarted.deliver(decided));
   const EntryPtr tail = author.publish("routes", "b", "2");
 
-  Notary notary(*restarted.keeper, kController, {"routes"});
+  Notary notary(*restarted.keeper, author.settings, kKeeping);
   EXPECT_FALSE(notary.resume(decided, {tail}));
   EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }

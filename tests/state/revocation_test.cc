@@ -44,7 +44,7 @@ class Revoked : public testing::Test {
   }
 
   void start_successor() {
-    author_.restart({"routes"}, {});
+    author_.restart_as_before({"routes"});
     close_with(author_.notary->stamp());
   }
 
@@ -237,7 +237,7 @@ TEST_F(Revoked, RowsFromWitnessesMoveTheCheckpointOfANodeThatHasMissedNoEntry) {
 }
 
 TEST_F(Revoked, ItsSuccessorTakesOverNoTableWithATopicThatItsConfigDoesNotKeep) {
-  author_.restart({"routes", "launch"}, {});
+  author_.restart_as_before({"routes", "launch"});
   close_with(author_.notary->stamp());
   revoke(2);
   start_successor();
@@ -255,7 +255,7 @@ TEST_F(Revoked, ASuccessorThatStillLacksTheTableRepeatsNoFalseDrop) {
   SimDisk empty_disk(0);
   Keeper keeper(empty_disk);
   keeper.apply(*author_.last);
-  Notary notary(keeper, author_.controller, {"routes"});
+  Notary notary(keeper, author_.settings, kKeeping);
   notary.resume(author_.last, {});
   const Stamp repeated = decode_stamp(notary.stamp());
   EXPECT_EQ(repeated.fingerprint, stamp.fingerprint);

@@ -17,24 +17,37 @@ struct Unsigned : Signer {
 };
 
 struct Author {
-  explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics), {}); }
-
-  // It drops the topics that are not named.
-  void restart(std::vector<std::string> topics) {
-    std::vector<std::string> to_drop = kController.topics;
-    std::erase_if(to_drop, [&](const auto& topic) { return std::ranges::count(topics, topic); });
-    restart(std::move(topics), std::move(to_drop), last ? last->index() : Index());
+  explicit Author(std::vector<std::string> topics = {"routes"}) {
+    restart_as_before(std::move(topics));
   }
 
-  void restart(std::vector<std::string> to_keep, std::vector<std::string> to_drop,
-               Index drop_at = {}) {
-    notary.emplace(keeper, controller, std::move(to_keep), std::move(to_drop), drop_at);
+  // It adds a version of the manifest, which the notary is not told of.
+  void change(std::vector<std::string> state_topics,
+              std::vector<std::string> topics = kController.topics) {
+    for (const std::string& topic : state_topics) {
+      if (std::ranges::count(topics, topic) == 0) topics.push_back(topic);
+    }
+    controller.set_topics(++settings.manifest, topics, state_topics);
+  }
+
+  // Under a new version.
+  void restart(std::vector<std::string> state_topics,
+               std::vector<std::string> topics = kController.topics) {
+    change(std::move(state_topics), std::move(topics));
+    restart_as_before(controller.state_topics);
+  }
+
+  // Under the same version, as a controller did before there was a manifest.
+  void restart_as_before(std::vector<std::string> state_topics) {
+    controller.state_topics = std::move(state_topics);
+    notary.emplace(keeper, settings, kKeeping);
     notary->resume(last, {});
   }
 
   EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data,
                    Change change = {}) {
     Header header{kKeeping, Index(1), Incarnation(1), Seq(1), 1};
+    header.manifest = controller.terms_since;
     if (last) {
       header.index = last->index() + 1;
       header.first_seq = last->header().next_seq();
@@ -53,7 +66,8 @@ struct Author {
 
   const Rows& rows() const { return keeper.table(kKeeping).rows(); }
 
-  Controller controller = kController;
+  Settings settings{.controllers = {kController}};
+  Controller& controller = settings.controllers.front();
   SimDisk disk{0};
   Keeper keeper{disk};
   std::optional<Notary> notary;
