@@ -33,25 +33,18 @@ class ToyKey final : public Signer, public Verifier {
   uint64_t secret_;
 };
 
-// A fence replaces the node key too. No signing key is of so late a generation.
-std::shared_ptr<ToyKey> node_key_of(NodeId controller, Generation generation) {
-  return std::make_shared<ToyKey>(controller, generation + 1000);
-}
-
-MacKey mac_key_of(NodeId controller, Generation generation, NodeId node) {
-  return mac_key_from(sha256(as_bytes(fmt::format("{}.{} to {}", controller, generation, node))));
+MacKey mac_key_of(NodeId controller, size_t key, NodeId node) {
+  return mac_key_from(sha256(as_bytes(fmt::format("{}.{} to {}", controller, key, node))));
 }
 
 void add_mac_keys(Settings& settings, Controller& controller) {
-  Generation generation;
-  for (ControllerKey& key : controller.keys) {
-    if (key.starts_after) ++generation;
-    key.mac_key = mac_key_of(controller.node, generation, settings.self);
+  for (size_t key = 0; key < controller.keys.size(); ++key) {
+    controller.keys[key].mac_key = mac_key_of(controller.node, key, settings.self);
   }
   if (controller.node != settings.self) return;
   auto keys = std::make_shared<std::vector<MacKey>>();
   for (NodeId node : shortest_path_preorder(settings.shape, controller.node)) {
-    keys->push_back(mac_key_of(controller.node, generation, node));
+    keys->push_back(mac_key_of(controller.node, controller.keys.size() - 1, node));
   }
   settings.mac_keys = std::move(keys);
 }
@@ -70,32 +63,40 @@ KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation ge
 
 std::shared_ptr<const Signer> controller_signer(std::shared_ptr<const Signer> signing_key,
                                                 NodeId owner, Generation generation) {
-  return with_node_key(std::move(signing_key), node_key_of(owner, generation));
+  return with_node_key(std::move(signing_key), sentinel_key(owner, generation.value).signer);
 }
 
-KeyPair sentinel_key(NodeId owner) {
-  const auto key = std::make_shared<ToyKey>(owner, Generation(2000));
+// No signing key is of so late a generation.
+KeyPair sentinel_key(NodeId owner, uint32_t edition) {
+  const auto key = std::make_shared<ToyKey>(owner, Generation(1000) + edition);
   return {key, key};
 }
 
 void add_authenticators(Settings& settings) {
-  settings.node_signer = sentinel_key(settings.self).signer;
   settings.sentinel_quorum = sentinel_quorum(settings.shape);
   settings.sentinels.clear();
   for (const NodeId node : sentinels_of(settings.shape)) {
     settings.sentinels.push_back({node, {sentinel_key(node).verifier}});
   }
+  for (Controller& controller : settings.controllers) {
+    controller.node_keys = {sentinel_key(controller.node, controller.generation().value).verifier};
+  }
+  add_shared_keys(settings, [](NodeId) { return 0; });
+}
+
+void add_shared_keys(Settings& settings, const std::function<uint32_t(NodeId)>& edition_of) {
+  settings.node_signer = sentinel_key(settings.self, edition_of(settings.self)).signer;
   settings.mac_keys = nullptr;
   for (Controller& controller : settings.controllers) {
     add_mac_keys(settings, controller);
-    controller.node_keys = {node_key_of(controller.node, controller.generation())};
     controller.authenticator = nullptr;
     if (!settings.port_to(controller.node)) continue;
     std::vector<std::vector<Digest>> keys;
     for (Port port; port.value < settings.shape.links(); ++port) {
       const NodeId peer = settings.shape.neighbour(controller.node, port);
       const auto [low, high] = std::minmax(peer, settings.self);
-      keys.push_back({sha256(as_bytes(fmt::format("{} and {}", low, high)))});
+      keys.push_back(
+          {sha256(FixedBuffer<16>(low, edition_of(low), high, edition_of(high)).bytes())});
     }
     controller.authenticator = make_authenticator(keys);
   }

@@ -1,6 +1,5 @@
 #include "lab/sim/machine.h"
 
-#include "lab/sim/keys.h"
 #include "lab/sim/machine_process.h"
 
 namespace toruscast::lab {
@@ -75,7 +74,8 @@ void Machine::start() {
   if (process_) return;
   ++life_;
   clock_.trace("n{} starts", id());
-  options_.assembly.manifests = &manifests_.emplace(site_.installed(), disk_, site_.verifiers());
+  options_.assembly.manifests =
+      &manifests_.emplace(installed_ ? *installed_ : site_.installed(), disk_, site_.verifiers());
   if (manifests_->saved_version() < adopted_ && !newly_damaged_)
     ledger_.violate("not durable: n{} has come back without version {}", id(), adopted_);
   adopt_saved_manifests();
@@ -114,7 +114,7 @@ void Machine::start() {
 
 // Before the assembly is made, or between its steps.
 void Machine::adopt_saved_manifests() {
-  adopted_ = manifests_->saved_version();
+  adopted_ = std::min(manifests_->saved_version(), last_version_);
   if (settings_.manifest >= adopted_) return;
   if (!first_settings_) first_settings_ = settings_;
   const ManifestHistory& history = manifests_->history();
@@ -125,10 +125,29 @@ void Machine::adopt_saved_manifests() {
         ledger_.manifest_audit().check_adoption(id(), history, next.manifest);
     if (!broken.empty()) ledger_.violate("{}", broken);
   }
-  add_authenticators(next);
+  const ManifestPtr before = history.at(settings_.manifest);
+  const ManifestPtr after = history.at(adopted_);
+  site_.add_secrets(next, *after);
+  next.node_key_tag += first_settings_->node_key_tag;
   clock_.trace("n{} adopts version {}", id(), adopted_);
   process_ ? process_->assembly->adopt(std::move(next), clock_.now())
            : settings_.adopt(std::move(next));
+  const auto has_new_key = [&](NodeId node) {
+    return before->node_keys[node] != after->node_keys[node];
+  };
+  for (Port port; process_ && port.value < settings_.shape.links(); ++port) {
+    if (has_new_key(id()) || has_new_key(settings_.shape.neighbour(id(), port)))
+      network_.reset(id(), port);
+  }
+}
+
+NodeKeyBytes Machine::node_key() const {
+  return manifests_->history().at(settings_.manifest)->node_keys[id()];
+}
+
+// Any other key gets a link, since a handshake would bring the two ends to the same version.
+bool Machine::admits(const Host& peer) const {
+  return !manifests_->history().at(settings_.manifest)->has_revoked(node_key_text(peer.node_key()));
 }
 
 void Machine::check_recovery(const Log& log) {

@@ -75,6 +75,12 @@ class Machine final : public Host {
   // From the next start on.
   void set_log_limits(LogLimits limits) { options_.log = limits; }
   Settings& settings() { return settings_; }
+  void install(std::shared_ptr<const ManifestHistory> history) { installed_ = std::move(history); }
+
+  // An attacker who owns the node adopts no version after this one, and so keeps its keys.
+  void stay_at(std::optional<ManifestVersion> version) {
+    last_version_ = version.value_or(ManifestVersion(UINT32_MAX));
+  }
 
   // These outlast a restart.
   void intercept(Interceptor interceptor);
@@ -101,6 +107,8 @@ class Machine final : public Host {
   void receive(Port port, ByteSpan frame) override;
   void drained() override { wake(); }
   void readable() override { wake(); }
+  NodeKeyBytes node_key() const override;
+  bool admits(const Host& peer) const override;
 
   // Runs the method later, unless the process has died by then.
   template <void (Machine::*method)()>
@@ -133,6 +141,8 @@ class Machine final : public Host {
   Settings settings_;
   std::optional<Settings> first_settings_;  // while a process runs with a later version
   const SimSite& site_;
+  std::shared_ptr<const ManifestHistory> installed_;  // if it is not the site's first
+  ManifestVersion last_version_{UINT32_MAX};
   std::optional<reconfig::ManifestStore> manifests_;  // of the last start
   ManifestVersion adopted_ = kFirstManifest;          // by the last process
   MachineOptions options_;

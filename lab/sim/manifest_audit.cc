@@ -24,6 +24,9 @@ std::string ManifestAudit::check_adoption(NodeId node, const ManifestHistory& hi
   if (first->second != digest)
     return fmt::format("two manifests: n{} has adopted another version {}", node, version);
   const ManifestChange& change = *history.change_to(version);
+  if (is_new) history_ = history;
+  if (change.ends != history_->change_to(version)->ends)
+    return fmt::format("two fences: n{} has adopted another in version {}", node, version);
   if (!is_new || change.is_fence_step()) return {};
   if (!signed_.contains(change.id()))
     return fmt::format("forged manifest: n{} has adopted an unsigned version {}", node, version);

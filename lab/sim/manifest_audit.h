@@ -29,6 +29,8 @@ class ManifestAudit {
                          const std::set<NodeId>& rogues);
 
   ManifestVersion newest_adopted() const { return adopted_.rbegin()->first; }
+  // The versions up to that one. It may go on with some that are certified, and not yet adopted.
+  const std::optional<ManifestHistory>& history() const { return history_; }
   // Every vote for the change that a sentinel has ever given, which liars may have kept.
   const std::map<quorum::SentinelId, Bytes>& votes_for(const Digest& id) { return votes_[id]; }
 
@@ -40,6 +42,7 @@ class ManifestAudit {
   std::map<ManifestVersion, Digest> certifiable_;
   std::map<Digest, std::map<quorum::SentinelId, Bytes>> votes_;
   std::map<ManifestVersion, Digest> adopted_{{kFirstManifest, {}}};
+  std::optional<ManifestHistory> history_;
   std::map<ManifestVersion, Time> in_force_at_;
   std::set<NodeId> damaged_;
   std::set<NodeId> wiped_;

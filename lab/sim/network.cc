@@ -221,7 +221,9 @@ void Network::deliver(End& to, Time arrived_by, size_t most_bytes) {
 void Network::dial(End& from) {
   clock_.after(random_.spread(10us, options_.notice), [this, &from] {
     if (from.connection != 0 || from.cut) return;
-    if (!hosts_[from.node.value] || !hosts_[from.peer->node.value]) return;
+    const Host* one = hosts_[from.node.value];
+    const Host* other = hosts_[from.peer->node.value];
+    if (!one || !other || !one->admits(*other) || !other->admits(*one)) return;
     ++connections_;
     for (End* side : {&from, from.peer}) {
       side->connection = connections_;

@@ -13,6 +13,7 @@
 #include "lab/sim/random.h"
 #include "ports/links.h"
 #include "torus/shape.h"
+#include "wire/node_key.h"
 
 namespace toruscast::lab {
 
@@ -22,6 +23,9 @@ class Host : public LinkListener {
   virtual void drained() = 0;
   // Frames have arrived for a node that reads them itself. See Network::set_polled().
   virtual void readable() = 0;
+  // A link comes up only if each end admits the other.
+  virtual NodeKeyBytes node_key() const { return {}; }
+  virtual bool admits(const Host& /*peer*/) const { return true; }
 };
 
 // What Linux lets a connection's send buffer grow to, unless it is told otherwise.

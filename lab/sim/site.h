@@ -4,6 +4,7 @@
 #include <map>
 
 #include "broadcast/apply_manifest.h"
+#include "lab/sim/keys.h"
 
 namespace toruscast::lab {
 
@@ -21,10 +22,22 @@ class SimSite {
   VerifierFactory verifiers() const;
   static ManifestChange sign(ManifestChange change);
 
+  // Each makes a key that its host will use once the manifest names it, and returns the public key.
+  NodeKeyBytes make_node_key(NodeId node);
+  std::string make_signing_key(NodeId node, std::optional<Algorithm> algorithm = {});
+  std::shared_ptr<const Signer> signer_of(const std::string& signing_key) const {
+    return signers_.at(signing_key);
+  }
+  // Gives the settings of this version their secrets, as a host does from its key files.
+  void add_secrets(Settings& settings, const Manifest& manifest) const;
+
  private:
   ManifestPtr found(std::string_view cluster, Settings& settings);
 
   std::map<std::string, std::shared_ptr<const Verifier>> verifiers_;
+  std::map<std::string, std::shared_ptr<const Signer>> signers_;  // by public signing key
+  std::map<NodeKeyBytes, uint32_t> editions_;                     // of the node keys made later
+  std::map<NodeId, Generation> signing_keys_made_;
   ManifestHistory installed_;
 };
 
