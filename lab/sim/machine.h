@@ -131,6 +131,7 @@ class Machine final : public Host {
   void begin_chore();
   void run_chore();
   void adopt_saved_manifests();
+  void adopt_while_running(Settings next);
   void show_subscriber();
   void check_recovery(const Log& log);
   void check_readiness();

@@ -5,10 +5,9 @@
 namespace toruscast {
 
 bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
-  const auto& controllers = core.settings().controllers;
-  const auto controller = std::ranges::find(controllers, entry.source(), &Controller::source);
-  return controller != controllers.end() && state::is_distrusted(*controller, entry.index(), seq) &&
-         std::ranges::count(controller->state_topics, topic) > 0;
+  const Controller* controller = core.settings().controller(entry.source());
+  return controller && state::is_distrusted(*controller, entry.index(), seq) &&
+         controller->right_under(entry.header().manifest, topic) == TopicRight::kState;
 }
 
 std::map<std::string, std::string, std::less<>> disguised_topics(const Controller& controller,

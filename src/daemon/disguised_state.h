@@ -1,5 +1,5 @@
 // An attacker can leave a state topic out of its stamps, and `apply` would then run its values as
-// orders. So for a revoked controller, the `state_topics` in this node's own config have a say too.
+// orders. So for a revoked controller, the manifest's `state_topics` have a say too.
 #pragma once
 
 #include "daemon/core.h"

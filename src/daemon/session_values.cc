@@ -20,9 +20,8 @@ Result<> Session::check_large_publish(const request::Publish& request) const {
     return fail("only a value of more than {} bytes may follow its request", kMaxDataBytes);
   TRY(check_limits(request.message));
   if (request.to.is_set()) TRY(core_.targets().resolve(request.to.value.second));
-  const auto& controllers = core_.settings().controllers;
-  const auto own = std::ranges::find(controllers, core_.settings().self, &Controller::node);
-  if (own == controllers.end())
+  const Controller* own = core_.settings().running_controller();
+  if (!own)
     return fail("node {} is not a controller; publish on one that is", core_.settings().self);
   // Only the bytes can tell whether a retry is the message that was sent while that was allowed.
   if (!own->may_publish(request.message.topic) && !core_.node().may_be_retry(request.message))

@@ -211,8 +211,8 @@ std::string status_json(const Core& core, Time now) {
     const auto own = core.settings().controller(source.source);
     sources.back()["topics"] = own->topics;
     sources.back()["settled"] = core.assembly().quorum().settled_seq(source.source).value;
-    for (const auto& [topic, last] : own->retired_topics)
-      sources.back()["retired_topics"][topic] = last ? Json(last->value) : Json();
+    sources.back()["state_topics"] = own->state_topics;
+    sources.back()["removed"] = own->is_removed();
   }
 
   Json links = Json::array();
@@ -253,7 +253,6 @@ std::string status_json(const Core& core, Time now) {
                        {"large_values", describe_large_values(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},
                        {"lacks_a_source", status.lacked_manifest.has_value()},
-                       {"foreign_topics", status.foreign_topics},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},
                        {"queueing_us", status.queueing / 1us},

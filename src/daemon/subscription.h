@@ -68,13 +68,13 @@ class Subscription {
   std::vector<Cursor> behind_;
   uint64_t behind_at_version_ = 0;
   std::vector<std::string> topics_;  // sorted
-  size_t topic_bytes_ = 0;
+  uint32_t topic_bytes_ = 0;
+  ManifestVersion manifest_;  // it has the sources of this version
   bool with_data_;
   bool announces_gaps_;
   uint8_t options_;
   bool owes_progress_ = false;
   bool waits_for_disk_ = false;
-  ManifestVersion manifest_;  // it has the sources of this version
   Time next_progress_at_;
   uint64_t ended_at_version_ = 0;
   std::optional<Time> behind_since_;
