@@ -96,12 +96,28 @@ groups:
         annotations:
           summary: "link {{ $labels.port }} of {{ $labels.instance }} keeps reconnecting"
 
-      # A forgery may have come from anywhere up the tree, so this names no port.
-      - alert: ToruscastBadCopies
-        expr: sum without (port) (increase(toruscast_link_bad_copies_total[5m])) > 0
+      # The controllers trace forgeries to their origin, and each may find the same liar.
+      - alert: ToruscastLiar
+        expr: max by (job, cluster, node) (toruscast_torus_node_unwell{condition="lying"}) == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} outvoted forged copies"
+          summary: "node {{ $labels.node }} of {{ $labels.cluster }} forges messages"
+
+      - alert: ToruscastTooManyLiars
+        expr: max by (job, cluster) (toruscast_torus_beyond_budget) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster }} has more liars than its fault budget"
+
+      # The nodes that outvote a forgery are innocent, so this is one alert, and names none of them.
+      - alert: ToruscastBadCopies
+        expr: >-
+          count by (job) (sum without (port) (increase(toruscast_link_bad_copies_total[5m])) > 0)
+          unless on (job) toruscast_torus_node_unwell{condition="lying"}
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes have outvoted forged copies, and no liar is named yet"
 
       - alert: ToruscastBadFrames
         expr: increase(toruscast_link_bad_frames_total[5m]) > 0

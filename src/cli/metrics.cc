@@ -1,7 +1,6 @@
 // A process of its own that asks for the status at each scrape, so that the daemon has no port or
 // thread for it. Every label's values come from the config, and none from the traffic.
 #include <netinet/in.h>
-#include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 #include <sys/signalfd.h>
 
@@ -10,16 +9,14 @@
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/page_server.h"
+#include "cli/torus_metrics.h"
 #include "net/socket.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
 namespace {
 
-using prometheus::MetricFamily;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-// A number in the status. Names that end in _total are counters.
+// A number in the status.
 struct Field {
   std::string_view name;
   const char* pointer;
@@ -94,19 +91,8 @@ double value_of(const Field& field, const Json& object) {
   return value.is_boolean() ? value.get<bool>() : value.get<double>() * field.scale;
 }
 
-class Scrape {
+class NodeScrape : public Scrape {
  public:
-  // The samples of one name come one after the other.
-  void add(std::string_view name, std::string_view help, double value, Labels labels = {}) {
-    const std::string full_name = fmt::format("toruscast_{}", name);
-    if (families.empty() || families.back().name != full_name) {
-      using enum prometheus::MetricType;
-      families.push_back(
-          {full_name, std::string(help), name.ends_with("_total") ? Counter : Gauge});
-    }
-    families.back().metric.push_back({std::move(labels), {value}, {value}});
-  }
-
   void add_each(std::span<const Field> fields, const Json& objects, const char* label) {
     for (const Field& field : fields) {
       for (const Json& object : objects) {
@@ -183,20 +169,25 @@ class Scrape {
     add_each(kOfLink, status.at("links"), "port");
     if (per_source) add_each(kOfSource, sources, "source");
   }
-
-  std::vector<MetricFamily> families;
 };
 
 // A daemon that does not answer is itself a measurement.
 std::string collect(const MetricsOptions& options) {
-  Scrape scrape;
+  NodeScrape scrape;
+  std::optional<NodeStatus> node;
   try {
-    scrape.add_status(Json::parse(client::status(options.socket)), options.per_source);
+    scrape.add_status(node.emplace(options.socket).json, options.per_source);
   } catch (const std::exception& error) {
     warn(error.what());
     scrape = {};
+    node.reset();
   }
-  scrape.add("up", "1 if the daemon answered.", !scrape.families.empty());
+  scrape.add("up", "1 if the daemon answered.", node.has_value());
+  try {
+    if (node && node->json.at("controller")) add_torus_metrics(scrape, options.socket, *node);
+  } catch (const client::Error& error) {
+    warn(error.what());
+  }
   return prometheus::TextSerializer().Serialize(scrape.families);
 }
 

@@ -1,9 +1,13 @@
 #pragma once
 
 #include "cli/node_status.h"
+#include "client/connection.h"
 #include "rollcall/findings.h"
 
 namespace toruscast::cli {
+
+// Each node's newest report since the connection's first call, after one more round.
+std::vector<rollcall::Report> call_roll(client::Connection& connection, const NodeStatus& node);
 
 // Calls the roll until every tree has spoken for every node, or the time is up. Throws if the node
 // is no controller.

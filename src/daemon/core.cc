@@ -61,6 +61,7 @@ Result<> Core::open() {
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   suspended_time_ = suspended_time();
   assembly_.start(log(), links, std::chrono::steady_clock::now());
+  clerk().reporter().delivered_unix_ns = std::bind_front(&DeliveryTimes::unix_ns, &delivery_times_);
   mesh_->set_listener(assembly_.listener());
   if (layer_) layer_->attach(node());
 

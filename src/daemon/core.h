@@ -7,6 +7,7 @@
 #include "daemon/delivery_times.h"
 #include "daemon/target_resolver.h"
 #include "daemon/trace.h"
+#include "rollcall/delivery_latency.h"
 
 namespace toruscast {
 
@@ -44,6 +45,7 @@ class Core {
     if (trace_) trace_->add(record);
   }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
+  rollcall::AdmissionTimes& admission_times() { return admission_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
   // About what it takes to send one subscriber all that was logged until the last commit ended.
   uint64_t delivered_bytes() const { return delivered_bytes_; }
@@ -74,6 +76,7 @@ class Core {
   TargetResolver targets_{config_};
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   DeliveryTimes delivery_times_;
+  rollcall::AdmissionTimes admission_times_;
   uint64_t payload_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;

@@ -227,6 +227,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   }
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
+    if (*seq > core_.node().acknowledgeable())
+      core_.admission_times().note(
+          *seq, now, [] { return std::chrono::system_clock::now().time_since_epoch() / 1ns; });
     const bool awaited = must_settle(message.topic);
     if (awaited) core_.node().mark_awaited();
     unanswered_.push_back({.seq = seq->value, .must_settle = awaited});

@@ -24,6 +24,9 @@ class Reporter {
   virtual Seq trimmed(Source source) const = 0;
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
   virtual Duration least_round_trip() const = 0;
+
+  // When this node's disk had that message, or 0. Only the daemon has a wall clock to set it by.
+  std::function<uint64_t(Source, Seq)> delivered_unix_ns = [](Source, Seq) { return 0; };
 };
 
 class Clerk final : public Service {
@@ -42,6 +45,8 @@ class Clerk final : public Service {
   // all.
   void set_history_bytes(uint64_t bytes);
 
+  Reporter& reporter() { return reporter_; }
+
   // Call for each entry that this node decides.
   void note_entry(const Entry& entry);
 
@@ -56,6 +61,10 @@ class Clerk final : public Service {
   // By node, from the reports made in round `since` or later. Ask as soon as a round has finished.
   std::vector<bool> who_holds(Seq seq, Round since) const;
   std::vector<Report> survey(Round since) const;
+  // What each tree has said of one node, and how many of them it takes to be believed.
+  std::span<const Report> versions(NodeId node, Round since,
+                                   std::array<Report, kMaxLinks>& room) const;
+  size_t enough(NodeId node) const;
 
  private:
   // One controller's calls with one question.
@@ -87,9 +96,6 @@ class Clerk final : public Service {
   bool try_to_begin(Rounds& rounds, Question question, Time now);
   void finish_positions(Time now);
   std::optional<Position> position_of(NodeId node, Seq committed) const;
-  std::span<const Report> versions(NodeId node, Round since,
-                                   std::array<Report, kMaxLinks>& room) const;
-  size_t enough(NodeId node) const;
   uint32_t place_of(NodeId node, size_t tree) const {
     return places_[tree * settings_.shape.nodes() + node.value];
   }

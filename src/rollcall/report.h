@@ -25,6 +25,11 @@ struct Report {
   // gaps, this is the range with the seq that the call names, or else the last one.
   Seq delivered;
   uint32_t held = 0;
+  // With this bit in `troubles`, only the low byte of `held` is that count, and the rest is the
+  // time of the delivery: see delivery_latency.h. Once believed, `held` is then the latency in
+  // microseconds.
+  static constexpr uint8_t kHasTime = 128;
+  bool has_time() const { return (troubles & kHasTime) != 0; }
   // The low bits of its newest entry's. Past a fence, one seq can name two generations' messages.
   uint8_t generation = 0;
 
@@ -51,7 +56,9 @@ struct Report {
     return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
                     bad_frames, forged, other_forged, other_root, troubles, generation, stalled);
   }
-  bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
+  bool holds(Seq seq) const {
+    return seq <= delivered && delivered - seq < (has_time() ? held & UINT8_MAX : held);
+  }
 };
 
 // The short report that back-pressure asks for. Zeros are that of a node that has not answered.

@@ -1,5 +1,7 @@
 #include "rollcall/reporter.h"
 
+#include "rollcall/delivery_latency.h"
+
 namespace toruscast::rollcall {
 
 Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
@@ -8,6 +10,9 @@ Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
   const SeqRange range = held_around_(caller.source, seq);
   report.delivered = range.last;
   report.held = std::min<uint64_t>(range.count, UINT32_MAX);
+  // A round that names no seq is a survey's, and no publisher depends on it.
+  if (const uint64_t at = seq == Seq() ? delivered_unix_ns(caller.source, range.last) : 0; at != 0)
+    add_delivery_time(report, at);
   if (const EntryPtr newest = store_.newest(caller.source)) {
     report.generation = static_cast<uint8_t>(generation_of(newest->header().incarnation).value);
   }

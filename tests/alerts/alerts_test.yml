@@ -141,13 +141,31 @@ tests:
     input_series:
       - {series: 'toruscast_link_bad_copies_total{instance="a", port="+x"}', values: '0x6 3x3'}
       - {series: 'toruscast_link_bad_copies_total{instance="b", port="+x"}', values: '9x10'}
+      - {series: 'toruscast_link_bad_copies_total{instance="c", port="+x"}', values: '0x6 1x3'}
+      - {series: 'toruscast_torus_node_unwell{instance="a", cluster="h", node="cn7", condition="lying"}', values: '_x9 1'}
+      - {series: 'toruscast_torus_node_unwell{instance="b", cluster="h", node="cn7", condition="lying"}', values: '_x9 1'}
+      - {series: 'toruscast_torus_node_unwell{instance="b", cluster="h", node="cn8", condition="dead"}', values: '1x9'}
+      - {series: 'toruscast_torus_beyond_budget{instance="c", cluster="h"}', values: '0x8 1'}
     alert_rule_test:
       - {alertname: ToruscastBadCopies, eval_time: 6m}
       - alertname: ToruscastBadCopies
         eval_time: 8m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: a outvoted forged copies}
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "2 nodes have outvoted forged copies, and no liar is named yet"}
+      - {alertname: ToruscastLiar, eval_time: 8m}
+      - {alertname: ToruscastTooManyLiars, eval_time: 8m}
+      - {alertname: ToruscastBadCopies, eval_time: 9m}
+      - alertname: ToruscastLiar
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {cluster: h, node: cn7, severity: warning}
+            exp_annotations: {summary: node cn7 of h forges messages}
+      - alertname: ToruscastTooManyLiars
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {cluster: h, severity: critical}
+            exp_annotations: {summary: h has more liars than its fault budget}
 
   - interval: 1m
     input_series:

@@ -9,15 +9,13 @@ import socket
 import subprocess
 import tempfile
 import unittest
-import urllib.parse
-import urllib.request
 from pathlib import Path
 
 from faults import FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream
 from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, wait_until
+from prometheus_server import RULES, start_prometheus
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
-RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_sources": [],
                  "stalled_streams": [], "cables_down": [], "failing_apply": [], "halted_apply": []}
@@ -212,6 +210,7 @@ class FallingBehind(ClusterTest):
 
 class Metrics(ClusterTest):
     def test_pass_promtool_and_have_every_name_that_the_alerts_use(self):
+        stop([self.nodes[8]])  # so that there is a node to name
         metrics = self.nodes[0].command("metrics", "--per-source")
         subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
         plain = self.nodes[0].command("metrics").decode()
@@ -239,7 +238,7 @@ class Metrics(ClusterTest):
         exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--per-source",
                               "--listen", "127.0.0.1:0", stdout=subprocess.PIPE,
                               stderr=subprocess.DEVNULL)
-        query = self.start_prometheus(int(exporter.stdout.readline().split()[-1]))
+        query = start_prometheus(self, [exporter])
         self.nodes[0].publish(b"go")
         wait_until(lambda: query('toruscast_source_delivered_seq{source="0"} == 1'), "it is scraped")
         self.assertEqual(query('ALERTS{alertstate="firing"}'), [])
@@ -251,29 +250,6 @@ class Metrics(ClusterTest):
         wait_until(lambda: query('ALERTS{alertname="ToruscastDown"}'), "it is seen to be down")
         exporter.terminate()
         self.assertEqual(exporter.wait(), 0)
-
-    def start_prometheus(self, exporter_port):
-        config, log = self.dir / "prometheus.yml", self.dir / "prometheus.log"
-        config.write_text(json.dumps({
-            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-            "rule_files": [str(RULES)],
-            "scrape_configs": [{"job_name": "toruscast",
-                                "static_configs": [{"targets": [f"127.0.0.1:{exporter_port}"]}]}]}))
-        command = ["prometheus", f"--config.file={config}", "--web.listen-address=127.0.0.1:0",
-                   f"--storage.tsdb.path={self.dir / 'tsdb'}"]
-        server = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(log.open("w"))))
-        self.addCleanup(server.kill)
-        wait_until(lambda: "ready to receive" in log.read_text(), "Prometheus is ready")
-        address = wait_until(lambda: re.search(r'"Listening on" address=(\S+)', log.read_text()),
-                             "Prometheus listens")[1]
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-        def query(expression):
-            url = f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}"
-            with direct.open(url) as reply:
-                return json.load(reply)["data"]["result"]
-
-        return query
 
 
 if __name__ == "__main__":
