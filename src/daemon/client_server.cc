@@ -63,6 +63,11 @@ Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) 
   TRY(listener);
   listener_ = std::move(*listener);
   loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { callers_waiting_ = true; });
+  core_.node().on_stepping_down([this] {
+    const Time now = std::chrono::steady_clock::now();
+    for (const auto& session : sessions_)
+      counting_memory(*session, [&] { session->step_down(now); });
+  });
   return {};
 }
 

@@ -16,23 +16,6 @@ namespace {
 // Two clocks are never read at quite the same moment, and a shorter suspension does no harm.
 constexpr Duration kShortestSuspension = 100ms;
 
-AssemblyOptions make_assembly_options(const Config& config, const Settings& settings,
-                                      blobs::BlobDisk& blob_disk) {
-  AssemblyOptions options{.max_state_keys = settings.max_state_keys, .pace = config.pace};
-  options.blob_disk = &blob_disk;
-  options.blob_limits = {config.retain_value_bytes, settings.max_state_value_bytes};
-  if (const Controller* own = settings.own_controller()) {
-    options.state_topics = own->state_topics;
-    for (const Controller& other : settings.controllers) {
-      for (const std::string& topic : other.state_topics) {
-        if (&other != own && std::ranges::count(own->topics, topic) > 0)
-          options.kept_elsewhere.insert(topic);
-      }
-    }
-  }
-  return options;
-}
-
 }  // namespace
 
 Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
@@ -41,7 +24,10 @@ Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make
       make_layer_(make_layer),
       loop_(loop),
       settings_(std::move(settings)),
-      assembly_(settings_, disk, make_assembly_options(config, settings_, blob_workers_)) {}
+      assembly_(settings_, disk,
+                {.pace = config.pace,
+                 .blob_disk = &blob_workers_,
+                 .blob_limits = {config.retain_value_bytes}}) {}
 
 Result<> Core::open() {
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
@@ -132,6 +118,7 @@ void Core::finish_commit(std::unique_ptr<Commit> commit) {
   assembly_.finish_commit(std::move(commit), std::chrono::steady_clock::now());
   const auto& [synced_at, sources] = log().last_delivery();
   for (const Source source : sources) {
+    delivery_times_.note(source, Seq(), synced_at);  // in case the manifest has just added it
     delivery_times_.note(source, log().delivered(source), synced_at);
   }
   delivered_bytes_ = appended_bytes_;

@@ -3,7 +3,7 @@
 namespace toruscast {
 
 bool RollRequests::answer(const request::CallRoll& request, Core& core, ClientSocket& socket) {
-  if (!core.settings().own_controller()) {
+  if (!core.settings().running_controller()) {
     socket.queue(reply::Refused{fmt::format(
         "node {} is not a controller; only a controller can call the roll", core.config().node)});
     return true;

@@ -50,6 +50,8 @@ class Session {
   void acknowledge(Time now);
   // The others' seqs no longer mean anything: answers them "unknown".
   void settle_publishes(std::string_view reason);
+  // This node stops being a controller, so all that only a controller can finish ends here.
+  void step_down(Time now);
 
   // The client is a subscriber that has not been sent all that the log has.
   bool is_hungry() const;

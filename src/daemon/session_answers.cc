@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kQuorumPatience = 10s;
 
 constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
+constexpr std::string_view kSteppedDown = "the manifest has removed or revoked this controller";
 constexpr std::string_view kNoQuorum =
     "the message is sent, but is not settled, because this controller hears no quorum of the "
     "sentinels; see its status";
@@ -61,6 +62,18 @@ void Session::acknowledge(Time now) {
   unanswered_.erase(unanswered_.begin(), next);
   if (memory_bytes() > 0 && unanswered_.size() < unanswered_.capacity() / 4) {
     unanswered_.shrink_to_fit();
+  }
+}
+
+// The rest of a large value cannot be told from the next request, so its connection ends too.
+void Session::step_down(Time now) {
+  results_.reset();
+  if (value_ && value_->upload) {
+    evict(kSteppedDown, now);
+    value_.reset();
+  } else {
+    settle_publishes(kSteppedDown);
+    socket_.flush(now);
   }
 }
 

@@ -42,6 +42,11 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
   if (can_answer()) upload.report_progress(socket_, turn.now);
   if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
     return fail("the value has not reached enough nodes within the publisher's limit on its wait");
+  // It has been neither held against the limit on state, nor brought to a quorum of the sentinels.
+  if (attribute && !attribute->empty() && !upload.is_state() &&
+      core_.assembly().is_own_state_topic(request.message.topic)) {
+    return fail("the topic has become state while the value was on its way; publish it again");
+  }
   return attribute;
 }
 

@@ -35,6 +35,7 @@ ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobR
 ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, bool must_settle,
                          Core& core, Time now)
     : request_bytes_(request_bytes),
+      is_state_(core.assembly().is_own_state_topic(request.message.topic)),
       outgoing_(core.large_values().outbox()->begin(
           request.value_bytes.value, state_slot(request.message, core), must_settle, now)) {}
 

@@ -26,6 +26,8 @@ class ValueUpload {
   Result<ByteSpan> advance(Core& core, ClientSocket& socket);
   // Tells the client how far the value has come, unless it has lately.
   void report_progress(ClientSocket& socket, Time now);
+  // Whether its topic was state when it began.
+  bool is_state() const { return is_state_; }
   // Another thread is reading the socket, so the request cannot be answered yet.
   bool is_reading() const { return upload_ && !*upload_; }
   // Of the bytes that follow the request, those that have been taken out of the socket.
@@ -35,6 +37,7 @@ class ValueUpload {
 
  private:
   const size_t request_bytes_;
+  const bool is_state_;
   std::shared_ptr<blobs::Outgoing> outgoing_;
   BlobWorkers::Pending<BlobFiles::Upload> upload_;
   size_t head_bytes_ = 0;  // of the value, that the session had read along with the request

@@ -58,6 +58,7 @@ struct Node::Parts {
   AcceptorSet acceptors;
   std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
   std::unique_ptr<Proposer> proposer;                // if this node is one
+  std::function<void()> on_stepping_down;
   // A job that is out when its proposer ends is dropped when it comes back.
   enum class Seal { kNone, kOut, kOrphaned } seal = Seal::kNone;
   std::list<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
@@ -331,11 +332,16 @@ bool Node::steps_down(const Settings& next) const {
   return own && (!then->is_running() || then->restarted_at != own->restarted_at);
 }
 
+void Node::on_stepping_down(std::function<void()> callback) {
+  parts_->on_stepping_down = std::move(callback);
+}
+
 void Node::adopt(Settings next, Time now) {
   Parts& parts = *parts_;
   Settings& settings = parts.context.settings;
   parts.context.now = now;
   if (steps_down(next)) {
+    if (parts.on_stepping_down) parts.on_stepping_down();
     parts.find(parts.proposer->source())->open_window();
     parts.proposer.reset();
     if (parts.seal == Parts::Seal::kOut) parts.seal = Parts::Seal::kOrphaned;

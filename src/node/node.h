@@ -32,6 +32,8 @@ class Node final : public LinkListener {
   void adopt(Settings next, Time now);
   // Whether this controller's run would end with those settings.
   bool steps_down(const Settings& next) const;
+  // Called just before a controller's run ends, while acknowledgeable() still holds.
+  void on_stepping_down(std::function<void()> callback);
 
   void link_up(Port port) override;
   void link_down(Port port) override;

@@ -7,8 +7,8 @@ import shutil
 import signal
 import tomllib
 
-from harness import BIN, ClusterTest, is_running, message_line, wait_until
-from manifests import to_toml
+from harness import BIN, ClusterTest, is_running, message_line, succeed, wait_until
+from manifests import refound, to_toml
 
 
 def read_config(node):
@@ -45,6 +45,19 @@ def send_signal(nodes, number):
 
 def wipe(node):
     shutil.rmtree(node.data)
+
+
+def begin_again(test, *edits, **settings):
+    """Makes the test's cluster a new one, with these edits to its first manifest and these settings on each node."""
+    stop(test.nodes)
+    refound(test, *edits)
+    for node in test.nodes:
+        wipe(node)
+        configure(node, **settings)
+        succeed("toruscast", "first-boot", "--config", node.config)
+    start(test.nodes)
+    for node in test.nodes:
+        node.wait_ready()
 
 
 def copy_folder(source, target):

@@ -138,10 +138,11 @@ class ClusterTest(unittest.TestCase):
 
     SHAPE = "3x3"
     CONTROLLERS = (0, 4)
+    CARRIERS = ()  # further controllers, which push changes of the manifest so that those take no seq of the others
 
     def setUp(self):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
-        controllers = ",".join(map(str, self.CONTROLLERS))
+        controllers = ",".join(map(str, (*self.CONTROLLERS, *self.CARRIERS)))
         succeed("toruscast-lab", "up", "--shape", self.SHAPE, "--controllers", controllers,
                 "--dir", self.dir, "--retain-mib", RETAIN_MIB)
         self.addCleanup(succeed, "toruscast-lab", "down", "--dir", self.dir)

@@ -10,14 +10,20 @@ import subprocess
 import time
 import unittest
 
-from faults import configure, copy_folder, flip_a_bit_in, read_config, start, stop, stream, wipe
+from faults import begin_again, configure, copy_folder, flip_a_bit_in, start, stop, stream, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
+from manifests import (change_manifest, controller_setting, give_manifest, manifest_version, push, refound, sign,
+                       sign_new_controller, without_controller)
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
+ALL_TOPICS = ["launch", "routes", "policy"]
+WITHOUT_LAUNCH = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"]}
 
 
 class Apply(ClusterTest):
+    CARRIERS = (1,)
+
     def setUp(self):
         super().setUp()
         self.node, self.cursor, self.notes = self.nodes[8], self.dir / "cursor", self.dir / "notes"
@@ -111,10 +117,7 @@ class Apply(ClusterTest):
         self.nodes[4].publish(b"exit 1")
         self.node.wait_delivered(4, 1)
         stop(self.nodes)
-        for node in self.nodes:
-            config = read_config(node)
-            configure(node, controller=[each for each in config["controller"] if each["node"] != 4],
-                      forgotten=[{"source": 4}])
+        refound(self, without_controller(4))
         start([node for node in self.nodes if node != self.nodes[4]])
         self.node.wait_ready()
         self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)
@@ -123,13 +126,13 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["0:1 k"])
 
     def test_the_state_of_a_controller_that_only_the_log_still_knows_is_not_taken_for_orders(self):
-        self.restart_controller(4, state_topics=["launch"])
+        begin_again(self, controller_setting(4, state_topics=["launch"]), without_controller(1))
         self.nodes[4].publish_lines([message_line(b":", key="replaced")] * 2)
         self.node.wait_delivered(4, 2)
         self.publish_and_wait(message_line(b":"))
-        self.node.stop()
-        configure(self.node, controller=read_config(self.node)["controller"][:1])
-        self.node.start()
+        stop(self.nodes)
+        refound(self, without_controller(4))
+        start(self.nodes)
         self.start_apply()
         through = [{"source": 0, "seq": 1}, {"source": 4, "seq": 2}]
         wait_until(lambda: self.cursor.exists() and json.loads(self.cursor.read_text())["after"] == through,
@@ -142,15 +145,17 @@ class Apply(ClusterTest):
         self.cursor.write_text(self.cursor.read_text().replace('"seq":1', '"seq":3'))
         self.assert_fails(self.apply("--count", "1"), "does not match its checksum")
 
-    def test_keys_that_a_retirement_has_left_in_place_are_still_state(self):
+    def test_keys_that_a_dead_controller_cannot_drop_are_neither_state_nor_orders(self):
         self.publish_and_wait(message_line(b":", "policy"))
-        self.restart_controller(0, state_topics=["launch"])
-        self.publish_and_wait(*[message_line(b":", key="kept")] * 2)
+        self.keep_launch(0)
+        self.publish_and_wait(*[message_line(b":", key="retired")] * 2)
+        stop([self.nodes[0]])
         self.retire_launch_on_source_0()
         self.start_apply()
         self.nodes[4].publish(b":", key="order")
-        self.wait_handed(2)
-        self.assertCountEqual(self.handed(), ["0:3 kept", "4:1 order"])
+        self.wait_handed(1)
+        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.assertEqual(self.handed(), ["4:1 order"])
 
     def test_if_it_is_told_to_a_failure_stops_it_and_the_message_comes_again(self):
         mended = self.dir / "mended"
@@ -421,11 +426,7 @@ class Apply(ClusterTest):
 
     def test_a_node_that_is_behind_does_not_replay_a_topic_that_has_since_become_state(self):
         def keep(*topics):
-            stop([self.nodes[0]])
-            controllers = read_config(self.nodes[0])["controller"]
-            controllers[0]["state_topics"] = list(topics)
-            configure(self.nodes[0], controller=controllers)
-            self.nodes[0].start()
+            self.change_controller(0, state_topics=list(topics))
 
         keep("policy")
         self.nodes[0].publish(b":", topic="routes", key="stale")
@@ -447,23 +448,18 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["0:2 fresh"])
 
     def test_a_controller_that_is_not_heard_holds_up_no_other_and_its_state_has_the_last_word(self):
-        first, second = read_config(self.node)["controller"]
-        stop(self.nodes)
-        for node in self.nodes:
-            configure(node, controller=[first | {"topics": [*first["topics"], "jobs"]}, second])
-        start(self.nodes)
-        self.nodes[0].wait_ready()
+        self.change_controller(0, topics=[*ALL_TOPICS, "jobs"])
         self.publish_and_wait(message_line(b":", "jobs", "done"), message_line(b":", "jobs", "waiting"),
                               message_line(b":", "launch", "order"), message_line(b":", "jobs", "last"))
         self.assertEqual(self.apply("--topic", "jobs", "--count", "1").returncode, 0)
 
-        # `launch` moves to source 4 as state, and the node is cut off before it learns that.
+        # `launch` moves to source 4 as state, and the node is cut off before it learns the second half of that.
+        self.change_controller(0, topics=["jobs", "routes", "policy"])
         self.node.stop()
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.nodes[4].publish(b":", key="state")
         neighbours = [self.nodes[node] for node in (2, 5, 6, 7)]
         stop(neighbours)
-        configure(self.node, controller=[first | {"topics": ["jobs", "routes", "policy"]}, second])
         self.node.start()
         self.start_apply("--topic", "jobs")
         self.wait_handed(4)
@@ -471,59 +467,67 @@ class Apply(ClusterTest):
         self.wait_handed(5)
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 order", "0:4 last", "4:1 state"])
 
-    def restart_controller(self, source, **changes):
-        stop([self.nodes[source]])
-        controllers = read_config(self.nodes[source])["controller"]
-        next(each for each in controllers if each["node"] == source).update(changes)
-        configure(self.nodes[source], controller=controllers)
-        self.nodes[source].start()
-        self.nodes[source].wait_ready()
+    def change_controller(self, source, **changes):
+        """Returns once the nodes that run have the new version, and that controller's first entry under it."""
+        running = [node for node in self.nodes if node.try_command("status").returncode == 0]
+        controller = self.nodes[source]
+        before = controller in running and stream(controller.status(), source)
+        if before and all(sorted(before[key]) == sorted(value) for key, value in changes.items()):
+            return
+        change_manifest(self, controller_setting(source, **changes), controller=self.nodes[1], nodes=running)
+        if before:
+            wait_until(lambda: stream(controller.status(), source)["last_entry"] != before["last_entry"], "it is sealed")
+            wait_until(lambda: len({stream(node.status(), source)["last_entry"] for node in running}) == 1, "all have it")
+
+    def keep_launch(self, source):
+        self.change_controller(source, state_topics=ALL_TOPICS)
 
     def test_orders_that_wait_are_handed_over_although_their_topic_has_become_state(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.publish_and_wait(*[message_line(b":", key="waiting")] * 2)
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(*[message_line(b":", key="state")] * 2)
         self.start_apply()
         wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
 
-    def assert_loses_no_order_of_source_4(self, controllers_before):
-        """They are what the node's config has while `apply` first runs. Source 4 gets `launch` after that."""
-        controllers = read_config(self.node)["controller"]
+    def begin_without_launch_on_source_4(self):
+        """This and the next return what undoes them."""
+        begin_again(self, controller_setting(4, **WITHOUT_LAUNCH))
+        return lambda: self.change_controller(4, topics=ALL_TOPICS)
 
-        def restart_node(controller):
-            self.node.stop()
-            configure(self.node, controller=controller)
-            self.node.start()
+    def begin_without_source_4(self):
+        def add():
+            push(self.nodes[1], sign_new_controller(self, 4, topics=ALL_TOPICS, state_topics=["routes", "policy"]))
+            wait_until(lambda: all(manifest_version(node) == 2 for node in self.nodes), "all know it")
+            self.nodes[4].wait_ready()
 
-        restart_node(controllers_before)
+        begin_again(self, without_controller(4))
+        return add
+
+    def assert_loses_no_order_of_source_4(self, give_it_launch):
         self.node.wait_delivered(0, self.nodes[0].publish(b":", key="done")["seq"])
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        restart_node(controllers)
+        give_it_launch()
         self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
         self.start_apply()
         wait_until(lambda: "4:3 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "4:1 waiting", "4:2 waiting", "4:3 state"])
 
     def test_it_loses_no_order_of_a_controller_that_got_the_topic_while_it_was_stopped(self):
-        first, second = read_config(self.node)["controller"]
-        self.assert_loses_no_order_of_source_4([first, second | {"topics": ["routes", "policy"]}])
+        self.assert_loses_no_order_of_source_4(self.begin_without_launch_on_source_4())
 
     def test_it_loses_no_order_of_a_controller_that_was_added_while_it_was_stopped(self):
-        self.assert_loses_no_order_of_source_4(read_config(self.node)["controller"][:1])
+        self.assert_loses_no_order_of_source_4(self.begin_without_source_4())
 
-    def give_source_4_a_state_topic_while_apply_is_stopped(self, controllers_before):
-        """`launch` is state on source 0. The controllers are the node's while `apply` first runs."""
-        controllers = read_config(self.node)["controller"]
-        self.restart_controller(0, state_topics=["launch"])
-        self.restart_node(controller=controllers_before)
+    def give_source_4_a_state_topic_while_apply_is_stopped(self, give_it_launch):
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="kept"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.restart_node(controller=controllers)
+        give_it_launch()
         self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
 
     def restart_node(self, **settings):
@@ -531,12 +535,8 @@ class Apply(ClusterTest):
         configure(self.node, **settings)
         self.node.start()
 
-    def controllers_without_launch_on_4(self):
-        first, second = read_config(self.node)["controller"]
-        return [first, second | {"topics": ["routes", "policy"]}]
-
     def assert_the_orders_of_source_4_come_before_the_state(self):
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
         self.start_apply()
         wait_until(lambda: self.handed().count("0:1 kept") == 2 and "4:3 state" in self.handed(), "it has the state")
@@ -544,27 +544,27 @@ class Apply(ClusterTest):
         self.assertEqual(len(self.handed()), 5)
 
     def test_it_loses_no_order_of_a_controller_that_got_a_state_topic_while_it_was_stopped(self):
-        self.give_source_4_a_state_topic_while_apply_is_stopped(self.controllers_without_launch_on_4())
+        self.give_source_4_a_state_topic_while_apply_is_stopped(self.begin_without_launch_on_source_4())
         self.assert_the_orders_of_source_4_come_before_the_state()
 
     def test_it_loses_no_order_of_a_controller_that_was_added_beside_a_state_topic(self):
-        self.give_source_4_a_state_topic_while_apply_is_stopped(read_config(self.node)["controller"][:1])
+        self.give_source_4_a_state_topic_while_apply_is_stopped(self.begin_without_source_4())
         self.assert_the_orders_of_source_4_come_before_the_state()
 
     def test_it_loses_no_order_of_a_controller_that_got_a_state_topic_and_retired_it(self):
-        first, second = self.controllers_without_launch_on_4()
-        self.give_source_4_a_state_topic_while_apply_is_stopped([first, second])
-        self.restart_node(controller=[first, second | {"retired_topics": [{"topic": "launch", "last_seq": 2}]}])
+        self.give_source_4_a_state_topic_while_apply_is_stopped(self.begin_without_launch_on_source_4())
+        self.change_controller(4, **WITHOUT_LAUNCH)
         self.node.wait_delivered(4, 2)
         self.start_apply()
         wait_until(lambda: self.handed().count("0:1 kept") == 2, "it has the state")
         self.assertEqual(self.handed(), ["0:1 kept", "4:1 waiting", "4:2 waiting", "0:1 kept"])
 
     def test_a_gap_where_such_orders_may_have_been_is_reported_and_stops_no_state(self):
+        give_it_launch = self.begin_without_launch_on_source_4()
         self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.node.wait_delivered(4, self.nodes[4].publish(b"", topic="policy")["seq"])
-        self.give_source_4_a_state_topic_while_apply_is_stopped(self.controllers_without_launch_on_4())
-        self.restart_controller(4, state_topics=["launch"])
+        self.give_source_4_a_state_topic_while_apply_is_stopped(give_it_launch)
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
         while any(line["source"] == 4 and line["seq"] <= 3 for line in self.node.dump()):
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
@@ -582,7 +582,7 @@ class Apply(ClusterTest):
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
         for _ in range(20):  # since only some of them save the cursor before they come to the gap
             self.assert_fails(self.apply(), "--accept-gaps")
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
 
@@ -593,7 +593,7 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--source", "0", "--count", "1").returncode, 0)
         self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
         for source in keepers:
-            self.restart_controller(source, state_topics=["launch"])
+            self.keep_launch(source)
         if 4 in keepers:
             self.nodes[4].publish(b":", key="not chosen")
         self.node.wait_delivered(4, 4 if 4 in keepers else 3)
@@ -621,7 +621,7 @@ class Apply(ClusterTest):
         self.publish_and_wait(*[message_line(b":")] * 2)
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "launch"), (4, "launch")])
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 k", "0:2 k"])
@@ -630,7 +630,7 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--count", "0").returncode, 0)
         self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "launch"), (4, "launch")])
         self.publish_and_wait(message_line(b":"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 k"])
@@ -640,7 +640,7 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--count", "2").returncode, 0)
         self.begin_anew()
         self.publish_and_wait(message_line(b": new"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         for _ in range(3):
             self.publish_and_wait(message_line(b":", key="state"))
         self.assert_fails(self.apply("--count", "1"), "is not the one that")
@@ -661,12 +661,11 @@ class Apply(ClusterTest):
     def test_dropped_state_is_not_taken_for_orders_that_wait(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
-                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
+        self.drop_launch_on_source_0()
         self.publish_and_wait(message_line(b":", key="waiting"))
-        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.start_apply()
         wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
@@ -676,10 +675,9 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.publish_and_wait(message_line(b":", key="waiting"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
-                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
+        self.drop_launch_on_source_0()
         self.publish_and_wait(*[message_line(b":", key="later")] * 2)
         self.assertEqual(self.apply("--count", "2").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:4 later"])
@@ -690,12 +688,11 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed()[3:], ["0:4 later"])
 
     def drop_launch_on_source_0(self):
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
-                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
+        self.change_controller(0, state_topics=["routes", "policy"])
 
     def assert_gets_only_the_order_between_two_spells_of_state(self):
         self.publish_and_wait(message_line(b":", key="waiting"))
-        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.notes.write_text("")
         self.start_apply()
@@ -704,7 +701,7 @@ class Apply(ClusterTest):
 
     def test_a_cursor_that_followed_state_gets_the_orders_before_the_topic_is_state_again(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.drop_launch_on_source_0()
@@ -712,7 +709,7 @@ class Apply(ClusterTest):
 
     def test_so_does_a_cursor_of_the_first_release(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.rewrite_cursor_as_the_first_release_had_it(ordered=[(4, "launch")])
@@ -720,13 +717,11 @@ class Apply(ClusterTest):
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
     def test_such_a_cursor_gets_no_replaced_order_although_it_lags_on_another_topic(self):
-        self.restart_controller(0, state_topics=["routes"], drop_state_topics=["policy"])
+        self.change_controller(0, state_topics=["routes"])
         self.publish_and_wait(message_line(b":", "policy", "first"), message_line(b":", key="replaced"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.change_controller(0, state_topics=["launch", "routes"])
         self.publish_and_wait(message_line(b":", key="replaced"))
-        self.restart_controller(0, topics=["routes", "policy"], state_topics=["routes"],
-                                retired_topics=[{"topic": "launch"}],
-                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
+        self.change_controller(0, topics=["routes", "policy"], state_topics=["routes"])
         self.publish_and_wait(message_line(b":", "policy", "second"))
         self.assertEqual(self.apply("--topic", "policy", "--count", "1").returncode, 0)
         self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "policy"), (4, "launch")])
@@ -739,7 +734,7 @@ class Apply(ClusterTest):
 
     def test_a_cursor_that_began_after_a_drop_gets_no_earlier_order_when_the_topic_is_state_again(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.drop_launch_on_source_0()
         wait_until(lambda: "launch" not in self.node.status()["kept"][0]["topics"], "it has the drop")
@@ -748,7 +743,7 @@ class Apply(ClusterTest):
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
     def test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement(self):
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.drop_launch_on_source_0()
@@ -760,10 +755,9 @@ class Apply(ClusterTest):
         self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
     def test_a_cursor_gets_the_orders_between_two_retirements(self):
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        with_the_topic = {node: read_config(node)["controller"] for node in (self.node, self.nodes[0])}
         self.retire_launch_on_source_0()
         self.publish_and_wait(message_line(b"", "policy"))
         self.node.wait_ready()
@@ -772,12 +766,7 @@ class Apply(ClusterTest):
                    "it has passed the retirement")
         apply.terminate()
         apply.wait(PATIENCE_S)
-        for node, (first, second) in with_the_topic.items():
-            node.stop()
-            configure(node, controller=[first | {"state_topics": ["routes", "policy"]}, second])
-            node.start()
-            node.wait_ready()
-        self.drop_launch_on_source_0()
+        self.change_controller(0, topics=ALL_TOPICS)
         self.publish_and_wait(message_line(b":", key="waiting"))
         self.retire_launch_on_source_0()
         self.publish_and_wait(message_line(b"", "policy"))
@@ -786,39 +775,27 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["0:1 dropped", "0:3 waiting"])
 
     def test_orders_between_two_retirements_come_before_the_state_of_another_controller(self):
-        first, second = read_config(self.node)["controller"]
-
-        def retire_on_the_node(last_seq):
-            retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch", "last_seq": last_seq}]}
-            self.restart_node(controller=[first | retired, second])
-            self.node.wait_ready()
-
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
         self.publish_and_wait(message_line(b":", key="older than the cursor"))
-        retire_on_the_node(1)
+        self.retire_launch_on_source_0()
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.restart_node(controller=[first, second])
+        self.change_controller(0, topics=ALL_TOPICS)
         self.publish_and_wait(message_line(b":", key="k"))
-        retire_on_the_node(2)
+        self.retire_launch_on_source_0()
         self.start_apply()
         wait_until(lambda: self.handed().count("4:1 k") == 2, "it has the state")
         self.assertEqual(self.handed(), ["4:1 k", "0:2 k", "4:1 k"])
 
     def retire_an_order_beside_the_state_of_source_4(self):
         """The node is stopped meanwhile, and stays so."""
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
         self.node.stop()
         self.nodes[0].publish(b":", key="replaced")
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.nodes[0].publish(b":", key="replaced")
-        retired = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"],
-                   "retired_topics": [{"topic": "launch"}]}
-        self.restart_controller(0, **retired,
-                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
-        first, second = read_config(self.node)["controller"]
-        configure(self.node, controller=[first | retired, second])
+        self.retire_launch_on_source_0()
 
     def test_a_cursor_that_began_while_the_node_was_behind_gets_no_old_order_of_a_retired_topic(self):
         self.retire_an_order_beside_the_state_of_source_4()
@@ -857,12 +834,12 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["4:1 k"] * 2)
 
     def test_a_cursor_that_followed_state_gets_the_orders_between_two_drops(self):
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.drop_launch_on_source_0()
         self.publish_and_wait(message_line(b":", key="waiting"))
-        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
         self.drop_launch_on_source_0()
         self.publish_and_wait(message_line(b":", key="last"))
@@ -887,27 +864,20 @@ class Apply(ClusterTest):
 
     def test_a_topic_that_is_being_retired_is_not_replayed(self):
         self.move_a_key()
-        self.restart_controller(0, topics=["launch", "policy"], state_topics=["policy"],
-                                retired_topics=[{"topic": "routes"}])
+        self.change_controller(0, topics=["launch", "policy"], state_topics=["policy"])
         handed = self.handed_up_to_a_last_order()
         self.assertEqual(wait_until(handed, "it has the key"), ["4:1 moved"])
         self.node.wait_ready()
         self.assertEqual(json.loads(self.node.command("get", "routes", "moved", "--json"))["source"], 4)
 
     def retire_launch_on_source_0(self):
-        retired = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"],
-                   "retired_topics": [{"topic": "launch"}]}
-        self.restart_controller(0, **retired)
-        self.node.stop()
-        first, second = read_config(self.node)["controller"]
-        configure(self.node, controller=[first | retired, second])
-        self.node.start()
+        self.change_controller(0, **WITHOUT_LAUNCH)
 
     def test_orders_that_wait_are_handed_over_although_their_topic_has_moved_and_become_state(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.publish_and_wait(message_line(b":", key="waiting"))
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.retire_launch_on_source_0()
         self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
         self.start_apply()
@@ -930,7 +900,7 @@ class Apply(ClusterTest):
         for _ in range(6):  # more than it reads at once
             self.publish_and_wait(*[message_line(b"", "policy")] * 500)
         self.publish_and_wait(message_line(b":", key="k"))
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         end_orders()
         self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
         self.node.wait_ready()
@@ -943,13 +913,13 @@ class Apply(ClusterTest):
 
     def test_a_running_apply_puts_the_orders_of_a_topic_that_has_become_state_before_the_state(self):
         def make_it_state():
-            self.restart_controller(0, state_topics=["launch"])
+            self.keep_launch(0)
             self.publish_and_wait(message_line(b"", "policy"))
 
         self.assert_a_running_apply_puts_the_last_order_first(make_it_state)
 
     def test_state_that_was_handed_over_before_a_last_order_is_handed_over_again(self):
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         release = self.hold_up_a_running_apply(4)
         self.publish_and_wait(message_line(b":", key="k"))
         self.retire_launch_on_source_0()
@@ -959,29 +929,27 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
 
     def test_state_that_an_order_has_overwritten_is_handed_over_again_when_the_orders_end(self):
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.hold_up_a_running_apply(4).touch()
         self.publish_and_wait(message_line(b":", key="k"))
         self.wait_handed(3)
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b"", "policy"))
         self.wait_handed(4)
         self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
 
     def test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does(self):
-        def retire_on_the_node(**last_seq):
-            self.node.stop()
-            first, second = read_config(self.node)["controller"]
-            retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch", **last_seq}]}
-            configure(self.node, controller=[first | retired, second])
-            self.node.start()
-            self.node.wait_ready()
-
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.restart_controller(4, state_topics=["launch"])
+        self.keep_launch(4)
         self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
-        retire_on_the_node()
+        # Root installs the change on this node alone, and it is pushed only later.
+        change = sign(self, controller_setting(0, **WITHOUT_LAUNCH))
+        self.node.stop()
+        succeed("toruscast", "init", self.dir / "site/inventory.toml", "--stopped")
+        give_manifest(self.node, (self.dir / "site/manifests/installed").read_text())
+        self.node.start()
+        self.node.wait_ready()
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.publish_and_wait(message_line(b":", key="k"))
         apply = self.start_apply()
@@ -989,17 +957,33 @@ class Apply(ClusterTest):
         apply.terminate()
         apply.wait(PATIENCE_S)
         self.publish_and_wait(message_line(b":", key="last"))
-        retire_on_the_node(last_seq=3)
+        push(self.nodes[1], change)
         self.start_apply()
         wait_until(lambda: "0:3 last" in self.handed(), "it has the last order")
+
+    def test_a_gap_long_after_a_retirement_stops_nothing(self):
+        self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.retire_launch_on_source_0()
+        self.change_controller(1, **WITHOUT_LAUNCH)
+        apply = self.start_apply()
+        wait_until(lambda: {"source": 1, "seq": 2} in json.loads(self.cursor.read_text())["after"], "it is through")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        for _ in range(40):
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
+        self.nodes[4].publish(b":", key="next")
+        done = self.apply("--count", "1")
+        self.assertEqual((done.returncode, self.handed()), (0, ["0:1 done", "4:1 next"]), done)
 
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.restart_controller(0, state_topics=["launch"])
+        self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="dropped"))
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
-                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
+        self.drop_launch_on_source_0()
         self.publish_and_wait(message_line(b":", key="waiting"))
         self.retire_launch_on_source_0()
         self.start_apply()
@@ -1008,7 +992,7 @@ class Apply(ClusterTest):
 
     def test_a_topic_that_is_no_longer_kept_is_ordered_only_from_then_on(self):
         self.move_a_key()
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["routes"])
+        self.change_controller(0, state_topics=["policy"])
         self.nodes[0].publish(b":", topic="routes", key="ordered")
         handed = self.handed_up_to_a_last_order()
         wait_until(lambda: "4:1 moved" in handed(), "it has the key")
@@ -1016,13 +1000,7 @@ class Apply(ClusterTest):
 
     def test_with_a_source_it_replays_no_state_of_another_controller(self):
         self.nodes[4].publish_lines([message_line(b":", "routes")] * 2)
-        self.node.stop()
-        controllers = read_config(self.node)["controller"]
-        without_routes = {"topics": ["launch", "policy"], "state_topics": ["policy"]}
-        controllers[0] |= without_routes
-        configure(self.node, controller=controllers)
-        self.restart_controller(0, **without_routes)
-        self.node.start()
+        self.change_controller(0, topics=["launch", "policy"], state_topics=["policy"])
         self.assertEqual(self.handed_up_to_a_last_order("--source", "0", source=4)(), [])
 
     def test_a_cluster_from_up_takes_a_new_state_key_for_each_message(self):

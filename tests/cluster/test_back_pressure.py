@@ -7,6 +7,7 @@ from pathlib import Path
 
 import faults
 from harness import ClusterTest, json_lines, message_line, wait_until
+from manifests import change_manifest, controller_setting, setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -22,12 +23,10 @@ class BackPressure(ClusterTest):
 
     def test_a_client_that_will_not_wait_is_refused_and_loses_nothing(self):
         controller, far = self.nodes[0], self.nodes[3:7]
+        faults.begin_again(self, controller_setting(0, guaranteed_bytes_per_s=1))
         faults.stop([controller], signal.SIGTERM)
-        config = faults.read_config(controller)
-        config["controller"][0]["guaranteed_bytes_per_s"] = 1
         # So small a share of retention runs out before the silent nodes are given up.
-        config["log"] = {"retain_bytes": 1 << 20}
-        faults.write_config(controller, config)
+        faults.configure(controller, log={"retain_bytes": 1 << 20})
         controller.start()
         controller.wait_ready()
         faults.send_signal(far, signal.SIGSTOP)
@@ -58,10 +57,10 @@ class SlowNode(faults.FaultTest):
 
     CONTROLLERS = (0,)
 
-    def restart_controller(self, **settings):
+    def restart_controller(self):
         controller, liar = self.at(0, 13)
         faults.stop([controller, liar], signal.SIGTERM)
-        faults.configure(controller, log={"retain_bytes": 64 << 20}, **settings)
+        faults.configure(controller, log={"retain_bytes": 64 << 20})
         faults.start_rogue(liar, {"kind": "claim-slow", "percent": 1})
         controller.start()
         controller.wait_ready()
@@ -79,7 +78,8 @@ class SlowNode(faults.FaultTest):
         self.assertEqual(controller.status()["back_pressure"]["site_bytes_per_s"], 64_000_000)
 
     def test_above_it_check_says_that_the_controller_is_held_back_and_by_whom(self):
-        controller = self.restart_controller(site_bytes_per_s=100_000)
+        controller = self.restart_controller()
+        change_manifest(self, setting(site_bytes_per_s=100_000))
 
         def is_named():
             lines = b"".join(message_line(TABLE) for _ in range(20))

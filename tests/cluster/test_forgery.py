@@ -8,6 +8,7 @@ import unittest
 from faults import (FaultTest, configure, links_up, read_config, reform, start, start_rogue, stop,
                     stream, wait_status)
 from harness import message_line, run, wait_until
+from manifests import controller_setting, give_manifest, refound
 
 
 class Forgery(FaultTest):
@@ -83,20 +84,19 @@ class Forgery(FaultTest):
 
     def widen_topics(self, nodes):
         stop(nodes)
-        for node in nodes:
-            listed = read_config(node)["controller"]
-            listed[0]["topics"].append("firmware")
-            configure(node, controller=listed)
+        refound(self, controller_setting(0, topics=["launch", "routes", "policy", "firmware"]), nodes=nodes)
         start(nodes)
         for node in nodes:
             node.wait_ready()
+
+    def restore_manifest(self, node):
+        give_manifest(node, (self.dir / "site/manifests/installed").read_text())
 
     def test_a_controller_cannot_widen_its_own_topics(self):
         controller = self.nodes[0]
         order = message_line(b"halt", topic="firmware")
         self.assert_fails(controller.try_command("publish", "--jsonl", input=order), "only these")
 
-        listed = read_config(controller)["controller"]
         self.widen_topics([controller])
         publisher = self.spawn("publish", "--socket", controller.socket, "--jsonl",
                                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
@@ -108,19 +108,18 @@ class Forgery(FaultTest):
         self.publish(3, source=26)
         self.assert_delivered(self.others([controller]))
 
-        # Nothing was acknowledged, so the right config mends its stream.
+        # Nothing was acknowledged, so the right manifest mends its stream.
         stop([controller])
         self.assertNotIn(b'"seq"', publisher.stdout.read())
-        configure(controller, controller=listed)
+        self.restore_manifest(controller)
         start([controller])
         controller.wait_ready()
         self.publish(3)
         self.assert_delivered()
 
     def leave_a_foreign_entry_with(self, count):
-        """Then the controller is down, and every config is right again."""
+        """Then the controller is down, and every manifest is right again."""
         controller = self.nodes[0]
-        listed = read_config(controller)["controller"]
         gang = [controller, *self.neighbours(controller)[:count]]
         self.widen_topics(gang)
         self.spawn("publish", "--socket", controller.socket, "--topic", "firmware", stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -128,7 +127,7 @@ class Forgery(FaultTest):
             wait_until(lambda: any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")), "it is staged")
         stop([controller])
         for node in gang:
-            configure(node, controller=listed)
+            self.restore_manifest(node)
 
     def test_a_neighbour_that_has_staged_a_foreign_topic_does_not_stop_the_next_start(self):
         self.leave_a_foreign_entry_with(1)
@@ -143,7 +142,7 @@ class Forgery(FaultTest):
         stop(others)
         start(others)
         for node in others:
-            wait_status(node, lambda status: "cannot verify" in status["reason"], "it refuses the entry")
+            wait_status(node, lambda status: "is not valid" in status["reason"], "it refuses the entry")
             self.assertFalse(any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")))
 
     def test_nor_can_it_with_the_help_of_all_its_neighbours(self):

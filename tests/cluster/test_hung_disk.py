@@ -115,9 +115,6 @@ class HungDiskIsReported(ClusterTest):
     def test_by_a_relay_a_controller_and_a_node_that_has_nothing_to_write(self):
         controller, relay, idle = self.nodes[0], self.nodes[5], self.nodes[7]
         stop([controller, relay, idle])
-        controllers = read_config(controller)["controller"]
-        controllers[0]["state_topics"] = ["routes"]
-        configure(controller, controller=controllers)
         for node in (controller, relay, idle):
             control = node.folder / "faulty-disk"
             control.write_bytes(b"q-")

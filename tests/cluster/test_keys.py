@@ -10,8 +10,9 @@ import threading
 import unittest
 from pathlib import Path
 
-from faults import configure, start, start_rogue, stop, wipe
+from faults import begin_again, configure, start, start_rogue, stop, wipe
 from harness import ClusterTest, json_lines, succeed, wait_until
+from manifests import setting
 from test_state import StateCluster
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -235,10 +236,7 @@ class Commands(Small):
 class Apply(Small):
     def remember_few_deletions(self):
         """That is the daemon's default, which the lab raises."""
-        stop([self.node])
-        configure(self.node, max_state_keys=4096)
-        start([self.node])
-        self.node.wait_ready()
+        begin_again(self, setting(max_state_keys=4096))
 
     def test_the_result_of_a_transaction_is_that_of_all_its_keys(self):
         self.apply(self.node, "--deletions")
@@ -383,11 +381,8 @@ class Faults(Keys, StateCluster):
         self.apply(self.nodes[13], "--deletions")
         self.transact({"a": b"1"})
         self.wait_applied({"a": b"1"})
-        for kept, dropped in ((["policy"], ["routes"]), (["policy", "routes"], [])):
-            stop(self.at(0))
-            self.keep(0, *kept, drop=dropped)
-            start(self.at(0))
-            self.nodes[0].wait_ready()
+        self.keep("policy")
+        self.keep("policy", "routes")
         self.transact({"b": b"2"})
         self.wait_applied({"a": b"1", "b": b"2"})
         self.assertEqual(self.table(self.nodes[13]), {"b": b"2"})

@@ -14,8 +14,9 @@ import unittest
 from pathlib import Path
 
 import raw_client as raw
-from faults import configure, read_config, send_signal, start, stop, wait_status, wipe
+from faults import begin_again, configure, send_signal, start, stop, wait_status, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, succeed, wait_until
+from manifests import controller_setting
 from test_monitoring import wait_for_check
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -226,8 +227,7 @@ class HalfWay(ValueCluster):
 
     def setUp(self):
         super().setUp()
-        self.restart_all(lambda node: configure(
-            node, controller=[each | {"max_bytes_per_s": MIB} for each in read_config(node)["controller"]]))
+        begin_again(self, *(controller_setting(host, max_bytes_per_s=MIB) for host in self.CONTROLLERS))
         self.old = os.urandom(100_000)
         self.controller.publish(self.old, topic="routes")
         self.file, self.data = self.new_file(6 * MIB)

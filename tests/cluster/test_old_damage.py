@@ -9,9 +9,10 @@ import threading
 import unittest
 
 import raw_client as raw
-from faults import FaultTest, configure, flip_a_bit_in, read_config, start, stop, wait_status
+from faults import FaultTest, configure, flip_a_bit_in, start, stop, wait_status
 from harness import wait_until
 from raw_client import RawClient
+from manifests import refound, without_controller
 from test_state import StateCluster
 
 
@@ -134,7 +135,7 @@ class RotAtAController(FaultTest):
         node.start()
         self.assertTrue(node.status()["log"]["has_holes"])
         node.stop(signal.SIGTERM)
-        configure(node, controller=[each for each in read_config(node)["controller"] if each["node"] != forgotten])
+        refound(self, without_controller(forgotten))
         node.start()
         self.assertFalse(node.status()["log"]["has_holes"])
 

@@ -8,8 +8,9 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import configure, copy_folder, read_config, send_signal, wipe
+from faults import begin_again, configure, copy_folder, send_signal, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
+from manifests import controller_setting
 from raw_client import DELIVERY, RawClient, frame, string
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -366,12 +367,8 @@ class OtherTopics(OrdersTest):
         self.assertIn(b'has the topic "typo"', done.stderr)
 
     def test_a_gap_in_a_controller_without_the_topic_stops_nothing(self):
-        self.node.stop()
-        first, second = read_config(self.node)["controller"]
-        configure(self.node, controller=[first, second | {"topics": ["routes", "policy"]}],
-                  log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
-        self.node.start()
-        self.node.wait_ready()
+        begin_again(self, controller_setting(4, topics=["routes", "policy"]),
+                    log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.assertEqual(self.apply("--count", "0").returncode, 0)
         for _ in range(40):
             self.node.wait_delivered(4, self.nodes[4].publish(os.urandom(60000), topic="policy")["seq"])

@@ -12,9 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
-from faults import (FaultTest, configure, links_up, read_config, start, start_rogue, stop,
+from faults import (FaultTest, begin_again, configure, links_up, start, start_rogue, stop,
                     wait_status, wipe)
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, message_line, wait_until
+from manifests import controller_setting
 
 INSTALL_ROUTES = Path(__file__).parents[2] / "examples/routes/install-routes"
 NEW_NAMESPACE = ["unshare", "--map-root-user", "--net"]
@@ -45,14 +46,12 @@ class Routes(FaultTest):
         return {route["dst"]: route["gateway"] for route in routes if "gateway" in route}
 
     def test_the_controllers_tables_are_installed_and_the_liars_is_not(self):
+        # A liar forges a controller's first topic.
+        begin_again(self, controller_setting(0, topics=["routes", "launch", "policy"]))
         liars = self.at(1, 3)
         stolen = {"0": str(self.nodes[0].folder / "signing.key")}
         stop(liars)
-        for liar in liars:  # a liar forges the first topic in its config
-            controllers = read_config(liar)["controller"]
-            controllers[0]["topics"].sort(key=lambda topic: topic != "routes")
-            self.assertEqual(controllers[0]["topics"][0], "routes")
-            configure(liar, controller=controllers)
+        for liar in liars:
             start_rogue(liar, {"kind": "lie", "stolen_keys": stolen})
         healthy = self.others(liars)
         for node in healthy:

@@ -1,46 +1,39 @@
 """The newest message for each key outlives retention, lost disks, liars and its controller."""
 
 import base64
-import itertools
 import json
 import os
-import re
 import subprocess
 import threading
 import time
 import unittest
 from unittest.mock import ANY
 
-from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
-                    stream, wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, message_line, succeed, wait_until
+from faults import FaultTest, begin_again, configure, copy_folder, start, start_rogue, stop, wait_status, wipe
+from harness import message_line, wait_until
+from manifests import (change_manifest, controller_setting, manifest_version, push, setting, sign_new_controller,
+                       without_controller)
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
 
 
 class StateCluster(FaultTest):
+    EDITS = ()  # to the first manifest
+
     def setUp(self):
         super().setUp()
         self.newest = {}  # (topic, key): (seq, data), of source 0
         self.seq = 0
-        stop(self.nodes)
-        for node in self.nodes:
-            configure(node, skip_gaps=True, max_state_keys=4096, log={"retain_bytes": RETAIN_BYTES})
-        for source in self.CONTROLLERS:
-            self.keep(source, "routes", "policy")
-        start(self.nodes)
-        for node in self.nodes:
-            node.wait_ready()
+        begin_again(self, setting(max_state_keys=4096), *self.EDITS, skip_gaps=True, log={"retain_bytes": RETAIN_BYTES})
 
-    def keep(self, source, *topics, drop=()):
-        controllers = read_config(self.nodes[source])["controller"]
-        own = next(each for each in controllers if each["node"] == source)
-        for name, values in (("state_topics", topics), ("drop_state_topics", drop)):
-            own[name] = list(values)
-            if not values:
-                del own[name]
-        configure(self.nodes[source], controller=controllers)
+    def change(self, *edits, nodes=None):
+        """The change takes a seq of source 0."""
+        change_manifest(self, *edits, nodes=nodes)
+        self.seq += 1
+
+    def keep(self, *topics):
+        self.change(controller_setting(0, state_topics=list(topics)))
 
     def put(self, keys, topic="routes", size=300):
         sent = [(key, os.urandom(size)) for key in keys]
@@ -147,10 +140,7 @@ class StateTest(StateCluster):
         self.assertIn("4096 keys", answer["error"])
         self.put(["7"])
 
-        stop([controller])
-        self.keep(0, "policy", drop=["routes"])
-        start([controller])
-        controller.wait_ready()
+        self.keep("policy")
         self.put(["one too many"], "policy")
         node = self.nodes[13]
         self.settle([node])
@@ -159,10 +149,7 @@ class StateTest(StateCluster):
 
     def test_a_key_from_before_its_topic_was_kept_is_not_said_to_be_absent(self):
         self.put(["job"], "launch")
-        stop([self.nodes[0]])
-        self.keep(0, "launch", "routes")
-        start([self.nodes[0]])
-        self.nodes[0].wait_ready()
+        self.keep("launch", "routes")
         self.put(["rack-1"])
         node = self.nodes[13]
         self.settle([node])
@@ -174,20 +161,22 @@ class StateTest(StateCluster):
         self.assertEqual(wait_until(lambda: answer("launch"), "it answers"), [b""])
         self.assertEqual(wait_until(lambda: answer("routes"), "it answers"), [b'{"found":false}\n'])
 
-    def test_a_limit_below_the_keys_that_it_has_stops_the_start_and_deletes_nothing(self):
+    def test_a_limit_below_the_keys_that_it_has_stops_new_keys_and_deletes_nothing(self):
         self.put_some_twice()
-        node = self.nodes[13]
-        self.outlast_retention([node])
-        stop([node])
-        configure(node, max_state_keys=len(self.newest) - 1)
-        refused = subprocess.run([BIN / "toruscastd", "--config", node.config], capture_output=True,
-                                 timeout=PATIENCE_S)
-        self.assertEqual(refused.returncode, 1)
-        self.assertIn(b"`max_state_keys` has been lowered to 13", refused.stderr)
-        self.assertGreaterEqual(len(list(node.data.glob("state-*"))), len(self.newest))
-        configure(node, max_state_keys=len(self.newest))
-        start([node])
-        self.assert_has_state([node])
+        restarted, reimaged = self.at(13, 14)
+        self.outlast_retention(self.nodes)
+        self.change(setting(max_state_keys=len(self.newest) - 1))
+        self.assert_fails(self.nodes[0].try_command("publish", "--topic", "routes", "--key", "new"), "max_state_keys")
+        self.put(["rack-3"])
+        stop([restarted, reimaged])
+        wipe(reimaged)
+        start([restarted, reimaged])
+        self.assert_has_state([restarted, reimaged])
+
+        self.change(setting(max_state_keys=5000))
+        self.put(map(str, range(4200)), size=1)
+        self.settle([reimaged])
+        self.assert_has_state([reimaged], {("routes", "4199"): self.newest["routes", "4199"]})
 
 
 class RejoinTest(StateCluster):
@@ -242,147 +231,10 @@ class RejoinTest(StateCluster):
         wait_for_check(self.nodes[26], 1, r"lacking state: \[0-26\]", "--torus")
 
         # The runbook's way out.
-        for keep, drop in itertools.permutations([(), ("routes", "policy")]):
-            stop([self.nodes[0]])
-            self.keep(0, *keep, drop=drop)
-            start([self.nodes[0]])
-            self.nodes[0].wait_ready()
+        self.keep()
+        self.keep("routes", "policy")
         self.put(["rack-3"])
         self.assert_has_state([node])
-
-    def test_a_node_with_an_old_config_does_not_deny_a_key_of_another_controller(self):
-        self.put(["rack-1"])
-        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
-        node = self.nodes[13]
-        first, second = read_config(node)["controller"]
-        for listed, advice in (([first], "a stream that its config lacks"),
-                               ([first, second | {"topics": ["policy"], "state_topics": ["policy"]}], "does not give it")):
-            stop([node])
-            wipe(node)
-            configure(node, controller=listed)
-            start([node])
-            node.wait_delivered(0, self.seq)
-            wait_until(lambda: advice.encode() in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
-            self.assertEqual(node.status()["state"], "catching-up")
-            self.assert_has_state([node], options=("--source", "0"))
-
-    def test_a_config_that_goes_back_denies_no_key_unless_it_says_that_the_source_is_forgotten(self):
-        self.put(["rack-1"])
-        node = self.nodes[13]
-        node.wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
-        stop([node])
-        configure(node, controller=read_config(node)["controller"][:1])
-        start([node])
-        wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
-        stop([node])
-        configure(node, forgotten=[{"source": 26}])
-        start([node])
-        wait_status(node, lambda status: status["state"] == "ready" and all(link["up"] for link in status["links"]),
-                    "it is ready")
-        node.wait_delivered(0, self.nodes[0].publish(b"it has heard its neighbours by then")["seq"])
-        self.assertFalse(node.status()["lacks_a_source"])
-        self.assert_has_state([node])
-
-    def assert_apply_waits(self, node):
-        """Source 0 has a key that the other source may have too."""
-        apply = ("apply", "--topic", "routes", "--cursor", self.dir / "cursor", "--count", "1")
-        waiting = self.spawn(*apply, "--socket", node.socket, "--", "true", stderr=subprocess.PIPE)
-        self.assertIn(b"config is old", waiting.stderr.readline())
-        waiting.kill()
-        waiting.wait()
-        self.assertEqual(node.command(*apply, "--source", 0, "--", "cat"), self.newest["routes", "rack-1"][1])
-
-    def test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key(self):
-        self.put(["rack-1"])
-        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
-        plane, node = self.nodes[:9], self.nodes[4]
-        stop(plane)
-        for each in plane:
-            configure(each, controller=read_config(each)["controller"][:1])
-        wipe(node)
-        start(plane)
-        refusal = wait_until(lambda: re.search(b"has not been published|its config lacks",
-                                               node.try_command("get", "routes", "rack-2").stderr), "it has decided")
-        self.assertEqual(refusal[0], b"its config lacks")
-
-    def test_nor_does_one_that_holds_the_host_of_the_new_controller(self):
-        self.put(["rack-1"])
-        seq = self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"]
-        for node in self.nodes:
-            node.wait_delivered(26, seq)
-        plane = self.nodes[18:]
-        stop(plane)
-        for node in plane:
-            config = read_config(node)
-            config.pop("signing_key_file", None)
-            write_config(node, config | {"controller": config["controller"][:1]})
-        start(plane)
-        for node in plane:
-            wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
-
-    def test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller(self):
-        self.put(["rack-1"])
-        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
-        plane = self.nodes[9:18]  # each of these has only two neighbours that know of source 26
-        first, second = read_config(plane[0])["controller"]
-        stop(plane)
-        for node in plane:
-            wipe(node)
-            configure(node, controller=[first])
-        start(plane)
-        for node in plane:
-            wait_until(lambda: b"a stream that its config lacks" in node.try_command("get", "routes", "rack-2").stderr,
-                       "it refuses")
-            self.assertEqual(node.status()["state"], "catching-up")
-        self.assert_apply_waits(plane[0])
-        stop(plane)
-        for node in plane:
-            configure(node, controller=[first, second])
-        start(plane)
-        for node in self.nodes:
-            node.wait_ready()
-
-    def test_nodes_with_an_old_config_deny_no_key_while_all_that_know_better_are_off(self):
-        self.put(["rack-1"])
-        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
-        self.settle(self.nodes)
-        old = self.nodes[:26]
-        stop(self.nodes)
-        wipe(old[13])
-        for node in old:
-            configure(node, controller=read_config(node)["controller"][:1])
-        start(old)
-        answer = wait_until(lambda: re.search(b"has not been published|its config lacks",
-                                              old[13].try_command("get", "routes", "rack-2").stderr), "it has decided")
-        self.assertEqual(answer[0], b"its config lacks")
-
-    def test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped(self):
-        self.put(["rack-1"])
-        node, rival = self.at(13, 26)
-        first, second = read_config(node)["controller"]
-        self.settle([node])
-        stop([node])
-        rival.publish_lines(message_line(b"rival", "routes", key) for key in ("rack-1", "rack-2"))
-
-        def trimmed():
-            seq = rival.publish_lines(message_line(os.urandom(16000)) for _ in range(4))[-1]["seq"]
-            for each in self.others([node]):
-                each.wait_delivered(26, seq)
-            return all(line["seq"] > 2 for each in self.others([node]) for line in each.dump() if line["source"] == 26)
-
-        wait_until(trimmed, "retention has taken them")
-        configure(node, skip_gaps=False, controller=[first, second | {"topics": ["launch"], "state_topics": ["launch"]}])
-        start([node])
-        wait_until(lambda: stream(node.status(), 26)["state"] == "behind-retention", "it is behind")
-        wait_until(lambda: stream(node.status(), 0)["state"] == "ready", "it has the other stream")
-        for key in ("rack-1", "rack-2"):
-            self.assert_fails(node.try_command("get", "routes", key), "source 26")
-        node.command("skip-gap")
-        wait_until(lambda: "config does not give it" in node.status()["reason"], "it knows that its config is old")
-        for key in ("rack-1", "rack-2"):
-            self.assert_fails(node.try_command("get", "routes", key), "does not give it")
-        self.assert_has_state([node], options=("--source", "0"))
-        self.assert_apply_waits(node)
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()
@@ -469,73 +321,38 @@ class ControllerTest(StateCluster):
         self.settle(self.nodes)
         self.assert_has_state(self.at(0, 13))
 
-    def test_a_controller_with_an_older_config_drops_no_topic(self):
-        self.put_some_twice()
-        controller = self.nodes[0]
+    def assert_an_old_disk_drops_no_topic_that_was_brought_back(self, **taken_away):
+        controller, backup = self.nodes[0], self.dir / "backup"
+        self.put(["dropped"])
+        self.newest.clear()
+        self.change(controller_setting(0, **taken_away))
         stop([controller])
-        self.keep(0, "routes")
+        copy_folder(controller.data, backup)
+        start([controller])
+        controller.wait_ready()
+        self.change(controller_setting(0, topics=["launch", "routes", "policy"], state_topics=["routes", "policy"]))
+        self.put(["rack-1"])
+        stop([controller])
+        copy_folder(backup, controller.data)
         start([controller])
         controller.wait_ready()
         self.put(["job"], "launch")
-        self.settle(self.nodes)
-        self.assert_has_state(self.at(13))
-
-    def test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back(self):
-        controller = self.nodes[0]
-        present, retired = read_config(controller), read_config(controller)
-        retired["controller"][0].update(topics=["launch", "policy"], state_topics=["policy"],
-                                        retired_topics=[{"topic": "routes"}])
-
-        def restart(config):
-            stop([controller])
-            write_config(controller, config)
-            start([controller])
-            controller.wait_ready()
-
-        restart(retired)
-        restart(present)
-        self.put(["rack-1"])
-        restart(retired)
-        self.put(["job"], "launch")
-        restart(present)
         self.put(["rack-2"])
-        self.nodes[13].wait_delivered(0, self.seq)
-        kept = next(each for each in self.nodes[13].status()["kept"] if each["source"] == 0)
-        self.assertEqual(kept["keys"], 2, "its keys are gone")
-        self.assert_has_state(self.at(13))
-
-        index = int(controller.command("last-entry", "--source", 0).split(b":")[0])
-        retired["controller"][0]["drop_state_at_entry"] = index
-        restart(retired)
-        kept = next(each for each in controller.status()["kept"] if each["source"] == 0)
-        self.assertEqual((kept["keys"], kept["dropped"]), (0, [{"topic": "routes", "last_seq": None}]))
-
-    def test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again(self):
-        controller = self.nodes[0]
-
-        def restart():
-            stop([controller])
-            start([controller])
-            controller.wait_ready()
-
-        self.put(["rack-1"], "launch")
-        self.keep(0, "policy", drop=["routes"])
-        backup = read_config(controller)
-        restart()
-        self.keep(0, "routes", "policy")
-        restart()
-        self.put(["rack-1"])
-        write_config(controller, backup)
-        restart()
-        self.put(["job"], "launch")
         self.settle(self.nodes)
+        self.assertEqual(self.nodes[13].status()["kept"][0]["keys"], 2)
         self.assert_has_state(self.at(13))
 
-        index = int(controller.command("last-entry", "--source", 0).split(b":")[0])
-        backup["controller"][0]["drop_state_at_entry"] = index
-        write_config(controller, backup)
-        restart()
-        self.assert_fails(controller.try_command("get", "routes", "rack-1"), "does not keep it")
+        self.change(controller_setting(0, **taken_away))
+        return wait_status(self.nodes[13], lambda status: status["kept"][0]["keys"] == 0, "they are dropped")["kept"][0]
+
+    def test_a_disk_from_its_retirement_does_not_drop_a_topic_that_was_brought_back(self):
+        kept = self.assert_an_old_disk_drops_no_topic_that_was_brought_back(
+            topics=["launch", "policy"], state_topics=["policy"])
+        self.assertEqual(kept["dropped"], [{"topic": "routes", "last_seq": None}])
+
+    def test_a_disk_from_an_earlier_drop_does_not_drop_the_topic_again(self):
+        self.assert_an_old_disk_drops_no_topic_that_was_brought_back(state_topics=["policy"])
+        self.assert_fails(self.nodes[13].try_command("get", "routes", "rack-1"), "does not keep it")
 
     def test_a_controller_that_is_killed_in_mid_stream_stamps_what_survived(self):
         controller, node = self.at(0, 13)
@@ -583,85 +400,72 @@ class BlockTest(StateCluster):
         self.assert_has_state([self.nodes[42], *block])  # the innermost first
 
 
-class WithoutStateTest(FaultTest):
-    def test_a_source_that_a_node_has_whole_can_be_left_out_of_its_config(self):
-        self.begin_again_without_state_at(0, 26)
-        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
-        self.assert_can_do_without_source_26(self.nodes[13])
+class LaterControllerTest(StateCluster):
+    """Source 26 is not in the first manifest, on which a node with an empty or an old disk starts."""
 
-    def test_but_not_if_it_may_have_published_a_topic_that_another_controller_keeps(self):
-        node = self.restart_without(lambda first, second: [first])
-        wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+    EDITS = (without_controller(26),)
 
-    def test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key(self):
-        node = self.restart_without(lambda first, second: [first, second | {"topics": ["launch"]}])
-        node.wait_ready()
-        self.assertIn(b"says that it may publish this topic", node.try_command("get", "routes", "rack-2").stderr)
-        self.assertEqual(node.try_command("get", "routes", "rack-1").stdout, b"one")
+    def add_rival(self, **values):
+        push(self.nodes[0], sign_new_controller(self, 26, **values))
+        self.seq += 1
+        wait_until(lambda: all(manifest_version(node) == 2 for node in self.nodes), "all have it")
+        self.nodes[26].wait_ready()
 
-    def test_nor_does_it_if_the_publishers_config_lacks_the_others_state_topics(self):
-        configure(self.nodes[26], controller=[{name: value for name, value in each.items() if name != "state_topics"}
-                                              for each in read_config(self.nodes[26])["controller"]])
-        self.test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key()
+    def assert_overlook_no_rival(self, nodes, conclusion="sources 0, 26 have each published"):
+        """From their start on, they neither deny the rival's key nor choose a value of the contested one."""
+        for node in nodes:
+            def has_concluded():
+                self.assertNotIn(b'"found"', node.try_command("get", "routes", "rack-2", "--json").stdout)
+                done = node.try_command("get", "routes", "rack-1")
+                self.assertEqual(done.returncode, 1, done)
+                return conclusion in done.stderr.decode()
 
-    def test_nor_does_it_if_the_publisher_has_been_off_since_before_the_topic_was_state(self):
-        self.begin_again_without_state_at(0, 26)
-        keeper, node = self.at(0, 13)
-        seq = self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"]
-        for each in self.nodes:
-            each.wait_delivered(26, seq)
-        stop([self.nodes[26], keeper, node])
-        first, second = read_config(node)["controller"]
-        configure(keeper, controller=[first | {"state_topics": ["routes"]}, second])
-        configure(node, controller=[first, second | {"topics": ["launch"]}])
-        start([keeper, node])
-        node.wait_delivered(0, keeper.publish(b"one", topic="routes", key="rack-1")["seq"])
-        node.wait_ready()
-        answer = node.try_command("get", "routes", "rack-2", "--json")
-        self.assertEqual(answer.stdout, b"", answer.stderr)
-        self.assertIn(b"not those of a quorum", answer.stderr)
+            wait_until(has_concluded, f"{node.folder} knows the rival")
 
-    def restart_without(self, old_controllers):
-        """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""
-        self.begin_again_without_state_at(26)
-        node = self.nodes[13]
-        seq = self.nodes[0].publish(b"one", topic="routes", key="rack-1")["seq"]
-        for each in (node, self.nodes[26]):
-            each.wait_delivered(0, seq)
-        node.wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
-        wait_until(lambda: b"does not keep it" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
-        stop([node])
-        configure(node, controller=old_controllers(*read_config(node)["controller"]))
-        start([node])
-        return node
-
-    def begin_again_without_state_at(self, *hosts):
-        stop(self.nodes)
+    def publish_on_both(self):
+        self.put(["rack-1"])
+        self.nodes[26].publish_lines(message_line(b"rival", "routes", key) for key in ("rack-1", "rack-2"))
         for node in self.nodes:
+            node.wait_delivered(26, 2)
+
+    def test_nodes_that_go_back_to_the_first_manifest_overlook_no_rival(self):
+        restored = self.at(9, 13, 17, 26)
+        stop(restored)
+        for node in restored:
+            copy_folder(node.data, node.folder / "backup")
+        start(restored)
+        self.add_rival(topics=["routes"], state_topics=["routes"])
+        self.publish_on_both()
+        for nodes in (restored[:2], restored[2:], self.at(4, 22)):
+            stop(nodes)
+            for node in nodes:
+                copy_folder(node.folder / "backup", node.data) if node in restored else wipe(node)
+            start(nodes)
+            self.assert_overlook_no_rival(nodes[::-1])
+            for node in self.nodes:
+                node.wait_ready()
+
+    def test_nor_does_a_reimaged_plane(self):
+        self.add_rival(topics=["routes"], state_topics=["routes"])
+        self.publish_on_both()
+        self.outlast_retention(self.nodes)
+        plane = self.nodes[9:18]
+        stop(plane)
+        for node in plane:
             wipe(node)
-            controllers = read_config(node)["controller"]
-            for controller in controllers:
-                if controller["node"] in hosts:
-                    controller.pop("state_topics", None)
-            configure(node, controller=controllers)
-            succeed("toruscast", "first-boot", "--config", node.config)
-        start(self.nodes)
-        for host in self.CONTROLLERS:
-            self.nodes[host].wait_ready()
+        start(plane)
+        self.assert_overlook_no_rival(plane[::-1])
 
-    def test_so_can_one_that_has_sent_no_message(self):
-        last_entry = stream(self.nodes[26].status(), 26)["last_entry"]
-        wait_status(self.nodes[13], lambda status: stream(status, 26)["last_entry"] == last_entry, "it has that stream")
-        self.nodes[13].wait_delivered(0, self.nodes[0].publish(b"it is on disk by then")["seq"])
-        self.assert_can_do_without_source_26(self.nodes[13])
-
-    def assert_can_do_without_source_26(self, node):
-        stop([node])
-        configure(node, controller=read_config(node)["controller"][:1])
+    def test_nor_a_rival_that_got_the_topic_later_does_not_keep_it_and_is_off(self):
+        self.add_rival(topics=["launch"])
+        self.change(controller_setting(26, topics=["launch", "routes"]))
+        self.publish_on_both()
+        node = self.nodes[13]
+        stop(self.at(13, 26))
+        wipe(node)
         start([node])
-        self.nodes[0].wait_ready()
-        node.wait_delivered(0, self.nodes[0].publish(b"it has heard its neighbours by then")["seq"])
-        self.assertFalse(node.status()["lacks_a_source"])
+        self.assert_overlook_no_rival([node], "does not keep it")
+        self.assert_has_state([node], options=("--source", "0"))
 
 
 class RackTest(StateCluster):
