@@ -23,7 +23,7 @@ rollcall::Report with_latency(rollcall::Report report, NodeId node, rollcall::Ro
 }  // namespace
 
 bool RollRequests::answer(const request::CallRoll& request, Core& core, ClientSocket& socket) {
-  if (!core.settings().own_controller()) {
+  if (!core.settings().running_controller()) {
     socket.queue(reply::Refused{fmt::format(
         "node {} is not a controller; only a controller can call the roll", core.config().node)});
     return true;
