@@ -98,7 +98,7 @@ void Storm::compromise_a_controller() {
     return lagging;
   });
 
-  revoke(attacker, source);
+  revoke(attacker, source, faulty);
   budget_.replace(controller);
   faulty.erase(faulty.begin());
   calm(faulty);
@@ -156,33 +156,35 @@ void Storm::attack_beside(ByzantineController& attacker, Source source,
   calm(faulty);
 }
 
-// Either every node restarts at once, or the operator follows the runbook. Then the acceptors and
-// the accomplice may have more of the attacker's entries delivered during the roll, and the fence
-// moves.
-void Storm::revoke(ByzantineController& attacker, Source source) {
-  const NodeId controller(source.value);
-  attacker.carry_on_without_controller();
-  if (random_.one_in(3)) return world_.replace_controller(source);
-
-  const std::vector<NodeId> acceptors = world_.neighbours(controller);
-  const auto roll = [&](const std::vector<NodeId>& nodes) {
-    for (NodeId node : random_.sample(nodes, nodes.size())) {
-      world_.give_new_key(node, source);
-      if (node != controller) world_.machine(node).start();
-      world_.run_for(random_.spread(world_.round_trip(), 4 * world_.round_trip() + 10ms));
-    }
+// Another controller pushes the revocation while the attack goes on. Without one, or by choice, the
+// operator stops every node and installs it.
+void Storm::revoke(ByzantineController& attacker, Source source,
+                   const std::vector<NodeId>& faulty) {
+  std::vector<Source> carriers = world_.sources();
+  std::erase_if(carriers, [&](Source other) {
+    return std::ranges::count(faulty, NodeId(other.value)) > 0 || !must_move(other, faulty);
+  });
+  if (random_.one_in(3) || carriers.empty()) {
+    attacker.carry_on_without_controller();
+    return world_.replace_controller(source);
+  }
+  if (world_.controller(source).running()) attacker.take_over();
+  Machine& carrier = world_.controller(random_.pick(carriers));
+  const ManifestChange change = world_.sign_revocation({.source = source, .unused_seqs = 0});
+  const auto push_until = [&](reconfig::ChangeProgress::Stage stage) {
+    const auto obstacle = [&]() -> std::string {
+      const auto progress = carrier.manifests().pusher().push(change, world_.clock().now());
+      return !progress ? progress.error() : progress->stage < stage ? progress->obstacle : "";
+    };
+    expect_within("a revocation is stuck", obstacle, 3 * kCatchUpBound);
   };
+  push_until(reconfig::ChangeProgress::Stage::kCertified);
+  world_.run_for(random_.spread(1ms, 3s));
+  attacker.carry_on_without_controller();
+  push_until(reconfig::ChangeProgress::Stage::kInForce);
   world_.reimage_controller(source);
-  world_.move_fence(source);
-  if (random_.one_in(2)) world_.run_for(random_.spread(1ms, 3s));
-  roll(acceptors);
-  if (world_.move_fence(source)) roll(acceptors);
-  roll(all_but(acceptors));
-  const bool moved = world_.move_fence(source);
-  world_.ledger().clean(source);
-  if (moved) roll(world_.nodes());
   if (random_.one_in(4)) world_.run_for(1500ms);
-  world_.machine(controller).start();
+  world_.controller(source).start();
 }
 
 }  // namespace toruscast::lab

@@ -72,7 +72,8 @@ void SimLedger::decided(NodeId node, const EntryPtr& entry) {
     return violate("two contents: n{} decided {} after some node had decided {}", node,
                    describe(*entry), describe(*first->second));
   }
-  if (generation_of(entry->header().incarnation) != streams_[entry->source()].generation) {
+  if (entry->index() > streams_[entry->source()].fence &&
+      generation_of(entry->header().incarnation) != streams_[entry->source()].generation) {
     violate("revoked: n{} decided {}, which is of another generation", node, describe(*entry));
   }
   check_messages(node, *entry);
@@ -113,6 +114,18 @@ void SimLedger::clean(Source source) {
   stream.votes.clear();
 }
 
+void SimLedger::fenced(Source source, Generation generation, const EntryId& last) {
+  if (generation <= streams_[source].generation) return;
+  clock_.trace("the fence of source {} is at entry {}", source, last.index);
+  if (const Index settled = quorum_audit_.settled(source); settled > last.index)
+    violate("low fence: entry {} of source {} has settled, and is void", settled, source);
+  const EntryPtr decided = last_entry(source);
+  if (decided && decided->index() >= last.index && decided->id() != last)
+    violate("past the fence: a node has decided {}, which is void", describe(*decided));
+  clean(source);
+  streams_[source].fence = last.index;
+}
+
 void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
   std::vector<StoredMessage> parts;  // of one offer
@@ -132,7 +145,8 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
     std::from_chars(got.key.begin(), got.key.end(), id);
     if (id >= offers_.size() || offers_[id].source != entry.source() ||
         !are_as_offered(std::exchange(parts, {}), message(id).view())) {
-      if (streams_[entry.source()].compromised) return;
+      const Stream& stream = streams_[entry.source()];
+      if (stream.compromised || entry.index() <= stream.fence) return;
       return violate("forgery: n{} decided {}, which no client sent", node, describe(entry));
     }
     if (offers_[id].seq != Seq()) {

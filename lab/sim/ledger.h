@@ -85,6 +85,8 @@ class SimLedger {
   // The controller is honest again, and every entry that is not yet decided must be of the next
   // generation.
   void clean(Source source);
+  // A node has adopted the fence that the sentinels have set before this generation.
+  void fenced(Source source, Generation generation, const EntryId& last);
   // For a test that goes past the budget, where acceptors may vote for rival entries.
   void allow_rival_votes() { rival_votes_allowed_ = true; }
   // For a test in which a compromised controller makes nodes skip entries that none has decided.
@@ -126,6 +128,7 @@ class SimLedger {
     std::set<Digest> unrevoked;  // of the proposals since the last revocation
     std::map<Index, Digest> votes;
     Generation generation;
+    Index fence;  // up to here, entries of an earlier generation may still be decided
     Index everywhere;
     bool compromised = false;
   };

@@ -124,6 +124,9 @@ void Machine::adopt_saved_manifests() {
     const std::string broken =
         ledger_.manifest_audit().check_adoption(id(), history, next.manifest);
     if (!broken.empty()) ledger_.violate("{}", broken);
+    if (next.manifest <= manifests_->installed_version()) continue;
+    for (const StreamEnd& end : history.change_to(next.manifest)->ends)
+      ledger_.fenced(end.source, next.controller(end.source)->generation(), end.last);
   }
   const ManifestPtr before = history.at(settings_.manifest);
   const ManifestPtr after = history.at(adopted_);

@@ -31,7 +31,7 @@ class Storm {
                                   bool count_rivals);
   void attack_beside(ByzantineController& attacker, Source source,
                      const std::vector<NodeId>& faulty);
-  void revoke(ByzantineController& attacker, Source source);
+  void revoke(ByzantineController& attacker, Source source, const std::vector<NodeId>& faulty);
   void expect_within(std::string_view what, const std::function<std::string()>& obstacle,
                      Duration bound = kCatchUpBound);
 

@@ -1,6 +1,7 @@
 #include "lab/sim/world.h"
 
 #include "lab/sim/keys.h"
+#include "manifest/encoding.h"
 #include "torus/sentinels.h"
 
 namespace toruscast::lab {
@@ -111,8 +112,23 @@ void World::repair() {
   for (auto& machine : machines_) machine->repair();
 }
 
-Controller& World::config_of(Source source, NodeId node) {
-  return *std::ranges::find(machine(node).settings().controllers, source, &Controller::source);
+const ManifestHistory& World::newest_history() {
+  const std::optional<ManifestHistory>& adopted = ledger_.manifest_audit().history();
+  return adopted ? *adopted : site_->installed();
+}
+
+ManifestChange World::sign_revocation(Revocation revocation) {
+  const Manifest& parent = *newest_history().newest();
+  ControllerPolicy successor = parent.controller(revocation.source)->policy;
+  successor.signing_key = site_->make_signing_key(successor.node, options_.algorithm);
+  successors_keys_[revocation.source] = site_->signer_of(successor.signing_key);
+  ManifestChange change = change_after(parent);
+  change.revoked = {revocation};
+  change.node_keys = {{successor.node, site_->make_node_key(successor.node)}};
+  change.controllers = {successor};
+  machine(successor.node).stay_at(parent.version);
+  ledger_.manifest_audit().note_signed(change);
+  return SimSite::sign(std::move(change));
 }
 
 void World::reimage_controller(Source source) {
@@ -121,34 +137,31 @@ void World::reimage_controller(Source source) {
   replaced.damage_disk().wipe();
   replaced.intercept({});
   replaced.set_tricks(0);
-  const Generation generation = config_of(source, replaced.id()).generation() + 1;
-  const KeyPair key = make_key(options_.algorithm, replaced.id(), generation);
-  signing_keys_[source] = key.signer;
-  replaced.settings().signer = controller_signer(key.signer, replaced.id(), generation);
-  new_keys_[source] = {.verifier = key.verifier};
+  replaced.stay_at(std::nullopt);
+  signing_keys_[source] = successors_keys_.at(source);
 }
 
-bool World::move_fence(Source source) {
+void World::force_revocation(Source source, std::optional<EntryId> fence) {
+  forced_ = std::make_shared<ManifestHistory>(newest_history());
+  const ManifestChange revocation = sign_revocation({.source = source, .unused_seqs = 0});
+  INVARIANT(forced_->append(revocation));
+  reimage_controller(source);
   const EntryPtr last = ledger_.last_entry(source);
-  const EntryId fence = last ? last->id() : EntryId{};
-  if (std::exchange(new_keys_.at(source).starts_after, fence) == fence) return false;
-  clock_.trace("the fence of source {} is at entry {}", source, fence.index);
-  return true;
+  const StreamEnd end{source, fence.value_or(last ? last->id() : EntryId{})};
+  clock_.trace("the fence of source {} is at entry {}", source, end.last.index);
+  INVARIANT(forced_->append(fence_step_after(*forced_->newest(), {end})));
+  ledger_.manifest_audit().note_published(encode_change(revocation));
 }
 
-void World::give_new_key(NodeId node, Source source) {
+void World::install_revocation(NodeId node) {
   machine(node).kill();
-  std::vector<ControllerKey>& keys = config_of(source, node).keys;
-  if (keys.back().verifier == new_keys_.at(source).verifier) keys.pop_back();
-  keys.push_back(new_keys_.at(source));
-  add_authenticators(machine(node).settings());
+  machine(node).install(forced_);
 }
 
 void World::replace_controller(Source source) {
-  reimage_controller(source);
-  move_fence(source);
+  force_revocation(source);
   ledger_.clean(source);
-  for (NodeId node : nodes()) give_new_key(node, source);
+  for (NodeId node : nodes()) install_revocation(node);
   for (auto& machine : machines_) machine->start();
 }
 

@@ -68,12 +68,17 @@ class World {
   // Ends every fault.
   void repair();
 
-  // The steps of a revocation. The first stops the controller, and makes it a new key.
+  // A signed change that revokes the controller, and names its successor's keys. The present
+  // machine keeps the old ones, and adopts no later version until it is reimaged.
+  ManifestChange sign_revocation(Revocation revocation);
+  // Stops the controller, and empties its disk.
   void reimage_controller(Source source);
-  // The new key starts after the last entry that any node has decided. False if it did already.
-  bool move_fence(Source source);
-  // Stops the node, and puts that key into its config.
-  void give_new_key(NodeId node, Source source);
+
+  // The steps of a revocation that root installs. By default the fence is the last entry that any
+  // node has decided.
+  void force_revocation(Source source, std::optional<EntryId> fence = {});
+  // Stops the node, and gives it the manifest file with that revocation.
+  void install_revocation(NodeId node);
   // All of them, for every node at once, and then starts every node.
   void replace_controller(Source source);
 
@@ -89,15 +94,16 @@ class World {
   const std::string& violation() const { return ledger_.violation(); }
 
  private:
-  Controller& config_of(Source source, NodeId node);
+  const ManifestHistory& newest_history();
 
   const WorldOptions options_;
   Clock clock_;
   Network network_;
   SimLedger ledger_;
   StolenKeys signing_keys_;
+  StolenKeys successors_keys_;
   std::optional<SimSite> site_;
-  std::map<Source, ControllerKey> new_keys_;
+  std::shared_ptr<ManifestHistory> forced_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "assembly/disk_probe.h"
 #include "assembly/lost_disk_mark.h"
+#include "assembly/stream_end.h"
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
 
@@ -106,7 +107,12 @@ void Assembly::start(Store& store, Links& links, Time now) {
   node_->set_quorum(*quorum_);
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
   if (manifests_) {
-    manifests_->start(*quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()), now);
+    const auto observe = [this](const Revocation& revocation) {
+      return report_stream_end(revocation, settings_, *log_, node_->tally(revocation.source),
+                               *keeper_);
+    };
+    manifests_->start(*quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()),
+                      observe, now);
     router_->add(*manifests_, Router::Order::kAfterProtocol);
   }
   reporter_ = std::make_unique<rollcall::NodeReporter>(

@@ -49,6 +49,9 @@ class TracedMesh final : public Mesh, private LinkListener {
   void set_urgent(PortSet ports) override { mesh_->set_urgent(ports); }
   void earn_for_entry(size_t entry_bytes) override { mesh_->earn_for_entry(entry_bytes); }
   void reset(Port port) override { mesh_->reset(port); }
+  Result<> adopt(const MeshOptions& options, PortSet cut_off) override {
+    return mesh_->adopt(options, cut_off);
+  }
   LinkStatus status(Port port) const override { return mesh_->status(port); }
 
  private:

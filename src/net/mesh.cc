@@ -21,6 +21,7 @@ constexpr Duration kTick = 1s;
 constexpr Duration kLeastTick = kTick * 3 / 4;
 constexpr int kSilenceTicks = 5;
 constexpr int kConnectTicks = 2;
+constexpr int kOldKeyTicks = 2;
 
 constexpr Duration kFirstRedial = 50ms;
 constexpr Duration kLastRedial = 500ms;
@@ -29,6 +30,7 @@ constexpr size_t kMaxVerdictShown = 400;
 
 // A verdict is this byte alone, or any other followed by the reason for refusing.
 constexpr std::string_view kWelcome = "+";
+constexpr char kKeyIsGone[] = "the manifest no longer has a key of this connection";
 
 // One connection, from its first byte to its last.
 struct Connection {
@@ -37,6 +39,7 @@ struct Connection {
   std::optional<Channel> channel;
   int socket = -1;                   // the channel's, for as long as that is open
   std::optional<Doorbell> doorbell;  // if either end is a controller
+  bool hears_rings = false;
   bool has_queued_proposal = false;
   bool was_rung = false;  // since it was last written
   bool is_outgoing = false;
@@ -49,6 +52,7 @@ struct Connection {
   bool has_sent_false_version = false;
 
   int ticks = 0;
+  std::optional<int> last_tick;  // set once a key of this connection has been replaced
   int silent_ticks = 0;
   uint64_t heard_at_tick = 0;
   Time last_sent;
@@ -101,6 +105,35 @@ class TlsMesh final : public Mesh {
   void reset(Port port) override {
     if (Connection* connection = links_[port.value].current)
       connection->channel->close("this end reset the link");
+  }
+
+  Result<> adopt(const MeshOptions& options, PortSet cut_off) override {
+    const Result<NodeKeyBytes> secret_key = parse_node_key(options.secret_key);
+    TRY(secret_key);
+    const Result<PortSet> changed = validator_.set_keys(options, *secret_key);
+    TRY(changed);
+    if (changed->any()) TRY(TlsContext::create(*secret_key).map([&](auto tls) { tls_ = tls; }));
+    for (Connection& connection : connections_) {
+      const bool has_port =
+          connection.is_outgoing || connection.state != Connection::State::kAwaitingHello;
+      if (has_port ? !(*changed | cut_off)[connection.port.value] : changed->none()) continue;
+      if (connection.state != Connection::State::kUp || cut_off[connection.port.value]) {
+        connection.channel->close(kKeyIsGone);
+      } else if (!connection.last_tick) {
+        connection.last_tick = connection.ticks + kOldKeyTicks;
+      }
+    }
+    for (size_t port = 0; port < links_.size(); ++port) {
+      Link& link = links_[port];
+      link.leads_to_controller = options.neighbours[port].is_controller;
+      if (link.leads_to_controller && link.current && link.current->channel->is_open() &&
+          !link.current->hears_rings)
+        listen_for_rings(*link.current);
+      if (!(*changed)[port] || !link.destination) continue;
+      link.backoff = kFirstRedial;  // the other end needs about as long to adopt the same version
+      dial_later(link);
+    }
+    return {};
   }
 
   LinkStatus status(Port port) const override {
@@ -181,12 +214,16 @@ class TlsMesh final : public Mesh {
 
   void dial(Port port) {
     Link& link = links_[port.value];
+    link.dial_at = Time::max();
+    const auto will_do = [port](const Connection& each) {
+      return each.is_outgoing && each.port == port && !each.last_tick;
+    };
+    if (std::ranges::any_of(connections_, will_do)) return;
     Result<Fd> socket = link.destination->dial(now_);
     if (!socket) {
       link.report.failed(socket.error(), now_);
       return dial_later(link);
     }
-    link.dial_at = Time::max();
     Connection& connection = add_connection(std::move(*socket), port);
     connection.is_outgoing = true;
     connection.port = port;
@@ -334,6 +371,7 @@ class TlsMesh final : public Mesh {
 
   // A ring may overtake its proposal, so the link then stays urgent until it is next written.
   void listen_for_rings(Connection& connection) {
+    connection.hears_rings = true;
     connection.doorbell.emplace(loop_, connection.socket, [&connection] {
       connection.was_rung = true;
       connection.channel->read();
@@ -420,8 +458,8 @@ class TlsMesh final : public Mesh {
 
   EventLoop& loop_;
   ManifestExchange* const manifests_;
-  const TopologyValidator validator_;
-  const TlsContext tls_;
+  TopologyValidator validator_;
+  TlsContext tls_;
   LinkListener* listener_ = nullptr;
   bool listener_has_news_ = false;  // from within this step
   SendPool send_pool_;

@@ -14,7 +14,7 @@ namespace toruscast {
 
 struct Neighbour {
   std::string address;                   // "host:port"
-  std::vector<std::string> public_keys;  // two while its key is being rotated
+  std::vector<std::string> public_keys;  // with none, it gets no link
   bool is_controller = false;            // so it may interrupt this node's rest
 };
 
@@ -58,6 +58,10 @@ class Mesh : public Links {
   virtual void earn_for_entry(size_t entry_bytes) = 0;
   // Hangs up at the next step(). The link comes up again by itself.
   virtual void reset(Port port) = 0;
+  // Takes the keys and the controllers from these options, which are otherwise those of open(). A
+  // link whose key has changed is dialled again. Its old connection carries on until the new one is
+  // up, for two seconds at most, or ends at once if its port is in `cut_off`.
+  virtual Result<> adopt(const MeshOptions& options, PortSet cut_off) = 0;
   virtual LinkStatus status(Port port) const = 0;
 };
 

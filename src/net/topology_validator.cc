@@ -46,20 +46,33 @@ Result<TopologyValidator> TopologyValidator::create(const MeshOptions& options,
                      .from = options.self};
   INVARIANT(sodium_init() >= 0);
   randombytes_buf(&validator.mine_.run, sizeof validator.mine_.run);
+  TRY(validator.set_keys(options, secret_key));
+  return validator;
+}
 
+Result<PortSet> TopologyValidator::set_keys(const MeshOptions& options,
+                                            const NodeKeyBytes& secret_key) {
+  const Shape& shape = shape_;
+  TopologyValidator next = *this;
+  next.pins_.clear();
   for (Port port; port.value < shape.links(); ++port) {
     const std::vector<std::string>& keys = options.neighbours[port.value].public_keys;
-    if (keys.empty() || keys.size() > kMaxKeysPerPort) {
-      return fail("port {} needs 1 to {} public keys", shape.port_name(port), kMaxKeysPerPort);
+    if (keys.size() > kMaxKeysPerPort) {
+      return fail("port {} can have at most {} public keys", shape.port_name(port),
+                  kMaxKeysPerPort);
     }
     for (const std::string& text : keys) {
       const auto key = parse_node_key(text);
       const auto knock = key.and_then([&](auto& key) { return knock_between(secret_key, key); });
       if (!knock) return fail("a key of port {} is bad: {}", shape.port_name(port), knock.error());
-      validator.pins_.push_back({port, *key, *knock});
+      next.pins_.push_back({port, *key, *knock});
     }
   }
-  return validator;
+  PortSet changed;
+  for (Port port; port.value < shape.links(); ++port)
+    changed[port.value] = next.server_name(port) != server_name(port);
+  pins_ = std::move(next.pins_);
+  return changed;
 }
 
 Hello TopologyValidator::hello(Port port) const {
@@ -135,7 +148,7 @@ Result<> TopologyValidator::check_identity(Port port, const NodeKeyBytes& key,
   }
   if (!key_port && theirs.from == expected) {
     return fail(
-        "an unknown key: {} is offered {} as node {}'s; list it for that port if it is, or "
+        "an unknown key: {} is offered {} as node {}'s; sign it into the manifest if it is, or "
         "else find the machine with the duplicated id",
         where, node_key_text(key), expected);
   }

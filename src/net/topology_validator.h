@@ -13,6 +13,9 @@ class TopologyValidator {
   static Result<TopologyValidator> create(const MeshOptions& options,
                                           const NodeKeyBytes& secret_key);
 
+  // Goes on with other keys, as the same run. Returns the ports on which either end has another.
+  Result<PortSet> set_keys(const MeshOptions& options, const NodeKeyBytes& secret_key);
+
   Hello hello(Port port) const;
   // The error names nodes, never "me" or "you", because both ends show it.
   Result<> check(Port port, const NodeKeyBytes& key, const Hello& theirs) const;

@@ -249,7 +249,12 @@ Time QuorumService::update_streams(Time now) {
     for (const auto& [source, stream] : streams_) to_update_.insert(source);
   }
   std::erase_if(to_update_, [this](Source source) {
-    return (*streams_.find(source))->tracker.update(store_, quorum(), current_);
+    // Its sentinels may have logged more since they reported where the fence must lie at least.
+    const Controller* controller = settings_.controller(source);
+    // planted: a-stopping-stream-settles
+    const bool is_stopping = controller && controller->state == ControllerState::kStopping;
+    return (*streams_.find(source))
+        ->tracker.update(store_, quorum(), is_stopping ? SentinelSet() : current_);
   });
   for (auto each = waits_.begin(); each != waits_.end();) {
     const Stream& stream = **streams_.find(each->first);

@@ -29,6 +29,15 @@ struct CertifiedChange {
   auto fields() { return std::tie(version, change, votes); }
 };
 
-using Frames = FrameSet<kManifestRange, VersionAdvert, CertifiedChange>;
+// An encoded FenceBallot, and its sentinel's signature.
+struct SignedFenceBallot {
+  static constexpr uint8_t kType = 150;
+  quorum::SentinelId sentinel = 0;
+  ByteSpan ballot;
+  ByteSpan signature;
+  auto fields() { return std::tie(sentinel, ballot, signature); }
+};
+
+using Frames = FrameSet<kManifestRange, VersionAdvert, CertifiedChange, SignedFenceBallot>;
 
 }  // namespace toruscast::reconfig

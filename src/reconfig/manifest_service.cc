@@ -22,6 +22,7 @@ struct ManifestService::Chore final : Commit {
   std::vector<std::pair<std::string, Bytes>> files;
   ManifestVersion version;  // the newest that is on the disk afterwards
   bool has_ballot = false;
+  bool has_fence_ballot = false;
   Result<> outcome;
 };
 
@@ -34,19 +35,37 @@ ManifestService::ManifestService(const Settings& settings, ManifestStore& store,
 
 // The step gives the sentinel's first statement its ballot.
 void ManifestService::start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish,
-                            Time now) {
+                            FenceVoter::Observer observe, Time now) {
   quorum_ = &quorum;
   sync_.emplace(store_, links, settings_.shape.links());
   pusher_.emplace(settings_, store_, quorum, std::move(publish));
+  fences_.emplace(settings_, store_, disk_, links, std::move(observe));
   step(now);
 }
 
+void ManifestService::link_up(Port port) {
+  sync_->link_up(port);
+  fences_->set_link(port, true);
+}
+
+void ManifestService::link_down(Port port) {
+  sync_->link_down(port);
+  fences_->set_link(port, false);
+}
+
 bool ManifestService::receive(Port port, ByteSpan frame) {
-  return Frames::dispatch(frame, [&](const auto& kind) { return sync_->receive(port, kind); });
+  return Frames::dispatch(frame, [&]<class Kind>(const Kind& kind) {
+    if constexpr (std::is_same_v<Kind, SignedFenceBallot>) {
+      return fences_->receive(port, kind);
+    } else {
+      return sync_->receive(port, kind);
+    }
+  });
 }
 
 Time ManifestService::step(Time now) {
-  const Time wake = voter_ ? voter_->step(*quorum_, now) : Time::max();
+  Time wake = voter_ ? voter_->step(*quorum_, now) : Time::max();
+  wake = std::min(wake, fences_->step(quorum_->is_in_doubt(), now));
   return std::min(
       {wake, sync_->step(now), pusher_->step(now), retry_at_ > now ? retry_at_ : Time::max()});
 }
@@ -82,7 +101,7 @@ bool ManifestService::take_over(ByteSpan frame) {
 
 bool ManifestService::has_unsaved_files() const {
   return store_.saved_version() < store_.history().version() ||
-         (voter_ && voter_->has_unsaved_file());
+         (voter_ && voter_->has_unsaved_file()) || (fences_ && fences_->unsaved_file());
 }
 
 std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
@@ -98,6 +117,10 @@ std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
     chore->files.emplace_back(Voter::kFileName, std::move(*ballot));
     chore->has_ballot = true;
   }
+  if (std::optional<Bytes> ballot = fences_ ? fences_->unsaved_file() : std::nullopt) {
+    chore->files.emplace_back(FenceVoter::kFileName, std::move(*ballot));
+    chore->has_fence_ballot = true;
+  }
   return chore;
 }
 
@@ -110,6 +133,7 @@ void ManifestService::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   }
   store_.note_saved(finished.version);
   if (finished.has_ballot) voter_->note_saved();
+  if (finished.has_fence_ballot) fences_->note_saved();
 }
 
 }  // namespace toruscast::reconfig

@@ -3,6 +3,7 @@
 
 #include "log/log.h"
 #include "ports/manifest_exchange.h"
+#include "reconfig/fence_agreement.h"
 #include "reconfig/manifest_sync.h"
 #include "reconfig/pusher.h"
 #include "reconfig/voter.h"
@@ -16,12 +17,13 @@ class ManifestService final : public Service, public ManifestExchange {
   // All must outlive it. Make it before the log is opened, so that it sees the restored entries.
   ManifestService(const Settings& settings, ManifestStore& store, Disk& disk, bool has_lost_disk);
   // Call it before the quorum's first step.
-  void start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish, Time now);
+  void start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish,
+             FenceVoter::Observer observe, Time now);
 
   FrameRange frames() const override { return Frames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
-  void link_up(Port port) override { sync_->link_up(port); }
-  void link_down(Port port) override { sync_->link_down(port); }
+  void link_up(Port port) override;
+  void link_down(Port port) override;
   Time step(Time now) override;
 
   ManifestVersion newest_version() const override { return store_.history().version(); }
@@ -55,6 +57,7 @@ class ManifestService final : public Service, public ManifestExchange {
   std::optional<ManifestSync> sync_;
   std::optional<Pusher> pusher_;
   std::optional<Voter> voter_;  // on a sentinel
+  std::optional<FenceAgreement> fences_;
   Time retry_at_;
   std::string write_error_;
 };

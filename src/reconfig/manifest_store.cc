@@ -28,6 +28,7 @@ bool ManifestStore::load(Disk& disk, ManifestVersion version) {
 Result<> ManifestStore::add(ManifestChange change, std::vector<Vote> votes) {
   TRY(checker().check_certificate(votes, change.id()));
   if (!change.is_fence_step()) TRY(check_pushable(change));
+  if (change.is_fence_step() && change.ends.empty()) return fail("its fence step names no fence");
   TRY(history_.append(std::move(change)));
   certificates_[history_.version()] = std::move(votes);
   return {};

@@ -172,10 +172,9 @@ TEST_F(ProvokedGap, EndsWithTheRevocation) {
 
 TEST_F(ProvokedGap, IsNotMadeAgainOnTheWordOfNodesThatLackTheFence) {
   provoke();
-  world.reimage_controller(kSource);
-  world.move_fence(kSource);
+  world.force_revocation(kSource);
   for (NodeId node : world.nodes()) {
-    world.give_new_key(node, kSource);
+    world.install_revocation(node);
     if (node == kController) continue;
     world.machine(node).start();
     world.run_for(1500ms);
@@ -711,12 +710,11 @@ TEST_F(CompromisedController, LeavesNoCertificateToUseWhileItsNeighboursAreRolle
   ASSERT_EQ(count(accepted[bomb->digest()]), 6u);
   prevent_termination();
 
-  world.reimage_controller(kSource);
-  world.move_fence(kSource);
+  world.force_revocation(kSource);
   world.ledger().clean(kSource);
   size_t votes = 0;
   for (uint8_t port : {2, 3}) {
-    world.give_new_key(acceptor(port).id(), kSource);
+    world.install_revocation(acceptor(port).id());
     acceptor(port).intercept({.on_send = [&](Port, const Frame& frame) {
       const Copy* copy = std::get_if<Copy>(&frame);
       votes += copy && copy->digest == bomb->digest();
@@ -734,7 +732,7 @@ TEST_F(CompromisedController, LeavesNoCertificateToUseWhileItsNeighboursAreRolle
   // The successor needs those two, since the accomplice does not help it.
   for (NodeId node : world.nodes()) {
     if (node == acceptor(2).id() || node == acceptor(3).id()) continue;
-    world.give_new_key(node, kSource);
+    world.install_revocation(node);
     world.machine(node).intercept({});
     world.machine(node).start();
   }
@@ -817,11 +815,9 @@ TEST_F(CompromisedController, ItsSuccessorSpreadsAnEntryAtTheFenceThatFewNodesHa
 // Whatever it sealed at or before the fence would be void.
 TEST_F(CompromisedController, ItsSuccessorWaitsIfNoNeighbourHasTheEntryAtTheFence) {
   const EntryId fence = sign("named by mistake")->id();
-  world.reimage_controller(kSource);
-  world.move_fence(kSource);
+  world.force_revocation(kSource, fence);
   for (NodeId node : world.nodes()) {
-    world.give_new_key(node, kSource);
-    world.machine(node).settings().controllers[0].keys.back().starts_after = fence;
+    world.install_revocation(node);
     world.machine(node).start();
   }
   world.run_for(kCatchUpBound);
