@@ -28,6 +28,7 @@ class FrameFlood final : private Stamper {
   using FrameMaker = std::function<Frame(Port)>;
 
   bool resume(const EntryPtr&, const std::deque<EntryPtr>&) override { return false; }
+  void adopt(const Header&, ManifestVersion) override {}
   std::optional<Refusal> admit(const StoredMessage&, Index, Seq) override { return {}; }
   Bytes stamp() const override;
 

@@ -80,13 +80,6 @@ void Machine::start() {
     ledger_.violate("not durable: n{} has come back without version {}", id(), adopted_);
   adopt_saved_manifests();
   LogOptions options{settings_.cluster, id(), options_.log, {}, random_.next()};
-  for (const Controller& controller : settings_.controllers) {
-    for (Port port; port.value < settings_.shape.links(); ++port) {
-      if (settings_.shape.neighbour(id(), port) != controller.node) continue;
-      options.staging_for.push_back(controller.source);
-    }
-  }
-  if (publisher_) options.own_source = Source(id().value);
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   const bool newly_blank = disk_.used_bytes() == 0;
   auto assembly = std::make_unique<Assembly>(settings_, disk_, options_.assembly);
@@ -133,8 +126,9 @@ void Machine::adopt_saved_manifests() {
   site_.add_secrets(next, *after);
   next.node_key_tag += first_settings_->node_key_tag;
   clock_.trace("n{} adopts version {}", id(), adopted_);
-  process_ ? process_->assembly->adopt(std::move(next), clock_.now())
-           : settings_.adopt(std::move(next));
+  if (const Controller* own = next.running_controller(); own && !publisher_)
+    publisher_.emplace(own->source, ledger_);
+  process_ ? adopt_while_running(std::move(next)) : settings_.adopt(std::move(next));
   const auto has_new_key = [&](NodeId node) {
     return before->node_keys[node] != after->node_keys[node];
   };
@@ -142,6 +136,14 @@ void Machine::adopt_saved_manifests() {
     if (has_new_key(id()) || has_new_key(settings_.shape.neighbour(id(), port)))
       network_.reset(id(), port);
   }
+}
+
+void Machine::adopt_while_running(Settings next) {
+  if (process_->node().steps_down(next)) publisher_->lose_connection();
+  process_->assembly->adopt(std::move(next), clock_.now());
+  process_->witness.note_new_sources();
+  for (size_t i = process_->subscriber.size(); i < settings_.controllers.size(); ++i)
+    process_->subscriber.push_back({settings_.controllers[i].source});
 }
 
 NodeKeyBytes Machine::node_key() const {
