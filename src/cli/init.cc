@@ -74,12 +74,14 @@ Result<> install_change(Site& site, InitOptions options) {
   }
   TRY(archive.put_in_force());
   if (!plan->change.changes_nothing()) {
+    if (plan->fences.size() < plan->change.revoked.size())
+      return fail("no sentinel runs to choose the fence, so give --fence; see revocation.md");
     TRY(site.save_new_keys(plan->draft));
     TRY(add_signatures(*plan, site, options));
     warn("every host needs its files before any daemon starts. They have " +
          describe(plan->change, archive.newest()));
     TRY(archive.append(plan->change));
-    TRY(archive.put_in_force());
+    TRY(archive.put_in_force(plan->fences));
   }
   TRY(site.install(archive.in_force()));
   return site.save(archive);

@@ -1,19 +1,23 @@
 #include "cli/planned_change.h"
 
+#include "cli/revocation_options.h"
 #include "site/site_keys.h"
 
 namespace toruscast::cli {
 
-Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options,
-                                  std::vector<Revocation> revocations) {
+Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options) {
   Result<ManifestArchive> archive = site.load_archive(options.base);
   TRY(archive);
   if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
   Result<ManifestDraft> draft = site.draft(*archive);
   TRY(draft);
-  ManifestChange change = diff(archive->newest(), draft->manifest, std::move(revocations));
+  const auto revocation =
+      plan_revocation(options.revocation, site.inventory(), *archive, draft->manifest);
+  TRY(revocation);
+  ManifestChange change = diff(archive->newest(), draft->manifest, revocation->revoked);
+  change.good_state = revocation->good_state;
   TRY(preview_change(archive->newest(), change));
-  return PlannedChange{*std::move(archive), *std::move(draft), std::move(change)};
+  return PlannedChange{*std::move(archive), *std::move(draft), std::move(change), revocation->ends};
 }
 
 Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,

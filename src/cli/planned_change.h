@@ -9,12 +9,12 @@ namespace toruscast::cli {
 struct PlannedChange {
   ManifestArchive archive;  // up to the change's parent
   ManifestDraft draft;
-  ManifestChange change;  // valid but for its signatures, and perhaps empty
+  ManifestChange change;          // valid but for its signatures, and perhaps empty
+  std::vector<StreamEnd> fences;  // for its revocations, if the operator has given them
 };
 
 // Writes nothing.
-Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options,
-                                  std::vector<Revocation> revocations = {});
+Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options);
 
 Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,
               const std::vector<std::filesystem::path>& default_keys);

@@ -8,10 +8,21 @@
 
 namespace toruscast::cli {
 
+struct RevocationOptions {
+  std::vector<std::string> hosts;
+  bool successor = false;  // keys/ has the new keys of each
+  bool again = false;      // the last change has revoked them too, and this is no repetition of it
+  std::optional<uint64_t> unused_seqs;
+  std::string fence;             // only for a cluster that is stopped
+  std::string good_state_until;  // a seq; or a receipt, where the fence is known
+  std::string state_of;          // a host that has been revoked earlier
+};
+
 struct SigningOptions {
   std::vector<std::string> keys;  // by default, those in the site's folder
   std::string base;               // a history that a node has saved
   std::optional<uint32_t> after;  // the version in force; those signed after it are given up
+  RevocationOptions revocation;
 };
 
 struct InitOptions {

@@ -32,7 +32,7 @@ Result<std::string> read_small_file(const std::filesystem::path& file, size_t ma
   return fail("{} is over {} bytes; check that it is the right file", file.string(), max_bytes);
 }
 
-Result<std::string> read_secret_key(const std::filesystem::path& file) {
+Result<std::vector<std::string>> read_secret_keys(const std::filesystem::path& file) {
   struct stat about;
   if (::stat(file.c_str(), &about) != 0) return failed_to("read the key", file);
   if (about.st_mode & (S_IRWXO | S_IWGRP)) {
@@ -43,10 +43,23 @@ Result<std::string> read_secret_key(const std::filesystem::path& file) {
   const Result<std::string_view> text = utf8_text(*bytes);
   if (!text) return fail("the secret key {}: {}", file.string(), text.error());
   // No key has white space, so all of it comes from an editor, a template or a wrapped paste.
-  std::string key(*text);
-  std::erase_if(key, [](unsigned char c) { return std::isspace(c); });
-  if (key.empty()) return fail("the secret key {} is empty; copy it again", file.string());
-  return key;
+  std::vector<std::string> keys;
+  std::istringstream lines{std::string(*text)};
+  for (std::string line; std::getline(lines, line);) {
+    std::erase_if(line, [](unsigned char c) { return std::isspace(c); });
+    if (line.empty()) continue;
+    if (keys.empty() || line.find(':') != line.npos) keys.emplace_back();
+    keys.back() += line;
+  }
+  if (keys.empty()) return fail("the secret key {} is empty; copy it again", file.string());
+  return keys;
+}
+
+Result<std::string> read_secret_key(const std::filesystem::path& file) {
+  const Result<std::vector<std::string>> keys = read_secret_keys(file);
+  TRY(keys);
+  if (keys->size() > 1) return fail("{} has several keys; give each a file", file.string());
+  return keys->front();
 }
 
 Result<> write_small_file(const std::filesystem::path& file, std::string_view text, unsigned mode) {

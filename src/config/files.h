@@ -24,6 +24,9 @@ Result<std::string> read_small_file(const std::filesystem::path& file, size_t ma
 // The key on the file's one line. Refuses a file that other users could read or replace.
 Result<std::string> read_secret_key(const std::filesystem::path& file);
 
+// The same for a file that has one key or more, each of which begins a line.
+Result<std::vector<std::string>> read_secret_keys(const std::filesystem::path& file);
+
 // Readers see the old text or the new, never a part. It is not synced.
 Result<> write_small_file(const std::filesystem::path& file, std::string_view text, unsigned mode);
 

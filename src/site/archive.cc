@@ -125,9 +125,13 @@ Result<> ManifestArchive::discard_after(ManifestVersion version) {
   return {};
 }
 
-Result<> ManifestArchive::put_in_force() {
+Result<> ManifestArchive::put_in_force(const std::vector<StreamEnd>& fences) {
   for (const ManifestChange& change : std::exchange(later_, {})) {
     if (change.revoked.empty() && in_force_.append(change)) continue;
+    if (!fences.empty() && change.last_version() == newest().version) {
+      TRY(in_force_.append(change));
+      return in_force_.append(fence_step_after(*in_force_.newest(), fences));
+    }
     return fail(
         "this folder lacks the {} of version {}. Run `toruscast config show --save FILE` on a "
         "node, and give that file to --base",

@@ -36,7 +36,8 @@ class ManifestArchive {
   Result<> append(ManifestChange change);
   Result<> discard_after(ManifestVersion version);
   // Takes all the versions to be in force. It fails for one that lacks signatures or a fence.
-  Result<> put_in_force();
+  // `fences` are for the revocations of the last change.
+  Result<> put_in_force(const std::vector<StreamEnd>& fences = {});
 
   // A change with the versions before it, from which another holder's tool shows what it does.
   std::string to_draft_text(const ManifestChange& change) const;
