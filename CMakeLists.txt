@@ -55,6 +55,8 @@ add_executable(links_bench bench/links.cc)
 target_link_libraries(links_bench PRIVATE toruscast_net)
 add_executable(log_bench bench/log.cc)
 target_link_libraries(log_bench PRIVATE toruscast_log)
+add_executable(log_history_bench bench/log_history.cc)
+target_link_libraries(log_history_bench PRIVATE toruscast_log)
 
 enable_testing()
 add_subdirectory(lab)

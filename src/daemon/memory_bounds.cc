@@ -28,8 +28,7 @@ size_t index_bytes(size_t sources, const LogLimits& limits) {
   const size_t slots = sources * (EntryIndex::kMaxUnpagedSlots +
                                   (EntryIndex::kMaxLoadedPages + 1) * EntryIndex::kMaxRunEntries) +
                        kLogBacklogBytes / kRecordOverheadBytes;
-  return std::min(runs, kMaxIndexedEntries) * EntryIndex::kRunBytes +
-         slots * EntryIndex::kSlotBytes;
+  return std::min(runs, kMaxIndexedEntries) * PagedRuns::kRunBytes + slots * EntryIndex::kSlotBytes;
 }
 
 // The cache takes what the other two leave. The backlog may be overrun by one backfill reply.

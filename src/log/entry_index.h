@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "log/payloads.h"
+#include "log/paged_runs.h"
 
 namespace toruscast {
 
@@ -14,16 +14,15 @@ namespace toruscast {
 class EntryIndex {
  public:
   static constexpr size_t kMaxRunEntries = 256;
-  static constexpr size_t kMaxUnpagedSlots = 4 * kMaxRunEntries;
+  static constexpr size_t kMaxUnpagedSlots = 2 * kMaxRunEntries;
   // One for each neighbour that catches up, and two for subscribers.
   static constexpr size_t kMaxLoadedPages = 8;
   static constexpr size_t kSlotBytes = 8;
-  static constexpr size_t kRunBytes = 64;
 
   // In any order. An entry that is already here stays where it was.
   void add(const EntryLabel& label, Location location);
   // Adds a run whose slots are in a page. None of its entries may be here already.
-  void add(const RunOutline& run, SegmentNumber segment);
+  void add(const RunOutline& run, SegmentNumber segment) { paged_.insert({run, segment}); }
   // Forgets the entries from `first` up to `end`. If either is in the middle of a run, that run's
   // page must be loaded, or else the whole run is forgotten.
   void erase(Index first, Index end);
@@ -33,7 +32,7 @@ class EntryIndex {
 
   bool holds(Index index) const { return first_held(index) == index; }
   // The segment of an entry that is held.
-  SegmentNumber segment_of(Index index) const { return run_for(index)->segment; }
+  SegmentNumber segment_of(Index index) const { return first_run_from(index)->segment; }
   // The segment with the entries of the run that has this page.
   SegmentNumber segment_of(Location page) const;
   std::vector<Location> pages_in(SegmentNumber segment) const;
@@ -47,13 +46,16 @@ class EntryIndex {
   Index first_missing(Index from) const;
   // These four give 0 if there is no such entry. The last two are for the edges of runs: the start
   // or the end of the stream, of a hole, or of a segment.
-  Index highest() const { return runs_.empty() ? Index() : runs_.back().end() - 1; }
+  Index highest() const {
+    return std::max(paged_.highest(), runs_.empty() ? Index() : runs_.back().end() - 1);
+  }
   Index highest_in_segments_before(SegmentNumber segment) const;
   Seq last_seq_before(Index index) const;
   Seq first_seq_from(Index index) const;
 
-  // Has pages written for the oldest runs, until at most `slots_left` are in no page. Their slots
-  // stay in memory until note_durable(), and from then on count as a page that was loaded.
+  // Has pages written, first for the full runs and then for the oldest, until at most `slots_left`
+  // are in no page. Their slots stay in memory until note_durable(), and from then on count as a
+  // page that was loaded.
   bool needs_paging() const { return unpaged_slots_ > kMaxUnpagedSlots; }
   void page_out(size_t slots_left,
                 const std::function<Location(Index first, ByteSpan slots)>& write);
@@ -68,6 +70,7 @@ class EntryIndex {
   bool load(const IndexPage& page, Location location);
 
   size_t slots_in_memory() const;
+  size_t bytes_in_memory() const;
 
  private:
   struct Slot {
@@ -75,36 +78,31 @@ class EntryIndex {
     uint32_t messages : 24;  // in the run, up to and with this entry
     uint32_t sectors : 8;
   };
-  struct Run {
-    Index first;
-    Seq first_seq;
-    SegmentNumber segment;
-    uint32_t entries = 0;
-    uint32_t messages = 0;
-    Location page;            // once it has one, the run does not change
-    std::vector<Slot> slots;  // all of them, or none
+  // Once it has a page, it does not change.
+  struct Run : PlacedRun {
+    std::vector<Slot> slots;
 
-    Index end() const { return first + entries; }
-    Seq end_seq() const { return first_seq + messages; }
-    bool has_page() const { return page.max_bytes > 0; }
     ByteSpan slot_bytes() const;
     // Whether these entries could be added at its end.
-    bool can_take(const Run& next) const;
+    bool can_take(const PlacedRun& next) const;
     void push(Slot slot, uint32_t count);
     // Adds the other run's slots, from its place `from` up to `to`.
     void append(const Run& other, uint32_t from, uint32_t to);
     // A run of its own, in no page, for the entries from `from` up to `to`.
     Run part(Index from, Index to) const;
   };
-  static_assert(sizeof(Slot) == kSlotBytes && sizeof(Run) <= kRunBytes);
+  static_assert(sizeof(Slot) == kSlotBytes);
   using Runs = std::deque<Run>;
 
-  // The first run that ends after `index`; that has a message from `seq` on.
+  // The first run that ends after `index`, with or without its slots.
+  std::optional<PlacedRun> first_run_from(Index index) const;
+  // The first of runs_ that ends after `index`; that has a message from `seq` on.
   Runs::const_iterator run_for(Index index) const;
   Runs::const_iterator run_for(Seq seq) const;
-  Run* run_beginning_at(Index first);
+  Runs::iterator run_beginning_at(Index first);
 
-  Runs runs_;  // by index
+  Runs runs_;        // Those whose slots are in memory, by index.
+  PagedRuns paged_;  // Those that have a page. A run may be in both.
   size_t unpaged_slots_ = 0;
   // The runs that have both a durable page and their slots in memory, oldest first.
   std::vector<std::pair<Index, Location>> loaded_;

@@ -6,15 +6,17 @@ namespace toruscast {
 namespace {
 
 constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
-// A limit on bytes, age or entries is divided among at least this many segments.
+// A limit on bytes or age is divided among at least this many segments.
 constexpr int kSegmentsInLimit = 8;
 // A full disk never lowers the limit on bytes below this many segments. Two of them are history.
 constexpr int kFewestSegmentsInLimit = 4;
 // However small segments are, one takes three commits before the next begins, and what that one
 // trims is deleted only after two more. A commit has two thirds of the backlog, or a little more.
 constexpr uint64_t kOverrunBytes = 4 * kLogBacklogBytes;
+// An audit of a damaged segment holds a slot for each of its entries.
+constexpr uint64_t kMaxSegmentEntries = 256 * 1024;
 // The limit on entries is sure to leave this many.
-constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
+constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxSegmentEntries;
 // The shares for unsettled entries add up to this part of the log at most. While nothing settles,
 // they may all be written again in each pass through it.
 constexpr double kUnsettledPart = 5.0 / 16;
@@ -53,14 +55,14 @@ bool Retention::is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const {
 bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const {
   // With a long chain staged, a new segment could be full as soon as it opened.
   const uint64_t room = std::max<uint64_t>(segment_bytes_, 2 * opening_bytes);
-  return last.bytes + group_bytes > room || last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
+  return last.bytes + group_bytes > room || last.entries >= kMaxSegmentEntries;
 }
 
 // All logs fill at the same rate, and those that share a device should not all prepare at once. So
 // the segment's salt, which is random, picks a point between a half and three quarters.
 bool Retention::is_well_filled(const Segment& last) const {
   return last.bytes >= segment_bytes_ / 2 + last.salt % (segment_bytes_ / 4) ||
-         2 * last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
+         2 * last.entries >= kMaxSegmentEntries;
 }
 
 bool Retention::has_spanned_its_share(WallTime began, WallTime now) const {

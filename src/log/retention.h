@@ -8,8 +8,8 @@
 namespace toruscast {
 
 // Past this the log trims, whatever its limits. That bounds the part of the index that is in
-// memory.
-constexpr uint64_t kMaxIndexedEntries = 2 * 1024 * 1024;
+// memory. It is over an hour of 3,000 entries a second.
+constexpr uint64_t kMaxIndexedEntries = 11'200'000;
 
 class Retention {
  public:
