@@ -217,6 +217,7 @@ FrameFlood::FrameMaker FrameFlood::broadcast_frame() {
         [=](Port) {
           return Ping{number(), UINT32_MAX, UINT32_MAX};
         }},
+       {"adopted", [=](Port) { return Adopted{ManifestVersion(number())}; }},
        {"pong", [=](Port) { return Pong{number()}; }}},
       form_);
 }
