@@ -53,6 +53,8 @@ include(cmake/install.cmake)
 
 add_executable(links_bench bench/links.cc)
 target_link_libraries(links_bench PRIVATE toruscast_net)
+add_executable(interfaces_bench bench/interfaces.cc)
+target_link_libraries(interfaces_bench PRIVATE toruscast_client)
 add_executable(log_bench bench/log.cc)
 target_link_libraries(log_bench PRIVATE toruscast_log)
 add_executable(log_history_bench bench/log_history.cc)
