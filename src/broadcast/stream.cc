@@ -34,6 +34,7 @@ void Stream::adopt() {
   set_weight(controller_.weight);
   limiter_.set_rate(controller_.rate);
   lag_balancer_.adopt();
+  if (std::exchange(waits_for_manifest_, false)) reconsider();
   stir();
 }
 
@@ -74,7 +75,11 @@ void Stream::receive(Port port, const Pull& pull) {
 }
 
 void Stream::receive(Port port, const Pulled& pulled) {
-  if (!puller_.receive(port, pulled)) return;
+  if (puller_.receive(port, pulled)) reconsider();
+}
+
+// The votes that are here already may now be enough.
+void Stream::reconsider() {
   own_.reconsider();
   for (SpareFamily* spare : spares_.active()) spare->trees().reconsider();
   ask_for_step();
@@ -165,7 +170,7 @@ bool Stream::send_next(Port port) {
 }
 
 EntryPtr Stream::decide() {
-  yields_ = waits_for_disk_ = waits_for_manifest_ = false;
+  yields_ = waits_for_disk_ = false;
   if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) return nullptr;
@@ -287,6 +292,7 @@ void Stream::follow_store() {
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();
   objection_.clear();
+  waits_for_manifest_ = false;
   of_another_history_.reset();
   ask_for_step();
 }

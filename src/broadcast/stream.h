@@ -118,6 +118,7 @@ class Stream final : public Flow {
   const Routes& routes() const { return own_.routes(); }
   void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
   void prefetch() const;
+  void reconsider();
   EntryPtr decide_by(TreeFamily& family);
   Validity check(const Entry& entry);
   EntryPtr staged_next() const;

@@ -21,14 +21,16 @@ class ChangingWorld : public World {
     const Result<> appended = history_.append(signed_change);
     EXPECT_TRUE(appended) << appended.error();
     ledger().manifest_audit().note_signed(signed_change);
-    return appended &&
-           run_until(
-               [&] {
-                 const auto progress =
-                     controller(kCarrier).manifests().pusher().push(signed_change, clock().now());
-                 return progress && progress->stage == reconfig::ChangeProgress::Stage::kInForce;
-               },
-               kPatience);
+    std::string obstacle;
+    const auto is_in_force = [&] {
+      const auto progress =
+          controller(kCarrier).manifests().pusher().push(signed_change, clock().now());
+      obstacle = progress ? progress->obstacle : progress.error();
+      return progress && progress->stage == reconfig::ChangeProgress::Stage::kInForce;
+    };
+    if (appended && run_until(is_in_force, kPatience)) return true;
+    ADD_FAILURE() << "version " << version().value << ": " << obstacle << "; " << violation();
+    return false;
   }
 
   // It adds the controller if the manifest has never had it, or has removed it.

@@ -103,15 +103,17 @@ TEST_F(Validator, VersionsNeverFallAlongAStream) {
 }
 
 TEST_F(Validator, TheVersionIsSignedAndHasOneSpelling) {
-  constexpr size_t kPlaceOfVersion = 137;
+  Bytes before_version;
+  Writer out(before_version);
+  header_fields(out, seal(1, "routes")->header());
   for (int i = 0; i < 2; ++i) change([](Manifest&, ControllerPolicy& policy) { ++policy.weight; });
   const EntryPtr entry = seal(2, "routes");
   EXPECT_EQ(entry->bytes().size(), seal(1, "routes")->bytes().size() + sizeof(ManifestVersion));
   Bytes bytes(entry->bytes().begin(), entry->bytes().end());
-  bytes[kPlaceOfVersion] = 3;
+  bytes[before_version.size()] = 3;
   EXPECT_EQ(check(Entry::decode(bytes)), kUnsigned);
   for (const uint8_t version : {0, 1}) {
-    bytes[kPlaceOfVersion] = version;
+    bytes[before_version.size()] = version;
     EXPECT_EQ(Entry::decode(bytes), nullptr);
   }
 }
