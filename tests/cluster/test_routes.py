@@ -395,6 +395,17 @@ class ProgramTest(ConvergingTest):
         other = self.put(via("1.0.7"), key="7")
         machine.assert_installs(first, other)
 
+    def test_with_the_units_options_a_deleted_table_takes_only_its_own_routes_with_it(self):
+        unit = INSTALL_ROUTES.with_name("toruscast-routes.service").read_text()
+        options = unit.partition("--topic routes")[2].partition("\\")[0].split()
+        machine = Machine(self, self.nodes[8]).start_apply(*options)
+        for key in "table", "7":
+            self.nodes[0].publish(b"10.8.0.0/16 via 10.1.0.1\n", topic="routes", key=key)
+        machine.assert_installs("0:1", "0:2")
+        self.nodes[0].command("delete", "routes", "7")
+        machine.assert_installs("0:1", "0:2", "0:3")
+        self.assertEqual((machine.routes(), machine.routes("7")), ({"10.8.0.0/16": "10.1.0.1"}, {}))
+
     def test_an_expired_table_is_not_installed_and_nor_is_the_one_that_it_replaced(self):
         self.put(via("1.0.1"))
         expired = self.put(via("1.0.2"), expires_unix_ms=1)
