@@ -1,12 +1,13 @@
 #include "cli/message_line.h"
 
-#include <sodium.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <chrono>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/bytes.h"
 #include "cli/json.h"
 
 namespace toruscast::cli {
@@ -157,18 +158,18 @@ Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
 
 }  // namespace
 
-// OpenSSL's decoder is faster, but turns misplaced padding into data. base64(1) wraps its lines.
+// OpenSSL's decoder turns misplaced padding into data, so its result must encode to the same text.
 Result<std::string> from_base64(std::string_view text, const char* name) {
-  // libsodium passes over a NUL, and takes any byte above 127 for a slash.
-  const auto is_misread = [](uint8_t byte) { return byte == 0 || byte > 127; };
-  std::string bytes(text.size(), '\0');
-  size_t size = 0;
-  if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
-                        text.size(), "\r\n", &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
-      std::ranges::any_of(text, is_misread)) {
+  std::string joined(text);
+  if (text.find('\n') != text.npos || text.find('\r') != text.npos)  // base64(1) wraps its lines
+    std::erase_if(joined, [](char letter) { return letter == '\r' || letter == '\n'; });
+  std::string bytes(joined.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()),
+                                   as_bytes(joined).data(), static_cast<int>(joined.size()));
+  const int padding = (joined.ends_with('=') ? 1 : 0) + (joined.ends_with("==") ? 1 : 0);
+  bytes.resize(std::max(size - padding, 0));
+  if (to_base64(bytes) != joined)
     return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
-  }
-  bytes.resize(size);
   return bytes;
 }
 

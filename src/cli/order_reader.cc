@@ -1,7 +1,5 @@
 #include "cli/order_reader.h"
 
-#include <poll.h>
-
 #include "cli/output.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
@@ -35,8 +33,7 @@ OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor, ApplyP
 
 // While the connection is open, all answers have come from its daemon, and so from its streams.
 void OrderReader::expect_same_daemon() const {
-  pollfd hung_up{.fd = fd(), .events = POLLRDHUP};
-  if (::poll(&hung_up, 1, 0) != 0)
+  if (connection_.is_hung_up())
     throw client::Error(fmt::format("the connection to {} was lost", options_.socket));
 }
 
