@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <sstream>
 #include <system_error>
 
 #include "base/fd.h"
