@@ -108,6 +108,7 @@ void Machine::start() {
 // Before the assembly is made, or between its steps.
 void Machine::adopt_saved_manifests() {
   adopted_ = std::min(manifests_->saved_version(), last_version_);
+  if (settings_.manifest <= old_keys_until_) settings_.signer = nullptr;
   if (settings_.manifest >= adopted_) return;
   if (!first_settings_) first_settings_ = settings_;
   const ManifestHistory& history = manifests_->history();
@@ -124,6 +125,7 @@ void Machine::adopt_saved_manifests() {
   const ManifestPtr before = history.at(settings_.manifest);
   const ManifestPtr after = history.at(adopted_);
   site_.add_secrets(next, *after);
+  if (next.manifest <= old_keys_until_) next.signer = nullptr;
   next.node_key_tag += first_settings_->node_key_tag;
   clock_.trace("n{} adopts version {}", id(), adopted_);
   if (const Controller* own = next.running_controller(); own && !publisher_)
@@ -147,6 +149,7 @@ void Machine::adopt_while_running(Settings next) {
 }
 
 NodeKeyBytes Machine::node_key() const {
+  if (settings_.manifest <= old_keys_until_) return kNoNodeKey;
   return manifests_->history().at(settings_.manifest)->node_keys[id()];
 }
 

@@ -78,8 +78,10 @@ class Machine final : public Host {
   void install(std::shared_ptr<const ManifestHistory> history) { installed_ = std::move(history); }
 
   // An attacker who owns the node adopts no version after this one, and so keeps its keys.
-  void stay_at(std::optional<ManifestVersion> version) {
-    last_version_ = version.value_or(ManifestVersion(UINT32_MAX));
+  void stay_at(ManifestVersion version) { last_version_ = version; }
+  // The host is reinstalled, with none of the keys that the attacker had.
+  void replace_keys() {
+    old_keys_until_ = std::exchange(last_version_, ManifestVersion(UINT32_MAX));
   }
 
   // These outlast a restart.
@@ -144,6 +146,7 @@ class Machine final : public Host {
   const SimSite& site_;
   std::shared_ptr<const ManifestHistory> installed_;  // if it is not the site's first
   ManifestVersion last_version_{UINT32_MAX};
+  ManifestVersion old_keys_until_;
   std::optional<reconfig::ManifestStore> manifests_;  // of the last start
   ManifestVersion adopted_ = kFirstManifest;          // by the last process
   MachineOptions options_;

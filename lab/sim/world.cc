@@ -137,7 +137,7 @@ void World::reimage_controller(Source source) {
   replaced.damage_disk().wipe();
   replaced.intercept({});
   replaced.set_tricks(0);
-  replaced.stay_at(std::nullopt);
+  replaced.replace_keys();
   signing_keys_[source] = successors_keys_.at(source);
 }
 

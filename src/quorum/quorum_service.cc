@@ -61,6 +61,7 @@ void QuorumService::adopt(Time now) {
   take_news(now + suspended_);
   add_streams();
   for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) compare_manifest(sentinel);
+  for (const auto& [source, stream] : streams_) to_update_.insert(source);  // one may be fenced now
   checker_.forget_failures();
   gossip_.adopt_keys();
   if (issuer_) issuer_->adopt();

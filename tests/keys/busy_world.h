@@ -51,7 +51,8 @@ class BusyWorld : public ScriptedWorld {
       for (const Source source : sources) {
         world.publish(source);
         for (const NodeId node : world.nodes()) {
-          if (!world.machine(node).running() || node == excused) continue;
+          if (!world.machine(node).running() || node == excused || NodeId(source.value) == excused)
+            continue;
           const Seq seq = world.machine(node).delivered(source);
           auto& last = moved.try_emplace({node, source}, seq, now()).first->second;
           if (last.first != seq) last = {seq, now()};
