@@ -58,25 +58,35 @@ class PlannedRogue final : public LinkLayer {
   SyncDelay& sync_delay_;
 };
 
+// Limits of the manifest that this node alone takes to be different.
+struct OwnLimits {
+  bool ignores_own_rate = false;
+  uint64_t max_state_keys = 0;  // or 0 for the manifest's
+};
+
 // The digest stays as it is, so no other node can tell.
-Result<> ignore_own_rate(Config& config) {
+Result<> override_limits(Config& config, const OwnLimits& limits) {
+  if (!limits.ignores_own_rate && limits.max_state_keys == 0) return {};
   Manifest forged = *config.installed->newest();
-  const ControllerRecord* own = forged.running_on(config.node);
-  if (!own || forged.version != kFirstManifest)
-    return fail("--ignore-own-rate is for a controller that has only the first manifest");
-  ControllerRecord record = *own;
-  record.policy.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
-  forged.put(std::move(record));
+  if (forged.version != kFirstManifest) return fail("only a first manifest can be overridden");
+  if (limits.max_state_keys != 0) forged.site.max_state_keys = limits.max_state_keys;
+  if (limits.ignores_own_rate) {
+    const ControllerRecord* own = forged.running_on(config.node);
+    if (!own) return fail("--ignore-own-rate is for a controller, and this node is not one");
+    ControllerRecord record = *own;
+    record.policy.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
+    forged.put(std::move(record));
+  }
   config.installed = std::make_shared<ManifestHistory>(std::make_shared<Manifest>(forged));
   return {};
 }
 
 Result<> run_rogue(const std::string& config_file, const std::string& plan_file,
-                   bool ignores_own_rate) {
+                   const OwnLimits& limits) {
   std::signal(SIGUSR1, [](int) { plan_changed = true; });
   Result<Config> config = load_config(config_file);
   TRY(config);
-  if (ignores_own_rate) TRY(ignore_own_rate(*config));
+  TRY(override_limits(*config, limits));
   if (plan_file.empty()) return run_daemon(*config, config_file);
   const bool is_controller = config->installed->newest()->running_on(config->node) != nullptr;
   TRY(load_plan_now(plan_file, is_controller));
@@ -97,10 +107,11 @@ Action define_rogue(CLI::App& command) {
   auto plan = std::make_shared<std::string>();
   command.add_option("--config", *config, "The node's config.toml")->required();
   command.add_option("--plan", *plan, "What to do and when; read again on SIGUSR1");
-  auto ignores_own_rate = std::make_shared<bool>();
-  command.add_flag("--ignore-own-rate", *ignores_own_rate,
+  auto limits = std::make_shared<OwnLimits>();
+  command.add_flag("--ignore-own-rate", limits->ignores_own_rate,
                    "As a controller, seal whatever clients publish");
-  return [=] { return run_rogue(*config, *plan, *ignores_own_rate); };
+  command.add_option("--max-state-keys", limits->max_state_keys, "In place of the manifest's");
+  return [=] { return run_rogue(*config, *plan, *limits); };
 }
 
 }  // namespace toruscast::lab

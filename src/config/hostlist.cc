@@ -201,7 +201,7 @@ Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
     const std::optional<uint32_t> id = named != ids_.end() ? named->second : to_number(name);
     if (!id || *id >= nodes_) {
       return fail("{} is not in this cluster; use ids from 0 to {}, {}", name, nodes_ - 1,
-                  names_.empty() ? "or set `hosts` in the config" : "or names from its `hosts`");
+                  names_.empty() ? "or set `hosts` in the inventory" : "or names from its `hosts`");
     }
     nodes.emplace_back(*id);
   }

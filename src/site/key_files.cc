@@ -34,6 +34,9 @@ Result<KeyRecord> load_key_record(const fs::path& file) {
     if (const auto key = parse_verifier(record.signing); !key)
       top->reject("signing", "is wrong: " + key.error());
   }
+  for (const char* key : kObsoleteRecordKeys) {
+    if (top->contains(key)) top->has(key);
+  }
   TRY(about_file(file, top->verdict()));
   return record;
 }

@@ -14,6 +14,10 @@ struct KeyRecord {
   std::string signing;  // or empty
 };
 
+// An earlier release wrote these beside the keys, and nothing needs them now.
+inline constexpr std::array kObsoleteRecordKeys{"former_node", "node_key_revision",
+                                                "replacing_node_key"};
+
 // A file that is missing has no keys. Nor has one with an earlier release's lists of keys, since
 // the migration has put those into the manifest.
 Result<KeyRecord> load_key_record(const std::filesystem::path& file);

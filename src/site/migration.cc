@@ -146,8 +146,7 @@ Result<Migration::Host> Migration::read_host(const fs::path& keys, const std::st
     if (listed.has("last_seq")) key.last_seq = Seq(listed.number("last_seq"));
   }
   if (!host.former_signing_keys.empty()) host.former_signing_keys.pop_back();
-  for (const char* unused : {"former_node", "node_key_revision", "replacing_node_key"})
-    top->has(unused);
+  for (const char* key : kObsoleteRecordKeys) top->has(key);
   TRY(about_file(file, top->verdict()));
   return host;
 }

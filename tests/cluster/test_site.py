@@ -221,7 +221,7 @@ class Init(SiteTest):
         self.edit("topics =", "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\ntopics =")
         # The default is more than some machines' temporary folders hold, and the disk would then count.
         self.inventory.write_text(self.inventory.read_text() + f"[log]\nretain_bytes = {1 << 29}\nsegment_bytes = {1 << 22}\n")
-        self.assertIn(b"at least 3 min of history", run("toruscast", "init", self.inventory).stderr)
+        self.assertIn(b"at least 3 min of history", run("toruscast", "init", self.inventory, "--stopped").stderr)
         node = self.nodes[1]
         self.push(node)
         node.start()

@@ -7,6 +7,7 @@ import math
 import multiprocessing
 import pathlib
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -17,6 +18,7 @@ import applier
 import publisher
 import queries
 import record
+import sites
 import subscriber
 from evidence import BOUND_S
 from node import Node, heads_of, is_behind_retention
@@ -35,7 +37,13 @@ def create(folder, shape, controllers, retain_bytes=0):
         text += f'[[controller]]\nhost = "{node}"\ntopics = {["launch", "routes", "policy", "jobs", *state]}\n'
         text += f"state_topics = {state}\n" if state else ""
     inventory.write_text(text)
-    subprocess.run(["toruscast", "init", inventory, "--stopped"], check=True, capture_output=True)
+    shutil.rmtree(folder / "site/manifests")  # The cluster begins again, with the same keys.
+    for home in (folder / "nodes").iterdir():
+        shutil.rmtree(home / "data")
+        (home / "config.toml").unlink()
+    sites.toruscast("init", inventory)
+    for home in (folder / "nodes").iterdir():
+        sites.toruscast("first-boot", "--config", home / "config.toml")
 
 
 def listed_controllers(folder):

@@ -8,7 +8,7 @@ import time
 import publisher
 import queries
 import sites
-from cluster import Clients, in_parallel, wait_until
+from cluster import Clients, in_parallel, listed_controllers, wait_until
 from evidence import BOUND_S, seq_of_fence
 from faults import Faults
 from node import heads_of
@@ -156,11 +156,9 @@ class ControllerFaults(Faults):
     def flood(self):
         """Two controllers lift their own limits and send all they can, while another node restarts."""
         flooders = [self.cluster.nodes[n] for n in self.rng.sample(self.cluster.controllers, 2)]
-        limits = flooders[0].config["controller"][0]
-        lifted = [(f"{key} = {limits[key]}\n", f"{key} = {limits[key] * 20}\n")
-                  for key in ("max_bytes_per_s", "max_entries_per_s")]
+        limits = listed_controllers(self.cluster.folder)[flooders[0].id]
         self._note("attack", kinds={node.id: "flood" for node in flooders}, rogues=[], stolen=False)
-        self._reconfigure(flooders, lifted)
+        self._set_own_limits(flooders, "--ignore-own-rate")
         floods = Clients(publisher.flood, [(self.cluster.record_folder, node.id, node.socket, size)
                                            for node, size in zip(flooders, (publisher.MAX_BYTES, 2048))])
         time.sleep(2)
@@ -175,7 +173,7 @@ class ControllerFaults(Faults):
         self._note("flooded", since=since, flooders=[node.id for node in flooders],
                    bytes_per_s=limits["max_bytes_per_s"])
         floods.finish()
-        self._reconfigure(flooders, [(new, old) for old, new in lifted])
+        self._set_own_limits(flooders)
 
     def equivocate(self, liar):
         """For a while a controller signs two values for each seq. A liar with its key may help it."""
@@ -295,6 +293,11 @@ class ControllerFaults(Faults):
             node.start()
             if not wait_until(lambda: back(node)):
                 raise RuntimeError(f"node {node.id} did not come back in a roll")
+
+    def _set_own_limits(self, nodes, *options):
+        for node in nodes:
+            node.own_limits = options
+        self._reconfigure(nodes, [])
 
     def _reconfigure(self, nodes, edits):
         for node in nodes:

@@ -29,12 +29,13 @@ class IndexFaults(ControllerFaults):
         def near(number):
             return len({number, *self.cluster.neighbours(number)} & set(self.cluster.controllers))
 
-        edit = ("segment_bytes = 4194304\nretain_bytes = 0\n", "segment_bytes = 67108864\nretain_bytes = 8589934592\n")
+        edits = [("segment_bytes = 4194304\n", "segment_bytes = 67108864\n"),
+                 ("retain_bytes = 0\n", "retain_bytes = 8589934592\n")]
         for number in {(n in self.relays, near(n)): n for n in self.cluster.nodes}.values():
             node = self.cluster.nodes[number]
             for defaults in (True, False):
                 earlier = len(node.said())
-                self._reconfigure([node], [edit if defaults else edit[::-1]])
+                self._reconfigure([node], [edit if defaults else edit[::-1] for edit in edits])
                 self._note("bound", node=number, defaults=defaults, controllers_near=near(number),
                            bound_bytes=node.status()["memory_bound_bytes"], memory_bytes=node.config["memory_bytes"],
                            told="more than `memory_bytes`" in node.said()[earlier:])

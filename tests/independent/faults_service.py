@@ -192,13 +192,13 @@ class ServiceFaults(ControllerFaults):
 
     def missing_state(self):
         """A node that may keep one key cannot hold the state of a controller that has more."""
-        node, limit = self._restarted, f"max_state_keys = {self._restarted.config['max_state_keys']}\n"
+        node = self._restarted
         wait_until(lambda: any(kept["keys"] > 1 for kept in node.status()["kept"]))
-        for record in node.data.glob("max-state-keys-*"):  # or it would refuse to start
+        for record in node.data.glob("max-state-keys-*"):  # or it would keep its former limit
             record.unlink()
-        self._reconfigure([node], [(limit, "max_state_keys = 1\n")])
+        self._set_own_limits([node], "--max-state-keys", "1")
         self._await_check(node, "missing state", 1, "state")
-        self._reconfigure([node], [("max_state_keys = 1\n", limit)])
+        self._set_own_limits([node])
 
     def slow_cables(self):
         """Each of a node's cables passes at most 64 KiB in 0.2 s, and the controller sends several times as much."""

@@ -60,6 +60,7 @@ class Node:
     def __init__(self, cluster_dir, number, recorder):
         self.id = number
         self.folder = pathlib.Path(cluster_dir) / "nodes" / str(number)
+        self.own_limits = []  # options of the lab's rogue, which set aside a limit of the manifest
         self.config_file = self.folder / "config.toml"
         self.config = tomllib.loads(self.config_file.read_text())
         self.socket = str(self.folder / "client.sock")
@@ -130,7 +131,8 @@ class Node:
 
     def start(self):
         self._note("start")
-        self._spawn("toruscastd", "--config", self.config_file)
+        program = ["toruscast-lab", "rogue", *self.own_limits] if self.own_limits else ["toruscastd"]
+        self._spawn(*program, "--config", self.config_file)
         threading.Thread(target=self._watch_start, args=[self.process], daemon=True).start()
 
     def _watch_start(self, process):
