@@ -35,6 +35,7 @@ struct Totals {
   uint64_t unready_by_rivals = 0;
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
+  uint64_t manifest_changes = 0;
   uint64_t boxes_lost = 0;
   uint64_t overloads = 0;
   uint64_t overloads_with_backlog = 0;
@@ -59,6 +60,7 @@ struct Totals {
     unready_by_rivals += outcome.unready_by_rivals;
     controllers_lost += outcome.controllers_lost;
     controllers_compromised += outcome.controllers_compromised;
+    manifest_changes += outcome.manifest_changes;
     boxes_lost += outcome.boxes_lost;
     overloads += outcome.overloads;
     overloads_with_backlog += outcome.overloads_with_backlog;
@@ -150,6 +152,7 @@ Result<> simulate(Options options) {
              totals.controllers_lost, totals.controllers_compromised);
   fmt::print("{} of the latter were excused for leaving nodes unready, {} of them by rival locks\n",
              totals.unready, totals.unready_by_rivals);
+  fmt::print("{} changes of the manifest came into force\n", totals.manifest_changes);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
   fmt::print("{} runs met overload, and {} of them had a backlog when it ended\n", totals.overloads,

@@ -11,6 +11,8 @@ std::vector<Bytes> LyingSentinel::twist(ByteSpan frame) {
   std::vector<Bytes> frames;
   const auto statement = decode_as<quorum::SignedStatement>(frame);
   const bool is_own = statement && settings_.sentinels[statement->sentinel].node == settings_.self;
+  if (const auto heard = statement ? quorum::decode_statement(statement->statement) : std::nullopt)
+    choices_.at(statement->sentinel) = heard->ballot.choice;
   if (is_own) {
     frames.push_back(forge(*statement));
   } else if (random_() % 4 != 0) {
@@ -30,6 +32,8 @@ std::vector<Bytes> LyingSentinel::twist(ByteSpan frame) {
 Bytes LyingSentinel::forge(const quorum::SignedStatement& own) {
   quorum::Statement statement = quorum::decode_statement(own.statement).value();
   ++statement.version.era;
+  // It backs whichever draft of the manifest some sentinel does, and keeps its vote to itself.
+  statement.ballot = {.choice = choices_[random_() % settings_.sentinels.size()]};
   statement.positions.clear();
   for (const Controller& controller : settings_.controllers) {
     const EntryPtr newest = newest_(controller.source);

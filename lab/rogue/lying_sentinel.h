@@ -26,6 +26,7 @@ class LyingSentinel {
   Newest newest_;
   std::mt19937_64 random_;
   std::vector<Bytes> recorded_;
+  std::array<std::optional<Digest>, kMaxSentinels> choices_;  // as last passed on
 };
 
 }  // namespace toruscast::lab

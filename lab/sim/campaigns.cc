@@ -55,6 +55,7 @@ void expect_delivery(World& world, const std::vector<NodeId>& faulty, Duration b
 
 Outcome conclude(World& world, Outcome outcome) {
   outcome.violation = world.violation();
+  outcome.manifest_changes = world.ledger().manifest_audit().newest_adopted() - kFirstManifest;
   outcome.stretches = world.ledger().stretches();
   outcome.acknowledged = world.ledger().acknowledgements();
   outcome.spare_decisions = world.ledger().spare_decisions();

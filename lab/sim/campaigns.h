@@ -26,6 +26,7 @@ struct Outcome {
   bool unready_by_rivals = false;  // only its rival locks excuse that
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
+  uint64_t manifest_changes = 0;
   uint64_t boxes_lost = 0;
   uint64_t overloads = 0;
   uint64_t overloads_with_backlog = 0;  // some node was still behind when the limit was lifted

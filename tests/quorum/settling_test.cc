@@ -182,29 +182,35 @@ TEST_F(Settling, NineNeedTheOperatorOnOneOfThem) {
   EXPECT_FALSE(sentinels[0]->service->status(now).forced_quorum);
 }
 
-// Otherwise old images could take a stream from all the sentinels, one after another.
-TEST_F(Settling, AReimagedSentinelStaysInDoubtWhileItsConfigLacksAStream) {
-  const Controller added{Source(5), NodeId(5), {"routes"}};
-  const EntryPtr entry = entry_after(nullptr, "", true, added.source);
-  for (Node* node : sentinels) {
-    stop(*node);
-    node->settings.controllers.push_back(added);
-    start(*node);
-  }
+constexpr Source kAdded{5};
+
+// Version 2 adds a controller.
+void adopt(Rig::Node& node, Time now) {
+  node.settings.controllers.push_back({kAdded, NodeId(5), {"routes"}});
+  node.settings.controllers.back().first_version = ++node.settings.manifest;
+  node.service->adopt(now);
+  node.wake_at = now;
+}
+
+// Otherwise old images could take a version from all the sentinels, one after another.
+TEST_F(Settling, AReimagedSentinelStaysInDoubtWhileItLacksAVersionOrItsStreams) {
+  const EntryPtr entry = entry_after(nullptr, "", true, kAdded);
+  Node& lost = *sentinels.front();
+  const Settings image = lost.settings;
+  for (Node* node : sentinels) adopt(*node, now);
   log_on(sentinels, entry);
   run_for(2s);
 
-  Node& lost = *sentinels.front();
   stop(lost);
-  lost.settings.controllers.pop_back();
+  lost.settings = image;
   reimage(some_sentinels(0, 1));
   log_on(some_sentinels(0, 1), first);
   run_for(4s);
   EXPECT_TRUE(lost.service->is_in_doubt());
 
-  stop(lost);
-  lost.settings.controllers.push_back(added);
-  start(lost, {.has_lost_disk = true});
+  adopt(lost, now);
+  run_for(4s);
+  EXPECT_TRUE(lost.service->is_in_doubt());
   log_on(some_sentinels(0, 1), entry);
   run_for(4s);
   EXPECT_FALSE(lost.service->is_in_doubt());
@@ -268,16 +274,6 @@ TEST_F(Settling, ForceLetsHalfATorusGoOnUntilTheRestIsBack) {
   for (Node* node : some_sentinels(8, 11)) start(*node);
   run_for(1500ms);
   EXPECT_FALSE(reader.service->status(now).forced_quorum);
-}
-
-constexpr Source kAdded{5};
-
-// Version 2 adds a controller.
-void adopt(Rig::Node& node, Time now) {
-  node.settings.controllers.push_back({kAdded, NodeId(5), {"routes"}});
-  node.settings.controllers.back().first_version = ++node.settings.manifest;
-  node.service->adopt(now);
-  node.wake_at = now;
 }
 
 TEST_F(Settling, ANodeIsNotFreshWhileItLacksTheManifestOfAQuorum) {
