@@ -59,10 +59,10 @@ void ChangeDriver::show(NodeId sentinel, const ManifestChange& change) {
   const auto place = static_cast<uint32_t>(std::ranges::find(shown_, change.id()) - shown_.begin());
   Header header = header_after(Source(kMaxNodes + place), nullptr, Incarnation(1));
   header.count = 1;
-  header.manifest = change.version - 1;
+  const std::string key = reconfig::message_key(change.version - 1);
   const Bytes data = encode_change(change);
   Bytes body;
-  append_message(body, {.topic = kManifestTopic, .data = data});
+  append_message(body, {.topic = kManifestTopic, .key = key, .data = data});
   world_.ledger().manifest_audit().note_published(data);
   machine.manifests().note_logged(
       *Entry::seal(header, body, change.cluster, *sentinel_key(sentinel).signer));

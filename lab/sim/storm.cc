@@ -83,7 +83,8 @@ Storm::Storm(Random& random, WorldOptions options)
     : random_(random),
       world_(std::move(options)),
       budget_(world_, /*keys_stolen=*/random.one_in(6)),
-      weather_(world_, budget_, pick_traffic(random), random.next()) {}
+      weather_(world_, budget_, pick_traffic(random), random.next()),
+      changes_(world_, world_.options().seed) {}
 
 Outcome Storm::run() {
   const std::optional<Algorithm>& algorithm = world_.options().algorithm;
@@ -123,6 +124,10 @@ void Storm::clear_up() {
   weather_.clear();
   calm({});
   if (outcome_.stranded) return;
+  if (!changes_.unfinished().empty()) {
+    expect_within("a change of the manifest", [this] { return changes_.unfinished(); });
+    calm({});
+  }
   world_.ledger().mark_everywhere();
   budget_.renew();
 }
@@ -134,6 +139,8 @@ void Storm::rage() {
     if (random_.one_in(2)) weather_.publish(random_.pick(world_.sources()));
     if (random_.one_in(ambushes ? 6 : 2)) weather_.strike();
     if (random_.one_in(8) && ambushes) weather_.ambush(random_.pick(world_.sources()));
+    // Half of the seeds change the manifest. That draws no number, so each keeps its faults.
+    if (world_.options().seed / 7 % 2 == 0 && left % 4 == 0) changes_.act();
     if (random_.one_in(300)) stream(random_.pick(world_.sources()));
     world_.run_for(random_.spread(20us, pace));
     world_.machine(random_.pick(world_.nodes())).audit();

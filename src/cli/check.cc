@@ -142,6 +142,9 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
   if (const std::string problem = text(status.at("large_values"), "problem"); !problem.empty()) {
     judgement.worsen(kWarning, problem);
   }
+  if (const std::string problem = text(status.at("manifest"), "problem"); !problem.empty()) {
+    judgement.worsen(kWarning, problem);
+  }
   if (status.at("log").at("limited_by_disk") == true) judgement.worsen(kWarning, kLimitedByDisk);
   return judgement;
 }

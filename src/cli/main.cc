@@ -6,6 +6,7 @@
 #include "base/parse_number.h"
 #include "cli/applied.h"
 #include "cli/commands.h"
+#include "cli/config_commands.h"
 #include "cli/keys.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
@@ -319,6 +320,22 @@ void define_config(CLI::App& app, Commands& commands) {
   command->add_option("file", cosign.file, "From `config sign`")->required();
   command->add_flag("--dry-run", cosign.dry_run, "Only show the change");
   add_signing_options(command, cosign.signing, false);
+
+  command = group->add_subcommand("push", "On a controller: bring a signed change into force");
+  auto& push = commands.bind(command, config_push);
+  command->add_option("file", push.file, "From `config sign`")->required();
+  add_socket(command, push.socket);
+  add_timeout(command, push.timeout_s, "Then stop waiting");
+  command->add_flag("--json", push.json, "Answer in JSON");
+
+  command = group->add_subcommand("show", "Show the version of the manifest that a node has");
+  auto& show = commands.bind(command, config_show);
+  add_socket(command, show.socket);
+  command->add_option("--config", show.config, "Read this node's files, and ask no daemon")
+      ->type_name("FILE");
+  command->add_option("--save", show.save, "Also write all its versions there, as a manifest file")
+      ->type_name("FILE");
+  command->add_flag("--json", show.json, "Answer in JSON, with every node's key");
 }
 
 void define_key(CLI::App& app, Commands& commands) {

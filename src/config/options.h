@@ -12,6 +12,12 @@ Result<Settings> make_settings(const Config& config);
 
 Result<MeshOptions> make_mesh_options(const Config& config);
 
+// The config as it would be if root had installed that history.
+inline Config with_history(Config config, const ManifestHistory& history) {
+  config.installed = std::make_shared<ManifestHistory>(history);
+  return config;
+}
+
 LogOptions make_log_options(const Config& config, const Settings& settings);
 
 }  // namespace toruscast

@@ -6,7 +6,7 @@ namespace toruscast {
 
 const Hosts& TargetResolver::hosts() {
   if (!hosts_)
-    hosts_ = Hosts::parse(config_.installed->newest()->site.hosts, config_.shape.nodes()).value();
+    hosts_ = Hosts::parse(manifest_->site.hosts, manifest_->topology.shape.nodes()).value();
   return *hosts_;
 }
 
@@ -18,7 +18,7 @@ Result<ByteSpan> TargetResolver::resolve(std::string_view hostlist) {
   const Result<std::vector<NodeId>> nodes = hosts().resolve(hostlist);
   TRY(nodes);
   last_hostlist_ = hostlist;
-  last_targets_ = Targets::encode(config_.epoch, *nodes);
+  last_targets_ = Targets::encode(manifest_->topology.epoch, *nodes);
   return ByteSpan(last_targets_);
 }
 

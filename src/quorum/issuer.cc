@@ -41,6 +41,8 @@ void Issuer::add_streams(bool has_lost_disk) {
 void Issuer::adopt() {
   // planted: a-wiped-sentinel-vouches-for-a-later-stream
   add_streams(doubted().size() == positions_.size());
+  if (std::exchange(manifest_, settings_.manifest) != settings_.manifest)
+    ballot_ = {.in_doubt = ballot_.in_doubt};
   must_speak_ = true;
 }
 

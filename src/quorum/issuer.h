@@ -64,6 +64,7 @@ class Issuer {
 
   std::map<Source, Position> positions_;
   Ballot ballot_;
+  ManifestVersion manifest_ = settings_.manifest;  // whose successor the ballot is about
   std::map<Source, Index> awaited_;
   size_t awaited_entries_ = 0;  // since the last statement
   bool must_speak_ = true;

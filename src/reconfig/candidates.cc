@@ -1,5 +1,6 @@
 #include "reconfig/candidates.h"
 
+#include "base/parse_number.h"
 #include "manifest/encoding.h"
 #include "reconfig/tuning.h"
 
@@ -11,15 +12,15 @@ Candidates::Account& Candidates::account_of(Source source) {
 }
 
 void Candidates::note_logged(const Entry& entry) {
-  const ManifestVersion version = entry.header().manifest;
   for (const StoredMessage& message : entry.messages()) {
-    if (message.topic != kManifestTopic) continue;
-    if (version <= account_of(entry.source()).last_parent) return;
+    ManifestVersion parent;
+    if (message.topic != kManifestTopic || !parse_number(message.key, parent.value)) continue;
+    if (parent <= account_of(entry.source()).last_parent) continue;
     Message& place = unchecked_[entry.source()];
-    if (version <= place.sealed_under) return;
+    if (parent == place.parent) continue;
     Bytes scratch;
     const ByteSpan data = decompress(message.data, scratch);
-    place = {version, Bytes(data.begin(), data.end())};
+    place = {parent, Bytes(data.begin(), data.end())};
   }
 }
 
@@ -35,7 +36,7 @@ Time Candidates::review(const Manifest& parent, Time now) {
   Time wake = Time::max();
   std::erase_if(unchecked_, [&](const auto& each) {
     const auto& [source, message] = each;
-    if (message.sealed_under != parent.version) return message.sealed_under < parent.version;
+    if (message.parent != parent.version) return message.parent < parent.version;
     Account& account = account_of(source);
     if (now < account.refusals.available_at()) {
       wake = std::min(wake, account.refusals.available_at());

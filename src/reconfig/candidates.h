@@ -7,6 +7,9 @@
 
 namespace toruscast::reconfig {
 
+// The key of the message with a change is the version that the change follows, in decimal.
+inline std::string message_key(ManifestVersion parent) { return std::to_string(parent.value); }
+
 // The valid successors of a sentinel's version that have reached its log. Only a majority of the
 // trees puts an entry there, so site keys are of no use without a controller.
 //
@@ -29,7 +32,7 @@ class Candidates {
 
  private:
   struct Message {
-    ManifestVersion sealed_under;
+    ManifestVersion parent;  // as its key says
     Bytes data;
   };
   struct Account {

@@ -82,7 +82,8 @@ Time Pusher::step(Time now) {
     pending_.data = Bytes();
     return Time::max();
   }
-  const auto seq = publish_({.topic = kManifestTopic, .data = pending_.data});
+  const std::string key = message_key(pending_.parent);
+  const auto seq = publish_({.topic = kManifestTopic, .key = key, .data = pending_.data});
   pending_.refusal = seq ? "" : seq.error().reason;
   if (!seq) return Time::max();
   pending_.data = Bytes();

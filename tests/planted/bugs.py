@@ -169,6 +169,51 @@ BUGS = {
     "doubters-end-each-others-doubts": [
         ("sound == 0", "sound > 0"),
     ],
+    "an-old-manifest-is-fresh": [
+        (WHOLE, "return true;"),
+    ],
+    "a-wiped-sentinel-vouches-for-a-later-stream": [
+        (WHOLE, "add_streams(false);"),
+    ],
+    "votes-are-not-checked": [
+        ("verifier &&", "!verifier || true ||"),
+    ],
+    "a-few-votes-make-a-certificate": [
+        ("votes.size() < needed", "votes.empty()"),
+    ],
+    "a-vote-counts-twice": [
+        ("std::greater_equal()", "std::greater()"),
+    ],
+    "false-certificates-are-checked-without-end": [
+        (WHOLE, ""),
+    ],
+    "a-sentinel-chooses-an-unsigned-change": [
+        ("apply_change(", "preview_change("),
+    ],
+    "a-wiped-sentinel-chooses-again": [
+        ("has_lost_disk || ", ""),
+    ],
+    "a-restart-forgets-the-choice": [
+        (WHOLE, "return true;"),
+    ],
+    "a-ballot-is-stated-before-it-is-durable": [
+        (WHOLE, ""),
+    ],
+    "expired-choices-count": [
+        ("heard.as_of >= now - kFreshFor && ", ""),
+    ],
+    "a-choice-is-a-vote": [
+        (">= settings_.sentinel_quorum", "> 0"),
+    ],
+    "a-new-choice-while-the-old-one-counts": [
+        (" + quorum::kWordOutlastsDisk", ""),
+    ],
+    "doubters-witness-for-each-other": [
+        ("quorum.is_forced()", "true"),
+    ],
+    "a-change-is-in-force-before-a-quorum-has-it": [
+        ("adopters >= quorum_.size()", "true"),
+    ],
     "an-earlier-run-is-dated": [
         ("|| run != reading_->run || number < reading_->number", "|| (run & number & 0)"),
     ],
@@ -426,6 +471,18 @@ SCRIPTED = {
     "a-sentinel-states-what-is-not-on-disk": ("quorum_test", "Settling.*"),
     "a-leap-settles-its-hole": ("quorum_test", "Settling.*"),
     "doubters-end-each-others-doubts": ("quorum_test", "Settling.*"),
+    "an-old-manifest-is-fresh": ("reconfig_test", "Spreading.*"),
+    "a-wiped-sentinel-vouches-for-a-later-stream": ("quorum_test", "Settling.*"),
+    "false-certificates-are-checked-without-end": ("reconfig_test", "Spreading.*"),
+    "a-sentinel-chooses-an-unsigned-change": ("reconfig_test", "Voting.*"),
+    "a-wiped-sentinel-chooses-again": ("reconfig_test", "HiddenCertificate.*"),
+    "a-restart-forgets-the-choice": ("reconfig_test", "HiddenCertificate.*"),
+    "a-ballot-is-stated-before-it-is-durable": ("reconfig_test", "HiddenCertificate.*"),
+    "expired-choices-count": ("reconfig_test", "Voting.*"),
+    "a-choice-is-a-vote": ("reconfig_test", "Voting.WipedSentinelsMay*"),
+    "a-new-choice-while-the-old-one-counts": ("reconfig_test", "Voting.*"),
+    "doubters-witness-for-each-other": ("reconfig_test", "HiddenCertificate.*"),
+    "a-change-is-in-force-before-a-quorum-has-it": ("reconfig_test", "Spreading.*"),
     "an-earlier-run-is-dated": ("quorum_test", "Spread.*"),
     "heartbeats-are-not-checked": ("quorum_test", "Spread.*"),
     "statements-are-not-checked": ("quorum_test", "Spread.*"),

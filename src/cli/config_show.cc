@@ -1,0 +1,124 @@
+#include <fmt/ranges.h>
+
+#include "cli/config_commands.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "client/connection.h"
+#include "config/config.h"
+#include "config/files.h"
+#include "manifest/encoding.h"
+#include "reconfig/manifest_store.h"
+
+namespace toruscast::cli {
+namespace {
+
+using OrderedJson = nlohmann::ordered_json;
+
+struct NodesHistory {
+  ManifestHistory history;
+  bool is_confirmed = false;
+};
+
+Result<NodesHistory> ask_daemon(const std::string& socket) {
+  client::Connection connection(socket);
+  const Reply reply = connection.ask(request::ReadManifest{}, 5s);
+  const auto& file = client::expect<reply::ManifestFile>(connection, reply);
+  if (!file.is_confirmed)
+    warn("no quorum has lately confirmed that this is the newest version; see this node's status");
+  return history_from_text(file.text).map([&](ManifestHistory history) {
+    return NodesHistory{std::move(history), file.is_confirmed};
+  });
+}
+
+Result<NodesHistory> read_files(const std::string& config_file) {
+  const Result<Config> config = load_config(config_file);
+  TRY(config);
+  const auto disk = open_directory(config->data_dir, Access::kReadOnly);
+  TRY(disk);
+  return NodesHistory{reconfig::ManifestStore(*config->installed, **disk).history()};
+}
+
+const char* state_name(ControllerState state) {
+  constexpr std::array kNames{"running", "removed", "stopping", "revoked"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+OrderedJson describe(const ControllerRecord& record) {
+  const ControllerPolicy& policy = record.policy;
+  OrderedJson fences = OrderedJson::array();
+  for (const auto& fence : record.fences)
+    fences.push_back(fence.last ? fence.last->index.value : 0);
+  return {{"source", policy.source.value},
+          {"node", policy.node.value},
+          {"state", state_name(record.state)},
+          {"topics", policy.topics},
+          {"state_topics", policy.state_topics},
+          {"max_bytes_per_s", policy.rate.bytes_per_s},
+          {"max_entries_per_s", policy.rate.entries_per_s},
+          {"guaranteed_bytes_per_s", policy.rate.guaranteed_bytes_per_s},
+          {"weight", policy.weight},
+          {"signing_key", policy.signing_key},
+          {"fenced_after_entries", fences}};
+}
+
+OrderedJson describe(const Manifest& manifest) {
+  const SitePolicy& site = manifest.site;
+  OrderedJson site_keys = OrderedJson::array();
+  for (const NodeKeyBytes& key : site.site_keys) site_keys.push_back(node_key_text(key));
+  return {{"cluster", manifest.cluster},
+          {"version", manifest.version.value},
+          {"digest", to_hex(manifest.digest)},
+          {"epoch", manifest.topology.epoch},
+          {"shape", manifest.topology.shape.to_string()},
+          {"hosts", site.hosts},
+          {"fault_budget", manifest.topology.fault_budget},
+          {"level", site.level},
+          {"site_keys", site_keys},
+          {"signatures_needed", site.signatures_needed},
+          {"site_bytes_per_s", site.site_bytes_per_s},
+          {"max_state_keys", site.max_state_keys},
+          {"max_state_value_bytes", site.max_state_value_bytes}};
+}
+
+// Iterating over a single value gives that value.
+void print_fields(const OrderedJson& object) {
+  for (const auto& [name, value] : object.items()) {
+    std::vector<std::string> items;
+    for (const OrderedJson& item : value) {
+      if (item != "") items.push_back(item.is_string() ? item.get<std::string>() : item.dump());
+    }
+    if (!items.empty())
+      print_line(printable(fmt::format("{:<24}{}", name, fmt::join(items, ", "))));
+  }
+}
+
+}  // namespace
+
+Result<> config_show(const ConfigShowOptions& options) {
+  const auto read =
+      options.config.empty() ? ask_daemon(options.socket) : read_files(options.config);
+  TRY(read);
+  if (!options.save.empty())
+    TRY(replace_durably(options.save, history_to_text(read->history), 0644));
+  const Manifest& manifest = *read->history.newest();
+  OrderedJson whole = describe(manifest);
+  if (!options.json) {
+    print_fields(whole);
+    for (const auto& record : manifest.controllers) {
+      print_line("");
+      print_fields(describe(*record));
+    }
+    return {};
+  }
+  whole["confirmed"] = read->is_confirmed;
+  whole["controllers"] = OrderedJson::array();
+  for (const auto& record : manifest.controllers) whole["controllers"].push_back(describe(*record));
+  for (NodeId node; node.value < manifest.node_keys.size(); ++node) {
+    const NodeKeyBytes& key = manifest.node_keys[node];
+    whole["node_keys"].push_back(key == kNoNodeKey ? "" : node_key_text(key));
+  }
+  print_line(whole.dump(-1, ' ', false, OrderedJson::error_handler_t::replace));
+  return {};
+}
+
+}  // namespace toruscast::cli

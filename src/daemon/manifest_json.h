@@ -1,0 +1,24 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/core.h"
+
+namespace toruscast {
+
+// The part of the status that is under "manifest". See docs/client-protocol.md.
+inline nlohmann::ordered_json describe_manifest(const Core& core) {
+  const reconfig::ManifestService& service = core.assembly().manifests();
+  const ManifestVersion certified = service.newest_version();
+  std::string problem;
+  if (!service.write_error().empty())
+    problem = "the manifest's files cannot be written: " + service.write_error();
+  return {{"version", core.manifest().version.value},
+          {"digest", to_hex(core.manifest().digest)},
+          {"installed", service.store().installed_version().value},
+          {"certified", certified.value},
+          {"refused_certificates", service.sync().refused_certificates()},
+          {"problem", problem}};
+}
+
+}  // namespace toruscast
