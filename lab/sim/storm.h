@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/sim/campaigns.h"
+#include "lab/sim/change_driver.h"
 #include "lab/sim/weather.h"
 
 namespace toruscast::lab {
@@ -61,6 +62,7 @@ class Storm {
   World world_;
   Budget budget_;
   Weather weather_;
+  ChangeDriver changes_;
   Outcome outcome_;
 };
 

@@ -21,16 +21,20 @@ constexpr Duration kShortestSuspension = 100ms;
 Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
            EventLoop& loop)
     : config_(config),
+      manifests_(*config.installed, disk),
       make_layer_(make_layer),
       loop_(loop),
-      settings_(std::move(settings)),
+      settings_(manifests_.saved_version() == settings.manifest
+                    ? settings
+                    : make_settings(with_history(config, manifests_.history())).value_or(settings)),
       assembly_(settings_, disk,
                 {.pace = config.pace,
                  .blob_disk = &blob_workers_,
-                 .blob_limits = {config.retain_value_bytes}}) {}
+                 .blob_limits = {config.retain_value_bytes},
+                 .manifests = &manifests_}) {}
 
 Result<> Core::open() {
-  const Result<MeshOptions> mesh_options = make_mesh_options(config_);
+  Result<MeshOptions> mesh_options = make_mesh_options(with_history(config_, manifests_.history()));
   TRY(mesh_options);
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
@@ -38,6 +42,7 @@ Result<> Core::open() {
   TRY(find_blobs());
   TRY(open_log());
 
+  mesh_options->manifests = &assembly_.manifests();
   auto mesh = Mesh::open(*mesh_options, loop_);
   TRY(mesh);
   mesh_ = std::move(*mesh);
@@ -110,8 +115,24 @@ Time Core::time_for_answer() {
 
 Time Core::step(Time now) {
   notice_suspension();
+  const ManifestVersion saved = manifests_.saved_version();
+  if (saved > settings_.manifest && saved == manifests_.history().version())
+    adopt_newest_manifest(now);
   const Time layer = layer_ ? layer_->step(now) : Time::max();
   return std::min(layer, assembly_.step(now));
+}
+
+void Core::adopt_newest_manifest(Time now) {
+  Result<Settings> next = make_settings(with_history(config_, manifests_.history()));
+  if (!next) return spdlog::error("{}", next.error());
+  next->nonce = settings_.nonce;
+  next->beat = settings_.beat;
+  next->on_seal = settings_.on_seal;
+  assembly_.adopt(std::move(*next), now);
+  targets_ = TargetResolver(manifest());
+  memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
+  log_version_ += 2;
+  spdlog::info("adopted version {} of the manifest", settings_.manifest);
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit) {

@@ -28,6 +28,7 @@ class Core {
 
   const Config& config() const { return config_; }
   const Settings& settings() const { return settings_; }
+  const Manifest& manifest() const { return *manifests_.history().at(settings_.manifest); }
   Mesh& mesh() const { return *mesh_; }
   Assembly& assembly() { return assembly_; }
   const Assembly& assembly() const { return assembly_; }
@@ -60,9 +61,11 @@ class Core {
   Result<> open_trace();
   Result<> find_blobs();
   Result<> open_log();
+  void adopt_newest_manifest(Time now);
   void notice_suspension();
 
   const Config& config_;
+  reconfig::ManifestStore manifests_;
   const LinkLayerFactory& make_layer_;
   EventLoop& loop_;
 
@@ -73,7 +76,7 @@ class Core {
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
 
-  TargetResolver targets_{config_};
+  TargetResolver targets_{manifest()};
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   DeliveryTimes delivery_times_;
   rollcall::AdmissionTimes admission_times_;

@@ -3,8 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/disguised_state.h"
+#include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
 #include "state/revocation.h"
+#include "wire/release.h"
 
 namespace toruscast {
 namespace {
@@ -237,7 +239,9 @@ std::string status_json(const Core& core, Time now) {
                        {"cluster", config.cluster},
                        {"node", config.node.value},
                        {"shape", config.shape.to_string()},
-                       {"hosts", config.installed->newest()->site.hosts},
+                       {"hosts", core.manifest().site.hosts},
+                       {"release", release()},
+                       {"manifest", describe_manifest(core)},
                        {"epoch", config.epoch},
                        {"controller", core.settings().own_controller() != nullptr},
                        {"trees", config.shape.links()},

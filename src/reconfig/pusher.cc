@@ -1,6 +1,7 @@
 #include "reconfig/pusher.h"
 
 #include "manifest/encoding.h"
+#include "reconfig/candidates.h"
 #include "reconfig/tuning.h"
 
 namespace toruscast::reconfig {

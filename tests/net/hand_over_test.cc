@@ -49,7 +49,8 @@ TEST_F(HandOver, AForgerGetsOneCertificateCheckedForEachHandshake) {
   const TestNode& node = start(victim);
   Puppet& forger = puppet(options(5), kPlusX);
   forger.channel->queue_bytes(encode_hello(forger.hello));
-  for (int sent = 0; sent < 100; ++sent) forger.channel->queue_bytes(Bytes(9, kManifestRange.first));
+  for (int sent = 0; sent < 100; ++sent)
+    forger.channel->queue_bytes(Bytes(9, kManifestRange.first));
   forger.channel->queue_bytes(as_bytes("+"));
   ASSERT_TRUE(eventually([&] { return node.is_up(kMinusX); }));
   EXPECT_EQ(behind.offers, 1U);
