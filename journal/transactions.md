@@ -56,3 +56,12 @@ Nine daemons on four shared cores, with their logs in memory and values of 300 b
 
 `delete --prefix` took 0.13 s for 4,096 keys and 1.0 s for 32,768, in one run each. Each read waits for a fresh quorum, and the 50 ms are probably the sentinels' limit of 20 statements a second.
 The slowest part is a value's own file, at 25 µs each.
+
+## Results of deletions that a node has forgotten
+
+`apply` reported such a deletion under seq 0, which the daemon dropped. So `applied` said `not-begun` for ever, and a failure never reached `check`. A deletion of a key that the program never held had no report at all.
+
+A single mark, "all deletions up to this seq are done", would have had to wait for one failing key, or blame the others for it. So `apply` reports each key that it held, for all its deletions up to the last forgotten seq.
+It adds one report for all other keys, once no key waits for a result. The query says which of its messages are deletions.
+
+The test that was meant to overrun the node's memory of deletions had never done so: the lab raises `max_state_keys`, and that memory with it. It now sets the default.
