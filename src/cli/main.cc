@@ -276,6 +276,22 @@ void define_rollout(CLI::App& app, Commands& commands) {
       ->excludes(command->add_flag("--json", listing.json, "Answer in JSON"));
 }
 
+void add_revocation_options(CLI::App* command, RevocationOptions& options) {
+  command->add_option("--revoke", options.hosts, "A compromised controller; may be repeated")
+      ->type_name("HOST")
+      ->allow_extra_args(false);
+  command->add_flag("--successor", options.successor, "keys/ has that host's clean, new keys");
+  command->add_flag("--again", options.again,
+                    "The last change revoked it too; revoke its successor");
+  add_number(command, "--unused-seqs", options.unused_seqs,
+             "Seqs that its successor leaves out, if not 100,000");
+  command->add_option(
+      "--good-state-until", options.good_state_until,
+      "Keep its state up to this seq; with --fence or --state-of, a receipt from `good-state`");
+  command->add_option("--state-of", options.state_of, "A controller that was revoked earlier")
+      ->type_name("HOST");
+}
+
 void add_signing_options(CLI::App* command, SigningOptions& options, bool has_site = true) {
   command->add_option("--key", options.keys, "A secret site key; may be repeated")
       ->type_name("FILE")
@@ -285,6 +301,7 @@ void add_signing_options(CLI::App* command, SigningOptions& options, bool has_si
   if (!has_site) return;
   command->add_option("--base", options.base, "The versions in force, from `config show --save`")
       ->type_name("FILE");
+  add_revocation_options(command, options.revocation);
 }
 
 void define_init(CLI::App& app, Commands& commands) {
@@ -295,6 +312,10 @@ void define_init(CLI::App& app, Commands& commands) {
   command->add_flag("--stopped", options.stopped,
                     "No daemon runs, so put the inventory's changes into the hosts' files");
   add_signing_options(command, options.signing);
+  command
+      ->add_option("--fence", options.signing.revocation.fence,
+                   "With --revoke: its last entry that stands")
+      ->type_name("INDEX:DIGEST");
   command->add_option("--signed", options.signed_change, "That change, as others have cosigned it")
       ->type_name("FILE");
 
@@ -534,7 +555,7 @@ void define_last_entry(CLI::App& app, Commands& commands) {
 
 void define_good_state(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
-      "good-state", "Check a compromised controller's table, and print a receipt for `key fence`");
+      "good-state", "Check a compromised controller's table, and print a receipt for its state");
   auto& options = commands.bind(command, good_state);
   command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
       ->type_name("INDEX:DIGEST")

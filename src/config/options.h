@@ -2,21 +2,16 @@
 #pragma once
 
 #include "broadcast/settings.h"
-#include "config/config.h"
+#include "config/host_keys.h"
 #include "net/mesh.h"
 
 namespace toruscast {
 
 // They have passed check_settings(). They are good for one start.
-Result<Settings> make_settings(const Config& config);
+Result<Settings> make_settings(const Config& config, const ManifestHistory& history,
+                               HostKeys& keys);
 
-Result<MeshOptions> make_mesh_options(const Config& config);
-
-// The config as it would be if root had installed that history.
-inline Config with_history(Config config, const ManifestHistory& history) {
-  config.installed = std::make_shared<ManifestHistory>(history);
-  return config;
-}
+MeshOptions make_mesh_options(const Config& config, const Manifest& manifest, const HostKeys& keys);
 
 LogOptions make_log_options(const Config& config, const Settings& settings);
 

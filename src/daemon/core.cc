@@ -18,15 +18,24 @@ constexpr Duration kShortestSuspension = 100ms;
 
 }  // namespace
 
-Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
+Result<Startup> Startup::load(const Config& config, Disk& disk) {
+  reconfig::ManifestStore manifests(*config.installed, disk);
+  Result<HostKeys> keys = HostKeys::load(config);
+  TRY(keys);
+  Result<Settings> settings = make_settings(config, manifests.history(), *keys);
+  TRY(settings);
+  if (!keys->problem().empty()) spdlog::warn("unless a newer manifest comes: {}", keys->problem());
+  return Startup{std::move(manifests), *std::move(keys), *std::move(settings)};
+}
+
+Core::Core(const Config& config, Startup startup, const LinkLayerFactory& make_layer, Disk& disk,
            EventLoop& loop)
     : config_(config),
-      manifests_(*config.installed, disk),
+      manifests_(std::move(startup.manifests)),
       make_layer_(make_layer),
       loop_(loop),
-      settings_(manifests_.saved_version() == settings.manifest
-                    ? settings
-                    : make_settings(with_history(config, manifests_.history())).value_or(settings)),
+      updater_(std::move(startup.keys), loop),
+      settings_(std::move(startup.settings)),
       assembly_(settings_, disk,
                 {.pace = config.pace,
                  .blob_disk = &blob_workers_,
@@ -34,16 +43,15 @@ Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make
                  .manifests = &manifests_}) {}
 
 Result<> Core::open() {
-  Result<MeshOptions> mesh_options = make_mesh_options(with_history(config_, manifests_.history()));
-  TRY(mesh_options);
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
   TRY(open_trace());
   TRY(find_blobs());
   TRY(open_log());
 
-  mesh_options->manifests = &assembly_.manifests();
-  auto mesh = Mesh::open(*mesh_options, loop_);
+  MeshOptions mesh_options = make_mesh_options(config_, manifest(), keys());
+  mesh_options.manifests = &assembly_.manifests();
+  auto mesh = Mesh::open(mesh_options, loop_);
   TRY(mesh);
   mesh_ = std::move(*mesh);
   if (trace_) mesh_ = with_trace(std::move(mesh_), config_.shape.links(), *trace_);
@@ -115,20 +123,22 @@ Time Core::time_for_answer() {
 
 Time Core::step(Time now) {
   notice_suspension();
-  const ManifestVersion saved = manifests_.saved_version();
-  if (saved > settings_.manifest && saved == manifests_.history().version())
-    adopt_newest_manifest(now);
+  while (auto next = updater_.step(settings_, manifests_, now)) adopt(*std::move(next), now);
   const Time layer = layer_ ? layer_->step(now) : Time::max();
   return std::min(layer, assembly_.step(now));
 }
 
-void Core::adopt_newest_manifest(Time now) {
-  Result<Settings> next = make_settings(with_history(config_, manifests_.history()));
-  if (!next) return spdlog::error("{}", next.error());
-  next->nonce = settings_.nonce;
-  next->beat = settings_.beat;
-  next->on_seal = settings_.on_seal;
-  assembly_.adopt(std::move(*next), now);
+void Core::adopt(Settings next, Time now) {
+  const NodeKeys& old_keys = manifest().node_keys;
+  assembly_.adopt(std::move(next), now);
+  // A revoked controller that kept a link past its fence could bid in its successor's generation.
+  PortSet revoked;
+  for (Port port; port.value < config_.shape.links(); ++port) {
+    const NodeKeyBytes& key = old_keys[config_.shape.neighbour(config_.node, port)];
+    revoked[port.value] = manifest().has_revoked(node_key_text(key));
+  }
+  INVARIANT(mesh_->adopt(make_mesh_options(config_, manifest(), keys()), revoked));
+  if (!keys().problem().empty()) spdlog::warn("{}", keys().problem());
   targets_ = TargetResolver(manifest());
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
   log_version_ += 2;

@@ -5,16 +5,26 @@
 #include "daemon/blob_workers.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
+#include "daemon/settings_updater.h"
 #include "daemon/target_resolver.h"
 #include "daemon/trace.h"
 #include "rollcall/delivery_latency.h"
 
 namespace toruscast {
 
+// What a node has read before it opens its log. The settings are of the store's newest version.
+struct Startup {
+  reconfig::ManifestStore manifests;
+  HostKeys keys;
+  Settings settings;
+
+  static Result<Startup> load(const Config& config, Disk& disk);
+};
+
 // The assembly on real links and a real disk, with the figures that the daemon keeps about it.
 class Core {
  public:
-  Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
+  Core(const Config& config, Startup startup, const LinkLayerFactory& make_layer, Disk& disk,
        EventLoop& loop);
 
   // Call it once, before all else.
@@ -29,6 +39,7 @@ class Core {
   const Config& config() const { return config_; }
   const Settings& settings() const { return settings_; }
   const Manifest& manifest() const { return *manifests_.history().at(settings_.manifest); }
+  const HostKeys& keys() const { return updater_.keys(); }
   Mesh& mesh() const { return *mesh_; }
   Assembly& assembly() { return assembly_; }
   const Assembly& assembly() const { return assembly_; }
@@ -61,13 +72,14 @@ class Core {
   Result<> open_trace();
   Result<> find_blobs();
   Result<> open_log();
-  void adopt_newest_manifest(Time now);
+  void adopt(Settings next, Time now);
   void notice_suspension();
 
   const Config& config_;
   reconfig::ManifestStore manifests_;
   const LinkLayerFactory& make_layer_;
   EventLoop& loop_;
+  SettingsUpdater updater_;
 
   std::unique_ptr<Trace> trace_;  // usually null
   Settings settings_;

@@ -41,9 +41,9 @@ struct Reload {
 
 class Daemon {
  public:
-  Daemon(const Config& config, Settings settings, const LinkLayerFactory& layer, Disk& disk,
+  Daemon(const Config& config, Startup startup, const LinkLayerFactory& layer, Disk& disk,
          const ConfigReloader& reloader, int signals, size_t max_clients)
-      : core_(config, std::move(settings), layer, disk, loop_),
+      : core_(config, std::move(startup), layer, disk, loop_),
         committer_(core_, loop_, standby_),
         sealer_(loop_),
         clients_(core_, loop_, max_clients),
@@ -208,7 +208,7 @@ class Daemon {
     if (reload_->result->needing_restart.empty()) {
       spdlog::info(
           "reloaded the grants from {}; its other settings are those in use, and key files are "
-          "read only at a start",
+          "read when the manifest names a new key",
           file);
     } else {
       spdlog::warn("reloaded only the grants from {}; restart the node to apply: {}", file,
@@ -281,10 +281,10 @@ Result<> run_daemon(Config config, const std::filesystem::path& config_file,
   if (disk_layer) *disk = disk_layer(std::move(*disk));
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
-  Result<Settings> settings = make_settings(config);
-  TRY(settings);
+  Result<Startup> startup = Startup::load(config, **disk);
+  TRY(startup);
   const ConfigReloader reloader(config_file, config);
-  return Daemon(config, std::move(*settings), layer, **disk, reloader, signals->get(), *max_clients)
+  return Daemon(config, std::move(*startup), layer, **disk, reloader, signals->get(), *max_clients)
       .run();
 }
 

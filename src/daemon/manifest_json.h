@@ -10,7 +10,7 @@ namespace toruscast {
 inline nlohmann::ordered_json describe_manifest(const Core& core) {
   const reconfig::ManifestService& service = core.assembly().manifests();
   const ManifestVersion certified = service.newest_version();
-  std::string problem;
+  std::string problem = core.keys().problem();
   if (!service.write_error().empty())
     problem = "the manifest's files cannot be written: " + service.write_error();
   return {{"version", core.manifest().version.value},

@@ -63,7 +63,7 @@ std::string explain_withholding(const Controller& controller, std::string_view w
   if (good == Seq()) {
     return fmt::format(
         "source {} was revoked, so this node withholds {}. Publish again on a clean controller, or "
-        "name the last good seq with `toruscast key fence --good-state-until`",
+        "name the last good seq with `toruscast config sign --good-state-until`",
         controller.source, what);
   }
   return fmt::format(

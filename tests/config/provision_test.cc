@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "config/files.h"
 #include "config/options.h"
 #include "torus/shortest_paths.h"
 
@@ -12,6 +13,15 @@ namespace fs = std::filesystem;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+Settings settings_of(const Config& config) {
+  HostKeys keys = HostKeys::load(config).value();
+  return make_settings(config, *config.installed, keys).value();
+}
+
+MeshOptions mesh_options_of(const Config& config) {
+  return make_mesh_options(config, *config.installed->newest(), HostKeys::load(config).value());
+}
 
 class Provision : public testing::Test {
  protected:
@@ -28,7 +38,7 @@ class Provision : public testing::Test {
     return load_config(dir_ / std::to_string(node) / "config.toml").value();
   }
   LogOptions log_options(int node) {
-    return make_log_options(config(node), make_settings(config(node)).value());
+    return make_log_options(config(node), settings_of(config(node)));
   }
 
   ClusterPlan plan_{.name = "test",
@@ -43,11 +53,11 @@ class Provision : public testing::Test {
 
 TEST_F(Provision, GivesEveryNodeWhatItNeedsToStart) {
   for (int node = 0; node < 9; ++node) {
-    const Settings settings = make_settings(config(node)).value();
+    const Settings settings = settings_of(config(node));
     EXPECT_EQ(settings.signer != nullptr, node == 0 || node == 4);
     EXPECT_EQ(settings.fault_budget, 1);
     EXPECT_EQ(settings.tally_bytes, 48 * MiB);
-    EXPECT_EQ(make_mesh_options(config(node)).value().listen, fmt::format("host{}:7400", node));
+    EXPECT_EQ(mesh_options_of(config(node)).listen, fmt::format("host{}:7400", node));
   }
 }
 
@@ -55,10 +65,10 @@ TEST_F(Provision, GivesEachNodeAndEachControllerAKeyThatNoOtherPairHas) {
   std::set<MacKey> keys;
   for (const size_t listed : {0, 1}) {
     const NodeId controller = plan_.controllers[listed];
-    const auto own = make_settings(config(controller.value)).value().mac_keys;
+    const auto own = settings_of(config(controller.value)).mac_keys;
     const std::vector<NodeId> order = shortest_path_preorder(plan_.shape, controller);
     for (size_t place = 1; place < order.size(); ++place) {
-      const Settings theirs = make_settings(config(order[place].value)).value();
+      const Settings theirs = settings_of(config(order[place].value));
       EXPECT_EQ(theirs.controllers[listed].keys[0].mac_key, own->at(place));
       keys.insert(own->at(place));
     }
@@ -72,19 +82,18 @@ TEST_F(Provision, TakesNoMacsUnderAPublicKeyThatLacksItsExchangeKey) {
   key.erase(key.find(','));
   ASSERT_TRUE(provision(plan_, plain, dir_ / "plain"));
   const Config config = load_config(dir_ / "plain/1/config.toml").value();
-  EXPECT_FALSE(make_settings(config).value().controllers[0].keys[0].mac_key);
+  EXPECT_FALSE(settings_of(config).controllers[0].keys[0].mac_key);
   key += ",ed25519:short";
   EXPECT_FALSE(provision(plan_, plain, dir_ / "short"));
 }
 
 TEST_F(Provision, TellsAllOfANodesNeighboursTheSameOfIt) {
-  const Neighbour from_left = make_mesh_options(config(3)).value().neighbours.at(0);
-  const Neighbour from_right = make_mesh_options(config(5)).value().neighbours.at(1);
+  const Neighbour from_left = mesh_options_of(config(3)).neighbours.at(0);
+  const Neighbour from_right = mesh_options_of(config(5)).neighbours.at(1);
   EXPECT_EQ(from_left.address, "host4:7400");
   EXPECT_EQ(from_right.address, "host4:7400");
   EXPECT_EQ(from_left.public_keys, from_right.public_keys);
-  EXPECT_NE(from_left.public_keys,
-            make_mesh_options(config(3)).value().neighbours.at(1).public_keys);
+  EXPECT_NE(from_left.public_keys, mesh_options_of(config(3)).neighbours.at(1).public_keys);
 }
 
 TEST_F(Provision, LeavesADiskThatIsKnownToBeNewAndNotLost) {
@@ -104,22 +113,54 @@ TEST_F(Provision, KeepsSecretKeysFromOtherUsers) {
   EXPECT_EQ(fs::status(dir_ / "0/signing.key").permissions(), owner_only);
 
   fs::permissions(dir_ / "0/node.key", fs::perms::others_read, fs::perm_options::add);
-  EXPECT_THAT(make_mesh_options(config(0)).error(), HasSubstr("chmod 600"));
+  EXPECT_THAT(HostKeys::load(config(0)).error(), HasSubstr("chmod 600"));
 }
 
 TEST_F(Provision, AnotherControllersSigningKeyIsRefused) {
   Config mixed_up = config(0);
   mixed_up.signing_key_file = config(4).signing_key_file;
-  EXPECT_THAT(make_settings(mixed_up).error(), HasSubstr("the manifest has for controller 0"));
+  HostKeys keys = HostKeys::load(mixed_up).value();
+  EXPECT_EQ(make_settings(mixed_up, *mixed_up.installed, keys).value().signer, nullptr);
+  EXPECT_THAT(keys.problem(), HasSubstr("lacks the signing key that the manifest names"));
+}
+
+TEST_F(Provision, AHostUsesTheKeyThatTheManifestNamesAndDerivesOnlyWhatHasChanged) {
+  const auto next_settings = [&](uint32_t node, const ManifestPtr& manifest,
+                                 const auto& meanwhile) {
+    HostKeys keys = HostKeys::load(config(node)).value();
+    const Settings before = make_settings(config(node), *config(node).installed, keys).value();
+    Settings after = before;
+    meanwhile();
+    keys.add_secrets(after, manifest);
+    EXPECT_EQ(keys.problem(), "");
+    return std::pair(before, after);
+  };
+  const NodeKeyPair pair = generate_node_key();
+  auto manifest = std::make_shared<Manifest>(*config(1).installed->newest());
+  manifest->node_keys.set(NodeId(1), parse_node_key(pair.public_key).value());
+  const auto [old_host, host] = next_settings(1, manifest, [&] {
+    const std::string wrapped =
+        pair.secret_key.substr(0, 20) + "\r\n " + pair.secret_key.substr(20);
+    const fs::path file = dir_ / "1/node.key";
+    ASSERT_TRUE(write_small_file(file, read_small_file(file).value() + wrapped, 0600));
+  });
+  EXPECT_NE(host.node_key_tag, old_host.node_key_tag);
+  EXPECT_EQ(settings_of(config(1)).node_key_tag, old_host.node_key_tag);
+
+  const auto [old_controller, controller] = next_settings(0, manifest, [] {});
+  const MacKey shared = host.controllers[0].keys[0].mac_key.value();
+  EXPECT_EQ(std::ranges::count(*old_controller.mac_keys, shared), 0);
+  EXPECT_EQ(std::ranges::count(*controller.mac_keys, shared), 1);
+  EXPECT_EQ(controller.signer, old_controller.signer);
 }
 
 TEST_F(Provision, LetsEveryNodeTellTheSentinelsSignaturesApart) {
-  const Settings reader = make_settings(config(8)).value();
+  const Settings reader = settings_of(config(8));
   ASSERT_EQ(reader.sentinels.size(), 9);
   EXPECT_EQ(reader.sentinel_quorum, 6);
   const ByteSpan text = as_bytes("a statement");
   for (int node = 0; node < 9; ++node) {
-    const Bytes signature = make_settings(config(node)).value().node_signer->sign(text);
+    const Bytes signature = settings_of(config(node)).node_signer->sign(text);
     for (const Sentinel& sentinel : reader.sentinels) {
       EXPECT_EQ(sentinel.keys.at(0)->verify(text, signature), sentinel.node == NodeId(node));
     }
@@ -127,7 +168,7 @@ TEST_F(Provision, LetsEveryNodeTellTheSentinelsSignaturesApart) {
 }
 
 TEST_F(Provision, EachStartHasANewNonce) {
-  EXPECT_NE(make_settings(config(0)).value().nonce, make_settings(config(0)).value().nonce);
+  EXPECT_NE(settings_of(config(0)).nonce, settings_of(config(0)).nonce);
 }
 
 TEST_F(Provision, NeverOverwritesACluster) {
