@@ -100,7 +100,7 @@ void ChallengeRelay::receive(Port port, const Response& response) {
     newest_time_us_ = response.time_us;
   }
   waiting_since_.reset();
-  doublings_ = std::max(doublings_ - 1, 0);
+  answered_batch_at_ = batch.made_at;
   if (batch.own_request == own_requests_) tokens_[kOwn].reset();
   serve_members(batch, response);
 }
@@ -179,7 +179,15 @@ Duration ChallengeRelay::timeout() const {
   return (kChallengeTimeout + hops * kChallengeTimeoutPerHop) * (1 << doublings_);
 }
 
+// A timeout makes six neighbours wait, and each of them may time out in turn. Where hops are slow
+// that would never end, so the timeout shrinks only after a response that had ample time to spare.
+void ChallengeRelay::fit_timeout(Duration round_trip) {
+  if (doublings_ > 0 && kRoundTripsPerTimeout * round_trip <= timeout() / 2) --doublings_;
+}
+
 Time ChallengeRelay::forward(bool is_sentinel_heard, Time now) {
+  if (const auto made_at = std::exchange(answered_batch_at_, std::nullopt))
+    fit_timeout(now - *made_at);
   if (!is_sentinel_heard || !is_anyone_waiting()) {
     if (!is_sentinel_heard) doublings_ = 0;
     open_.clear();

@@ -65,6 +65,7 @@ class ChallengeRelay {
   Batch make_batch(Time now);
   std::optional<Port> next_hop() const;
   Duration timeout() const;
+  void fit_timeout(Duration round_trip);
   void serve_members(const Batch& batch, Response response);
 
   const Settings& settings_;
@@ -85,6 +86,7 @@ class ChallengeRelay {
   RateLimit spacing_ = RateLimit::per_second(kChallengesPerSInBurst, 2);
   std::optional<Port> route_;
   std::optional<Time> waiting_since_;
+  std::optional<Time> answered_batch_at_;  // when it was made, if one was answered in this step
   int doublings_ = 0;
   uint64_t newest_run_ = 0;  // of the response that set the route
   uint64_t newest_time_us_ = 0;

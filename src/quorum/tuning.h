@@ -59,6 +59,8 @@ constexpr size_t kMaxOpenChallenges = 12;
 constexpr Duration kChallengeTimeout = 100ms;
 constexpr Duration kChallengeTimeoutPerHop = Duration(1s) / kChallengesPerS + 10ms;
 constexpr int kMaxTimeoutDoublings = 5;
+// It halves again only if it then still allows for this many of the last round trip.
+constexpr int kRoundTripsPerTimeout = 3;
 
 // A sentinel counts as behind if it lacks what many others had between one and two of these ago.
 constexpr Duration kBehindAfter = 5s;

@@ -40,7 +40,7 @@ class Rig {
     bool has_room(Port /*port*/) const override { return true; }
     void inject(Port port, Bytes frame) {
       const Shape& shape = settings.shape;
-      rig.in_flight_.push_back({rig.now + kHop, shape.neighbour(settings.self, port),
+      rig.in_flight_.push_back({rig.now + rig.link_delay, shape.neighbour(settings.self, port),
                                 shape.opposite(port), std::move(frame)});
     }
     void inject_everywhere(const Bytes& frame) {
@@ -164,6 +164,7 @@ class Rig {
   std::deque<Node> nodes;
   std::vector<Node*> sentinels;  // by SentinelId
   std::vector<Node*> others;
+  Duration link_delay = kHop;  // it may only grow, since frames arrive in the order sent
   uint64_t frames_sent = 0;
 
  private:
