@@ -97,7 +97,7 @@ void RoundTrips::step() {
     Link& link = links_[port.value];
     if (link.pinged_at && context_.links.credit(port).is_acknowledged(link.number)) {
       link.confirmed_at = std::exchange(link.pinged_at, std::nullopt);
-      link.last_round_trip = now - *link.confirmed_at;
+      note_round_trip(link, now - *link.confirmed_at);
       if (!link.is_probe) smooth(link, link.last_round_trip);
     }
     // On a slow link a probe is always under way, so it has to stand for the ping that is due.
@@ -120,6 +120,14 @@ void RoundTrips::ping(Port port, bool is_probe) {
   link.pinged_at = context_.now;
   link.is_probe = is_probe;
   link.number = number;
+}
+
+void RoundTrips::note_round_trip(Link& link, Duration took) {
+  link.confirmed_round_trip = std::min(took, std::exchange(link.last_round_trip, took));
+  Claims<Duration> all;
+  for (Port port : context_.ports) all.add(links_[port.value].confirmed_round_trip);
+  const Shape& shape = context_.settings.shape;
+  confirmed_across_ = all.reached_by(shape.majority()) * shape.diameter();
 }
 
 void RoundTrips::smooth(Link& link, Duration took) const {
@@ -179,6 +187,8 @@ void RoundTrips::sum_up() {
 // time that it takes to cross the torus. A short round trip is the nodes' turns, which vary little,
 // so twice that time is enough. Queues have long tails, and take six times.
 Duration RoundTrips::spare_timeout() const {
+  // Among hops as slow as these, every entry would open the spares, and starve the nodes further.
+  if (confirmed_across_ > kLongestSpareTimeout) return confirmed_across_;
   const double times = std::clamp(6.0 * round_trip() / kQueuedRoundTrip, 2.0, 6.0);
   const auto wait = std::chrono::duration_cast<Duration>(across_ * times);
   // planted: spares-open-without-a-wait

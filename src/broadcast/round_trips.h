@@ -63,6 +63,7 @@ class RoundTrips {
 
     Duration delay{};
     Duration last_round_trip{};
+    Duration confirmed_round_trip{};  // the shorter of the last two, so that a pause does not count
     // When the last answered ping was sent. All that the neighbour had sent by then has come.
     std::optional<Time> confirmed_at;
     Time probe_at;          // from then on it may be pinged for the sake of delay()
@@ -71,6 +72,7 @@ class RoundTrips {
   };
 
   void sum_up();
+  void note_round_trip(Link& link, Duration took);
   void ping(Port port, bool is_probe);
   void smooth(Link& link, Duration took) const;
   bool update_delay(Port port);
@@ -83,6 +85,7 @@ class RoundTrips {
   int64_t falling_ = 2;  // a quicker round trip moves the estimate by one part in so many
   Figures slowest_;
   Duration across_{};
+  Duration confirmed_across_{};  // by the last pings of any kind, so a lull does not erase it
 };
 
 }  // namespace toruscast

@@ -83,6 +83,16 @@ TEST_F(RoundTrip, GivesTimeoutsThatAreBoundedAndAreForgottenInALull) {
   EXPECT_EQ(at(far).queueing(), 0s);
 }
 
+TEST_F(RoundTrip, OfAStarvedTorusIsWaitedForFromItsFirstEntryOn) {
+  slow_every_link(100ms);
+  world.run_for(4s);
+  EXPECT_NEAR(at(far).spare_timeout() / 1ms, 6 * 200, 10);
+
+  slow_every_link(0ms);
+  world.run_for(2s);
+  EXPECT_THAT(nodes_with_longer_timeouts(), IsEmpty());
+}
+
 // The traffic ends together with the slowness, so no further entries come to bring the estimates
 // down. After two new faults, no node may wait for a timeout that fits links which are no longer
 // slow.
