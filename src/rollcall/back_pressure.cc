@@ -24,7 +24,7 @@ constexpr Duration kAwayAfter = 3s;
 // The backstop waits longer for a node that answers, or that was lagging when it last did.
 constexpr Duration kGoneAfter = 10s;
 // A node falls past its backstop while the capacity is measured. One that is past it by another
-// share and this much of the capacity is losing ground even at half of that, so it is a fault.
+// share and this much of the stream is losing ground even at half the rate, so it is a fault.
 constexpr Duration kMeasuringSlack = 2s;
 // A node that has not reported yet may lack its share already, from before the controller's start.
 // It is trusted with only this part of another, until it has been silent for this long.
@@ -73,13 +73,14 @@ BackPressure::BackPressure(const Options& options)
 }
 
 size_t BackPressure::most_bytes(size_t nodes) {
-  return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes;
+  return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes +
+         HistoryWindow::kMostBytes;
 }
 
 // It calls again when half of what the last reports allow is used, so that the answer is in time.
 bool BackPressure::may_admit() {
   if (guarantee_.has_tokens()) return true;
-  const uint64_t allowed = std::min({reported_limit_, backstops_.cluster, minority_limit()});
+  const uint64_t allowed = std::min({reported_limit_, cluster_backstop(), minority_limit()});
   wants_round_ |=
       rounds_.empty() || admitted_.end() >= std::midpoint(rounds_.back().admitted, allowed);
   const bool has_room = admitted_.end() < limit();
@@ -100,12 +101,15 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   const auto logged = float(bytes + (opens_entry ? kMostEntryPaddingBytes : 0));
   const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
   payload_part_ += (float(bytes) / logged - payload_part_) * weight;
+  history_.note_logged(uint64_t(logged), admitted_.end());
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);
   half_capacity_.charge_own(bytes);
 }
 
-void BackPressure::note_other_stream(size_t bytes) {
+// Away from its controller an entry takes one of the three commits at most.
+void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
+  history_.note_logged(stored_bytes + kMostEntryPaddingBytes / 3, admitted_.end());
   other_streams_bytes_ += bytes;
   site_rate_.charge_other(bytes);
   half_capacity_.charge_other(bytes);
@@ -124,7 +128,7 @@ Time BackPressure::step(Time now, Seq committed) {
   half_capacity_.refill(passed);
   cluster_limit_ = limit_of(pace_setter_, now);
   step_trial(now, committed_ > committed_before);
-  cluster_limit_ = std::min(cluster_limit_, backstops_.cluster);
+  cluster_limit_ = std::min(cluster_limit_, cluster_backstop());
 
   const bool has_room = guarantee_.has_tokens() || admitted_.end() < limit();
   is_blocked_ &= !has_room;
@@ -140,7 +144,8 @@ void BackPressure::step_meter(Time now) {
   } else if (is_blocked_ && admitted_.end() >= cluster_limit_) {
     meter_.note_full(now);
   }
-  meter_.step(now, double(other_streams_bytes_ + committed_) - pace_setter_.lag);
+  meter_.step(now, double(other_streams_bytes_ + committed_) - pace_setter_.lag,
+              double(committed_));
   half_capacity_.set_rate(meter_.bytes_per_s() / 2);
 }
 
@@ -150,7 +155,7 @@ Time BackPressure::next_room(Time now) const {
   const Duration for_guarantee = guarantee_.time_until_tokens();
   Duration wait{};
   if (end >= cluster_limit_) {
-    if (end >= std::min(backstops_.cluster, limit_of(pace_setter_, Time::max())))
+    if (end >= std::min(cluster_backstop(), limit_of(pace_setter_, Time::max())))
       return now + for_guarantee;
     wait = std::chrono::ceil<Duration>(double(end - cluster_limit_ + 1) / pace_setter_.rate() * 1s);
   }
@@ -166,16 +171,20 @@ Time BackPressure::next_room(Time now) const {
 // admitted. It does not begin while the neighbours commit nothing, since their own limit then
 // applies.
 void BackPressure::step_trial(Time now, bool has_committed) {
+  // The second report is the first that shows a rate, and the trial must not end just before it.
+  const Duration length = round_time_ * 9 / 4;
   const bool has_rested = now >= held_back_at_ + kTrialPause;
   if (admitted_.end() < cluster_limit_) {
     trial_began_.reset();
   } else if (!trial_began_ && has_committed && !guarantee_.has_tokens() && has_rested) {
     trial_began_ = now;
   }
-  if (trial_began_ && now >= *trial_began_ + 2 * round_time_ + kTrialPause) trial_began_.reset();
-  if (!has_rested || (trial_began_ && now >= *trial_began_ + 2 * round_time_)) return;
+  if (trial_began_ && now >= *trial_began_ + length + kTrialPause) trial_began_.reset();
+  if (!has_rested || (trial_began_ && now >= *trial_began_ + length)) return;
   wants_round_ |= trial_began_.has_value();
-  cluster_limit_ = pace_setter_.position + options_.most_window_bytes;
+  // All controllers may be on trial at once, so what no report has covered stays within the share.
+  cluster_limit_ =
+      std::min(cluster_limit_ + options_.most_window_bytes, pace_setter_.position + most_lead());
 }
 
 void BackPressure::set_share(uint64_t most_window_bytes, bool has_backstop) {
@@ -214,7 +223,7 @@ Duration BackPressure::report_lifetime() const { return kTargetLag + 2 * round_t
 // sent then would be taken for all that the nodes can do.
 float BackPressure::window_of(const Follower& node) const {
   const float lag_s = seconds(std::max(kTargetLag, round_time_));
-  return std::min(float(options_.most_window_bytes), kLeastWindowBytes + node.rate() * lag_s);
+  return std::min(float(most_lead()), kLeastWindowBytes + node.rate() * lag_s);
 }
 
 bool BackPressure::keeps_up(const Follower& node) const {
@@ -227,14 +236,14 @@ bool BackPressure::is_followed(const Follower& node) const {
 
 // What was not yet committed at the round does not count as lag, so a controller whose neighbours
 // commit slowly loses no throughput. Even if the node has stopped since its report, its lag stays
-// within `most_window_bytes`.
+// within most_lead().
 uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
   float lead = window_of(node);
   if (const Round* round = find_round(node.round)) {
     lead += float(round->admitted - round->committed) +
             node.rate() * seconds(std::min(now, round->begun + report_lifetime()) - round->begun);
   }
-  return node.position + std::min(uint64_t(lead), options_.most_window_bytes);
+  return node.position + std::min(uint64_t(lead), most_lead());
 }
 
 float BackPressure::earlier_bytes_lacking(Seq decided) const {
@@ -269,12 +278,25 @@ void BackPressure::update_backstops() {
   for (const Follower& node : followers_) all.push_back(backstop_of(node));
   if (all.empty()) all.push_back(backstop_of({}));
   std::ranges::sort(all);
-  const auto slack = uint64_t(meter_.bytes_per_s() * seconds(kMeasuringSlack));
+  const auto slack = uint64_t(meter_.own_bytes_per_s() * seconds(kMeasuringSlack));
   const auto nearby =
       std::ranges::lower_bound(all, excess(admitted_.end(), options_.most_window_bytes + slack));
   backstops_ = {.cluster = all[std::min(slow_minority(), all.size() - 1)],
                 .slowest = all.front(),
                 .nearby = nearby == all.end() ? UINT64_MAX : *nearby};
+}
+
+// The history window knows neither what was logged before this controller's start, nor its age.
+void BackPressure::update_cluster_position() {
+  std::vector<std::optional<uint64_t>> positions;
+  for (const Follower& node : followers_) {
+    const bool may_be_old = (node.round != 0 && earlier_bytes_lacking(node.decided) > 0) ||
+                            (options_.retain_age > 0s && node.lag > window_of(node));
+    positions.emplace_back(node.is_gone ? UINT64_MAX : admitted_.after(node.decided));
+    if (may_be_old && !node.is_gone) positions.back().reset();
+  }
+  std::ranges::sort(positions);
+  cluster_position_ = positions[std::min(slow_minority(), positions.size() - 1)];
 }
 
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
@@ -315,6 +337,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
                           (followers_.size() - silent.size()) * 4 > followers_.size());
   for (Follower* node : silent) node->is_away |= is_outage && keeps_up(*node);
   leave_out_late_nodes();
+  update_cluster_position();
   update_backstops();
   choose_pace_setter(now);
   return late <= slow_minority() && is_outage;
@@ -406,7 +429,7 @@ BackPressure::Status BackPressure::status() const {
   };
   const uint64_t limit = limit_of(pace_setter_, now_);
   // If more than a minority are at their backstops, it waits for them all.
-  const bool waits_for_all = backstops_.cluster <= admitted_.end();
+  const bool waits_for_all = cluster_backstop() <= admitted_.end();
   std::vector<NodeId> lagging;
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];

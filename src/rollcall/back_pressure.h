@@ -10,6 +10,7 @@
 #include "consensus/admission_control.h"
 #include "rollcall/byte_offsets.h"
 #include "rollcall/capacity_meter.h"
+#include "rollcall/history_window.h"
 #include "rollcall/report.h"
 #include "rollcall/shared_rate.h"
 
@@ -24,6 +25,7 @@ namespace toruscast::rollcall {
 // Each node also has a backstop, which is its position plus a share of what the logs keep. The
 // backstops of a slow minority bind only above the site's declared rate, or above half of what an
 // overloaded cluster takes. So a few liars or broken nodes can deny only the surplus.
+// Nor is a controller held to its share while nearly all nodes lack only recent messages.
 //
 // Whatever the limits are, the controller may send at its guaranteed rate.
 class BackPressure final : public AdmissionControl {
@@ -58,7 +60,7 @@ class BackPressure final : public AdmissionControl {
   void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
   void note_no_room() override { meter_.note_full(now_); }
   // Call for each entry of another controller that this node decides.
-  void note_other_stream(size_t bytes);
+  void note_other_stream(size_t bytes, size_t stored_bytes);
 
   // Call in every step, with the last seq that the controller has committed. Returns when to call
   // it again.
@@ -66,6 +68,8 @@ class BackPressure final : public AdmissionControl {
 
   // Changes these two options, as when the disk has less room than it had.
   void set_share(uint64_t most_window_bytes, bool has_backstop);
+  // Messages are recent until so much has been logged after them.
+  void set_history_window(uint64_t bytes) { history_.set_size(bytes); }
   // Says that a round may take this long, so that no round has to show it first.
   void expect_round_time(Duration time);
   bool wants_round() const { return wants_round_; }
@@ -86,7 +90,7 @@ class BackPressure final : public AdmissionControl {
 
   // Limits on admitted_.end(), as of the last round.
   struct Backstops {
-    uint64_t cluster = 0;  // the lowest once a slow minority is passed over; it always binds
+    uint64_t cluster = 0;  // the lowest once a slow minority is passed over
     uint64_t slowest = 0;  // the lowest of all; it binds above the site's rate
     // The lowest of the nodes that are not far past theirs; it binds above half of the capacity.
     uint64_t nearby = 0;
@@ -114,6 +118,13 @@ class BackPressure final : public AdmissionControl {
     float rate() const { return took_s > 0 ? taken / took_s : 0; }
   };
 
+  bool is_cluster_recent() const { return cluster_position_ >= history_.old_end(); }
+  uint64_t cluster_backstop() const {
+    return is_cluster_recent() ? UINT64_MAX : backstops_.cluster;
+  }
+  uint64_t most_lead() const {
+    return std::max(options_.most_window_bytes, is_cluster_recent() ? history_.size() : 0);
+  }
   uint64_t minority_limit() const;
   uint64_t limit() const { return std::min(cluster_limit_, minority_limit()); }
   void step_meter(Time now);
@@ -133,6 +144,7 @@ class BackPressure final : public AdmissionControl {
   uint64_t backstop_of(const Follower& node) const;
   bool is_near_backstop(const Follower& node) const;
   void update_backstops();
+  void update_cluster_position();
   Duration report_lifetime() const;
 
   Options options_;
@@ -154,6 +166,9 @@ class BackPressure final : public AdmissionControl {
 
   uint64_t cluster_limit_ = 0;  // the pace-setter's limit or a trial's, within backstops_.cluster
   Backstops backstops_;
+  HistoryWindow history_;
+  // What all but a slow minority have. Nothing, if the history window cannot speak for them.
+  std::optional<uint64_t> cluster_position_ = 0;
   Follower pace_setter_;  // the node whose limit it obeys
   std::optional<Time> trial_began_;
   uint64_t reported_limit_ = 0;  // the furthest that the pace-setter's last report can allow

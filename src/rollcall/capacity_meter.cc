@@ -22,16 +22,19 @@ constexpr double kFullAbove = 0.85;
 
 }  // namespace
 
-void CapacityMeter::step(Time now, double taken_bytes) {
+void CapacityMeter::step(Time now, double taken_bytes, double own_bytes) {
   const bool is_full = now < full_at_ + kLongestGap && now >= backstop_at_ + kLongestGap;
   if (is_full == is_full_) {
     if (now < sample_began_ + kSample) return;
     const double bytes = std::max(1.0, taken_bytes - taken_before_sample_);
-    end_sample(now, bytes / ((now - sample_began_) / 1.0s));
+    const double seconds = (now - sample_began_) / 1.0s;
+    if (is_full_) own_bytes_per_s_ = std::max(0.0, own_bytes - own_before_sample_) / seconds;
+    end_sample(now, bytes / seconds);
   }
   is_full_ = is_full;
   sample_began_ = now;
   taken_before_sample_ = taken_bytes;
+  own_before_sample_ = own_bytes;
 }
 
 void CapacityMeter::end_sample(Time now, double bytes_per_s) {

@@ -59,11 +59,12 @@ void Clerk::set_history_bytes(uint64_t bytes) {
   const uint64_t share = bytes / 2 / settings_.controllers.size();
   back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
                             bytes >= kLeastHistoryBytes);
+  back_pressure_->set_history_window(std::min(bytes / 2, kMostWindowBytes));
 }
 
 void Clerk::note_entry(const Entry& entry) {
   if (own_ && entry.source() != own_->source)
-    back_pressure_->note_other_stream(entry.counted_size());
+    back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
 }
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }

@@ -53,7 +53,7 @@ class PressureRig : public testing::Test {
                                             .own_part = own_part_,
                                             .most_window_bytes = bytes,
                                             .retain_age = retain_age,
-                                            .usual_round = 80ms});
+                                            .usual_round = usual_round_});
   }
   void SetUp() override { start_with_most_window(100 * MiB); }
 
@@ -61,6 +61,8 @@ class PressureRig : public testing::Test {
   std::array<double, kNodes> worst_lag_s_{};  // in the last run, at each node's own rate
   double offered_bytes_per_s_ = 4 * kCapacity;
   Duration round_time_ = 50ms;
+  Duration usual_round_ = 80ms;
+  Duration deciding_time_{};  // a node decides a message this long after a call would reach it
   std::optional<BackPressure> pressure_;
   double waiting_ = 0;  // messages
   uint64_t site_bytes_per_s_;
@@ -72,15 +74,18 @@ class PressureRig : public testing::Test {
  private:
   void tick() {
     waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
-    pressure_->note_other_stream(size_t(other_streams_bytes_per_s_ * (kTick / 1.0s)));
+    if (const auto others = size_t(other_streams_bytes_per_s_ * (kTick / 1.0s)))
+      pressure_->note_other_stream(others, others);
     pressure_->step(now_, Seq(admitted_));
     for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
       pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes), /*opens_entry=*/false);
     }
+    on_the_way_.push_back(admitted_);
+    while (std::ssize(on_the_way_) > 1 + deciding_time_ / kTick) on_the_way_.pop_front();
     for (size_t id = 0; id < kNodes; ++id) {
       Node& node = nodes_[id];
       const double messages = node.bytes_per_s * (kTick / 1.0s) / kMessageBytes;
-      node.decided = std::min(double(admitted_), node.decided + messages);
+      node.decided = std::min(double(on_the_way_.front()), node.decided + messages);
       worst_lag_s_[id] = std::max(worst_lag_s_[id], lag_bytes(id) / node.bytes_per_s);
     }
     if (now_ >= round_ends_) {
@@ -105,6 +110,7 @@ class PressureRig : public testing::Test {
     }
   }
 
+  std::deque<uint64_t> on_the_way_;  // `admitted_` at each tick of the deciding time
   Time now_ = Time() + 1h;
   Time round_ends_ = Time::max();
   std::array<std::optional<Position>, kNodes> positions_;

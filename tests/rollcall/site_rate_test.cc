@@ -157,6 +157,15 @@ TEST_F(OverloadedCluster, ANodeThatCannotTakeEvenHalfIsSoonLeftBehind) {
   EXPECT_THAT(pressure_->status().falling_behind, ElementsAre(NodeId(10), NodeId(11)));
 }
 
+TEST_F(OverloadedCluster, SoItIsByAControllerThatSendsLittleOfTheLoad) {
+  own_part_ = 1.0 / 40;
+  start_with_most_window(kShare);
+  other_streams_bytes_per_s_ = 8 * kCapacity;
+  set(10, 2, kCapacity / 10);
+  run_for(15s);
+  EXPECT_GT(run_for(30s), 0.95 * kCapacity);
+}
+
 TEST_F(OverloadedCluster, AMeasurementFromWorseTimesDoesNotLast) {
   set(1, kNodes - 1, kCapacity / 10);
   set(10, 2, kCapacity / 11);

@@ -1,0 +1,62 @@
+// The busiest of 40 controllers, on a torus so deep that a round takes a good part of a second.
+#include "pressure_rig.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+constexpr double kOwnPeak = 7.5e6;
+constexpr uint64_t kDefaultHistory = 5120 * MiB;
+constexpr uint64_t kShortHistory = 110 * MiB;
+
+class DeepTorus : public PressureRig {
+ protected:
+  DeepTorus() : PressureRig(64'000'000) {}
+
+  void start(uint64_t history_bytes, Duration round_time) {
+    usual_round_ = 280ms;
+    round_time_ = round_time;
+    deciding_time_ = 50ms;
+    own_part_ = 1.0 / 40;
+    start_with_most_window(history_bytes / 2 / 40);
+    pressure_->set_history_window(history_bytes / 2);
+    set(1, kNodes - 1, 100 * kOwnPeak);
+  }
+  void offer(double times_the_peak) {
+    offered_bytes_per_s_ = times_the_peak * kOwnPeak;
+    other_streams_bytes_per_s_ = 3 * offered_bytes_per_s_;
+  }
+};
+
+TEST_F(DeepTorus, ABurstFromAQuietStartIsTakenAtOnce) {
+  start(kDefaultHistory, 500ms);
+  offer(3);
+  run_for(1s);
+  offer(1);
+  run_for(10s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+}
+
+TEST_F(DeepTorus, ShortLogsDoNotHoldTheBusiestToAnEqualShare) {
+  start(kShortHistory, 300ms);
+  offer(1);
+  run_for(5s);
+  const Duration while_starting = pressure_->status().held_back_for;
+  run_for(30s);
+  EXPECT_EQ(pressure_->status().held_back_for, while_starting);
+  EXPECT_LT(waiting_, 1);
+}
+
+// Only its backstops are obeyed, so nothing else protects it.
+TEST_F(DeepTorus, ASlowBlockThatAnswersLateLacksNoMoreThanHalfOfTheHistory) {
+  start(kShortHistory, 300ms);
+  offer(1);
+  run_for(5s);
+  set(1, kNodes / 4, kOwnPeak / 20);
+  for (Node& node : std::span(nodes_).subspan(1, kNodes / 4)) node.is_late = true;
+  run_for(30s);
+  const double own_part_of_half = kShortHistory / 2.0 / 4;
+  EXPECT_LT(worst_lag_s_[1] * kOwnPeak / 20, 1.1 * own_part_of_half);
+}
+
+}  // namespace
+}  // namespace toruscast::rollcall
