@@ -106,7 +106,9 @@ class BlockDecoder {
   size_t written_ = 0;
 };
 
-bool decode_block(ByteSpan block, std::span<uint8_t> data) {
+// The decoder's fields must live in registers. In memory any byte that it writes might be one of
+// them, so each would be loaded again after every copy.
+[[gnu::flatten]] bool decode_block(ByteSpan block, std::span<uint8_t> data) {
   return BlockDecoder(block, data).run();
 }
 
