@@ -62,9 +62,14 @@ Cluster::~Cluster() {
 void Cluster::make_rogue(NodeId node, const Path& plan) { processes_.at(node).rogue_plan = plan; }
 
 Result<> Cluster::bring_up(Until until) {
+  // Each is held until the last has been started. Otherwise thousands that wait for their
+  // neighbours would take the cores from the one thread that starts those.
   for (NodeId node : nodes_) {
-    if (!folder_.running(node)) TRY(start(node));
+    if (folder_.running(node)) continue;
+    TRY(start(node));
+    signal(node, SIGSTOP);
   }
+  for (NodeId node : nodes_) signal(node, SIGCONT);
   // Generous, because the nodes may first write gigabytes of spare segments to one disk.
   const Time deadline = now() + 180s;
   return in_parallel(nodes_.size(), [&](size_t i) { return await(nodes_[i], until, deadline); });
