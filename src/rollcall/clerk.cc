@@ -78,11 +78,12 @@ void Clerk::set_history_bytes(uint64_t bytes) {
       bytes / 2 / std::ranges::count_if(settings_.controllers, &Controller::is_running);
   back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
                             bytes >= kLeastHistoryBytes);
+  back_pressure_->set_history_window(std::min(bytes / 2, kMostWindowBytes));
 }
 
 void Clerk::note_entry(const Entry& entry) {
   if (own_ && entry.source() != own_->source)
-    back_pressure_->note_other_stream(entry.counted_size());
+    back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
 }
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
