@@ -127,7 +127,7 @@ bool RogueController::poison(Port port, const Frame& frame) {
     header.ids = {};
     state::Stamp stamp{.fingerprint = sha256(as_bytes("of no table"))};
     for (const std::string& topic : controller_.topics) stamp.topics[topic] = Index(1);
-    stamp.topics[controller_.topics.back()] = Index(UINT64_MAX);
+    stamp.topics[*std::prev(controller_.topics.end())] = Index(UINT64_MAX);
     Bytes body;
     append_message(body, {.topic = controller_.topics.front(),
                           .key = kForgedKey,

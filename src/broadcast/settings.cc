@@ -9,9 +9,7 @@
 
 namespace toruscast {
 
-bool Controller::may_publish(std::string_view topic) const {
-  return std::ranges::find(topics, topic) != topics.end();
-}
+bool Controller::may_publish(std::string_view topic) const { return topics.contains(topic); }
 
 std::optional<Seq> Controller::retired_after(std::string_view topic) const {
   const auto retired = std::ranges::find(retired_topics, topic, &RetiredTopic::topic);

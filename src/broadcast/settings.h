@@ -9,6 +9,7 @@
 
 #include "base/beat.h"
 #include "base/source_rate.h"
+#include "base/topic_list.h"
 #include "torus/shape.h"
 #include "wire/authenticator.h"
 #include "wire/erasure_coder.h"
@@ -48,7 +49,7 @@ struct VerifiedSeal {
 struct Controller {
   Source source;
   NodeId node;
-  std::vector<std::string> topics;
+  TopicList topics;
   std::vector<ControllerKey> keys;
   // It sent this much before it had its present neighbours, so they cannot vouch for it.
   Seq resume_after;

@@ -193,7 +193,7 @@ TEST_F(ProvokedGap, AgainAndAgainDoesNotFillANeighboursMemory) {
   recruit(5, {});
   const Settings& settings = controller().settings();
   Bytes body;
-  append_message(body, {.topic = settings.controllers[0].topics[0], .data = Bytes(60 * KiB)});
+  append_message(body, {.topic = settings.controllers[0].topics.front(), .data = Bytes(60 * KiB)});
   for (int round = 0; round < 4; ++round) {
     for (int i = 0; i < 60; ++i) {
       Header header = header_after(kSource, last.get(), incarnation);
@@ -750,7 +750,9 @@ TEST_F(CompromisedController, LeavesNoCertificateToUseWhileItsNeighboursAreRolle
 TEST_F(CompromisedController, LeavesNoJamAlthoughAllSixTreesCarryAForeignEntry) {
   for (uint8_t port : everybody) {
     acceptor(port).kill();
-    acceptor(port).settings().controllers[0].topics.emplace_back("firmware");
+    std::vector<std::string> topics = acceptor(port).settings().controllers[0].topics;
+    topics.emplace_back("firmware");
+    acceptor(port).settings().controllers[0].topics = topics;
     acceptor(port).intercept({.on_receive = [](Port, const Frame& frame) {
       return !std::holds_alternative<Copy>(frame);
     }});
@@ -775,7 +777,9 @@ TEST_F(CompromisedController, LeavesNoJamAlthoughAllSixTreesCarryAForeignEntry) 
 
   for (uint8_t port : everybody) {
     acceptor(port).kill();
-    acceptor(port).settings().controllers[0].topics.pop_back();
+    std::vector<std::string> topics = acceptor(port).settings().controllers[0].topics;
+    topics.pop_back();
+    acceptor(port).settings().controllers[0].topics = topics;
     acceptor(port).intercept({});
   }
   expect_a_clean_start(Seq(1));
