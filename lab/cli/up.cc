@@ -10,7 +10,7 @@ struct Options {
   std::string shape;
   std::set<uint32_t> controllers;
   std::string dir;
-  uint64_t retain_mib = LogLimits().retain_bytes / MiB;
+  std::optional<uint64_t> retain_mib;
   uint64_t segment_mib = LogLimits().segment_bytes / MiB;
   bool json = false;
 };
@@ -49,6 +49,13 @@ void keep_state(Config& config) {
   config.max_state_keys = kMostStateKeys;
 }
 
+// Each daemon takes all the free room for its own. So unless each can have the default, the logs
+// get equal shares of four fifths of it.
+uint64_t share_of_disk(const Folder& folder, uint32_t nodes) {
+  const uint64_t share_mib = free_disk_bytes(folder.root()) / 5 * 4 / nodes / MiB;
+  return std::clamp<uint64_t>(share_mib * MiB, MiB, LogLimits().retain_bytes);
+}
+
 Result<> up(const Options& options) {
   take_children_along_when_interrupted();
   const Folder folder(options.dir);
@@ -61,7 +68,8 @@ Result<> up(const Options& options) {
   const uint32_t nodes = layout->shape.nodes();
   if (!present) {
     const LogLimits log{.segment_bytes = options.segment_mib * MiB,
-                        .retain_bytes = options.retain_mib * MiB};
+                        .retain_bytes = options.retain_mib ? *options.retain_mib * MiB
+                                                           : share_of_disk(folder, nodes)};
     TRY(check_resources(needs_of_nodes(nodes), folder.root()));
     TRY(folder.clear());
     TRY(folder.provision(*layout, Addresses(layout->shape), [&](Config& config) {
@@ -92,9 +100,10 @@ Action define_up(CLI::App& command) {
   command.add_option("--dir", options->dir, "A cluster that is already there starts again")
       ->required();
   command
-      .add_option("--retain-mib", options->retain_mib, "What a new cluster's logs keep; 0 for all")
-      ->check(CLI::Range(0, 10'000'000))
-      ->capture_default_str();
+      .add_option("--retain-mib", options->retain_mib,
+                  "What a new cluster's logs keep; 0 for all (the daemon's default, or each node's "
+                  "share of the disk if that is less)")
+      ->check(CLI::Range(0, 10'000'000));
   command.add_option("--segment-mib", options->segment_mib, "The size of their segments")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();

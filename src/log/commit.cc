@@ -119,6 +119,7 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
 
 Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   TRY(manager_->adopt(listing));
+  retention_.set_disk_size(disk_.size_bytes().value_or(0));
   note_free_bytes(disk_.free_bytes(), manager_->bytes());
   TRY(manager_->discard_spares(spare_bytes_to_free(manager_->bytes())));
   const uint64_t usable = room_bytes_ ? retention_.usable_bytes(*room_bytes_) : UINT64_MAX;

@@ -64,6 +64,8 @@ class Disk {
   virtual Result<> sync_directory() = 0;
   // How much more the files may grow. Nothing if the file system does not say.
   virtual std::optional<uint64_t> free_bytes() = 0;
+  // Of the whole file system.
+  virtual std::optional<uint64_t> size_bytes() { return std::nullopt; }
 };
 
 enum class Access { kReadOnly, kReadWrite };

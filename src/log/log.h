@@ -15,7 +15,8 @@ namespace toruscast {
 
 struct LogLimits {
   uint64_t segment_bytes = 64 * MiB;
-  uint64_t retain_bytes = 8192 * MiB;  // 0: no limit
+  // 0: no limit. The default is 20 minutes of the peak, and gives way on a disk that fills up.
+  uint64_t retain_bytes = 40960 * MiB;
   // Frees the disk of old messages before `retain_bytes` does; the gain was not measured. It is off
   // (0) because it shortens the time that a node may be away. Set it if old orders must not be
   // kept. See journal/full-disks-and-clocks.md.

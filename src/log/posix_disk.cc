@@ -203,6 +203,12 @@ class PosixDisk final : public Disk {
     return uint64_t{disk.f_bavail} * disk.f_frsize;
   }
 
+  std::optional<uint64_t> size_bytes() override {
+    struct statvfs disk;
+    if (::fstatvfs(directory_.get(), &disk) != 0) return std::nullopt;
+    return uint64_t{disk.f_blocks} * disk.f_frsize;
+  }
+
  private:
   Result<std::shared_ptr<File>> open_with(const std::string& name, int flags) {
     Fd fd(::openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0640));

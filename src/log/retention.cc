@@ -5,6 +5,8 @@
 namespace toruscast {
 namespace {
 
+constexpr uint64_t kAssuredByDefaultBytes = 8192 * MiB;
+constexpr uint64_t kFreePartOfDisk = 5;
 constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
 // A limit on bytes or age is divided among at least this many segments.
 constexpr int kSegmentsInLimit = 8;
@@ -27,7 +29,11 @@ static_assert(kMostEntryPaddingBytes == 3 * kBlockBytes);
 }  // namespace
 
 Retention::Retention(const LogLimits& limits)
-    : limits_(limits), configured_bytes_(limits.retain_bytes) {
+    : limits_(limits),
+      configured_bytes_(limits.retain_bytes),
+      assured_bytes_(limits.retain_bytes == LogLimits().retain_bytes ? kAssuredByDefaultBytes
+                                                                     : limits.retain_bytes),
+      target_bytes_(limits.retain_bytes) {
   uint64_t bytes = limits.segment_bytes;
   if (limits.retain_bytes) bytes = std::min(bytes, limits.retain_bytes / kSegmentsInLimit);
   segment_bytes_ = round_up_to_block(std::clamp(bytes, kMinSegmentBytes, kMaxSegmentBytes));
@@ -46,6 +52,8 @@ void Retention::fit_to_disk(uint64_t room_bytes) {
   const uint64_t usable = usable_bytes(room_bytes);
   limits_.retain_bytes =
       std::min(configured_bytes_, std::max(usable, kFewestSegmentsInLimit * segment_bytes_));
+  const uint64_t to_spare = usable - std::min(usable, disk_size_bytes_ / kFreePartOfDisk);
+  target_bytes_ = std::clamp(to_spare, least_limit(), limits_.retain_bytes);
 }
 
 bool Retention::is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const {
@@ -87,8 +95,10 @@ size_t Retention::surplus(const Segments& segments, Usage used, WallTime now) co
   auto [bytes, entries] = used;
   size_t count = 0;
   for (const Segment& oldest : segments) {
-    const bool too_much =
-        (limits_.retain_bytes && bytes > limits_.retain_bytes) || entries > kMaxIndexedEntries;
+    // A target that has fallen is met bit by bit, or unsettled entries could not be rewritten
+    // first.
+    const uint64_t limit = count < kMostDeferredSegments ? target_bytes_ : limits_.retain_bytes;
+    const bool too_much = (limit && bytes > limit) || entries > kMaxIndexedEntries;
     // The last segment may hold entries that no subscriber could yet have seen.
     if (!expired(oldest, now) && (!too_much || &oldest == &segments.back())) break;
     bytes -= oldest.bytes;
@@ -119,7 +129,7 @@ double Retention::share_used(const Segments& segments) const {
   double share = 1.0 * entries / kMaxIndexedEntries;
   if (limits_.retain_bytes) {
     const double reserved = usage({}).bytes;
-    share = std::max(share, (bytes - reserved) / std::max(1.0, limits_.retain_bytes - reserved));
+    share = std::max(share, (bytes - reserved) / std::max(1.0, target_bytes_ - reserved));
   }
   if (limits_.retain_age > 0s) {
     const auto span = segments.back().written - segments.front().written;
@@ -132,7 +142,7 @@ bool Retention::is_half_used(const Segments& segments, WallTime now) const {
   if (segments.empty()) return false;
   const auto [bytes, entries] = usage(segments);
   const auto age_s = (now - segments.front().written) / 1s;
-  return (limits_.retain_bytes && 2 * bytes >= limits_.retain_bytes) ||
+  return (limits_.retain_bytes && 2 * bytes >= target_bytes_) ||
          (limits_.retain_age > 0s && 2 * age_s >= limits_.retain_age.count()) ||
          2 * entries >= kMaxIndexedEntries;
 }
@@ -142,9 +152,8 @@ bool Retention::is_half_used(const Segments& segments, WallTime now) const {
 uint64_t Retention::least_history_bytes() const {
   constexpr uint64_t kIndexedBytes = kKeptEntries * kMostEntryPaddingBytes;
   if (limits_.retain_bytes == 0) return kIndexedBytes;
-  const uint64_t segment = std::max(segment_bytes_, limits_.retain_bytes / kSegmentsInLimit);
-  return std::min(kIndexedBytes,
-                  limits_.retain_bytes - std::min(limits_.retain_bytes, 3 * segment));
+  const uint64_t segment = std::max(segment_bytes_, least_limit() / kSegmentsInLimit);
+  return std::min(kIndexedBytes, least_limit() - std::min(least_limit(), 3 * segment));
 }
 
 // docs/rate-limits.md explains each term.
@@ -163,7 +172,7 @@ std::chrono::milliseconds Retention::least_time(SourceRate total) const {
 // What the limit on bytes leaves beside the segments and the backlog that are on their way. It is
 // negative in a very small log.
 double Retention::sure_bytes() const {
-  return double(limits_.retain_bytes) - 4.0 * segment_bytes_ - kLogBacklogBytes;
+  return double(least_limit()) - 4.0 * segment_bytes_ - kLogBacklogBytes;
 }
 
 uint64_t Retention::unsettled_share_bytes(size_t sources) const {

@@ -10,7 +10,13 @@ namespace toruscast {
 // Past this the log trims, whatever its limits. That bounds the part of the index that is in
 // memory. It is over an hour of 3,000 entries a second.
 constexpr uint64_t kMaxIndexedEntries = 11'200'000;
+// A segment may be surplus before it has been rewritten, if the last one overran or the node
+// restarted. More than this many are so only when the limit has fallen.
+constexpr size_t kMostDeferredSegments = 2;
 
+// The default limit on bytes is not an operator's choice, so it must suit any disk. Only its first
+// 8 GiB are assured. The log takes the rest as far as a fifth of the disk stays free, and no
+// promise rests on that part.
 class Retention {
  public:
   explicit Retention(const LogLimits& limits);
@@ -18,14 +24,15 @@ class Retention {
   // As configured, but small enough that trimming one segment takes only a small part of the log.
   uint64_t segment_bytes() const { return segment_bytes_; }
 
+  void set_disk_size(uint64_t bytes) { disk_size_bytes_ = bytes; }
   // The log's files could grow to `room_bytes` before the disk is full. If the limit on bytes is
   // too high for that, a lower one counts until the next call.
   void fit_to_disk(uint64_t room_bytes);
   // How much of that room the files may take.
   uint64_t usable_bytes(uint64_t room_bytes) const;
-  bool is_limited_by_disk() const { return limits_.retain_bytes < configured_bytes_; }
+  bool is_limited_by_disk() const { return limits_.retain_bytes < assured_bytes_; }
   bool exceeds_disk_limit(uint64_t bytes) const {
-    return is_limited_by_disk() && bytes > limits_.retain_bytes;
+    return limits_.retain_bytes < configured_bytes_ && bytes > limits_.retain_bytes;
   }
   // Whether files of this size could outgrow that room if only one or two trims were missed.
   bool is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const;
@@ -70,9 +77,13 @@ class Retention {
   Usage usage(const Segments& segments) const;
   size_t surplus(const Segments& segments, Usage used, WallTime now) const;
   double sure_bytes() const;
+  uint64_t least_limit() const { return std::min(limits_.retain_bytes, assured_bytes_); }
 
   LogLimits limits_;
   uint64_t configured_bytes_;
+  uint64_t assured_bytes_;
+  uint64_t target_bytes_;  // The size that the log aims at, from least_limit() to its limit.
+  uint64_t disk_size_bytes_ = 0;
   uint64_t segment_bytes_;
 };
 

@@ -9,9 +9,6 @@
 namespace toruscast {
 namespace {
 
-// A segment may be surplus before it has been rewritten, if the last one overran or the node
-// restarted. More than this many are so only when the limit has fallen.
-constexpr size_t kMostDeferredSegments = 2;
 // One commit rewrites about this much at most, since the entries are read on the caller's thread.
 constexpr uint64_t kMostPieceBytes = 512 * KiB;
 constexpr uint64_t kPiecesInSegment = 16;

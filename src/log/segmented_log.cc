@@ -64,7 +64,7 @@ bool SegmentedLog::load_page(Source source, Location page) {
 
 void SegmentedLog::page_out_index(Source source) {
   if (!stream(source).held().needs_paging()) return;
-  place_pages(source, EntryIndex::kMaxUnpagedSlots / 2);
+  place_pages(source, EntryIndex::kMaxUnpagedSlots);
   ++written_;  // so that they are committed
 }
 
