@@ -10,6 +10,9 @@ constexpr Duration kValuePatience = 3s;
 constexpr Duration kPause = 250ms;
 // A value on a bad sector never comes, so the question is dropped once its asker has lost patience.
 constexpr int kMostLooksAtDisk = kValuePatience / kReadWait;
+// Even if they are all of the largest size, the free values then come back no faster than the
+// allowance.
+constexpr Duration kFreeValueInterval = Duration(1s) * kMaxEntryBytes / kReplayBytesPerS;
 
 }  // namespace
 
@@ -22,7 +25,8 @@ Courier::Courier(const Settings& settings, Keeper& keeper, Links& links)
 void Courier::link_up(Port port) { peers_[port.value].up = true; }
 
 void Courier::link_down(Port port) {
-  peers_[port.value] = {.allowance = peers_[port.value].allowance};
+  Peer& peer = peers_[port.value];
+  peer = {.allowance = peer.allowance, .free_values_earned_at = peer.free_values_earned_at};
   inquiries_[port.value].link_down();
   witnesses_.link_down(port);
 }
@@ -97,7 +101,7 @@ Time Courier::answer(Port port, Time now) {
     const auto [source, slot] = *peer.wants_value;
     if (keeper_.is_at_hand(source, slot)) {
       const Bytes value = keeper_.read(source, slot).value_or(Bytes());
-      peer.allowance.spend(kBlockBytes + value.size(), now);
+      if (!take_free_value(peer, now)) peer.allowance.spend(kBlockBytes + value.size(), now);
       links_.send(port, ValueSent{source, value});
     } else if (++peer.looks_at_disk < kMostLooksAtDisk) {
       wake = now + kReadWait;
@@ -106,6 +110,17 @@ Time Courier::answer(Port port, Time now) {
   }
   questioned_ |= peer.wants_rows || peer.wants_value;
   return wake;
+}
+
+// Before its allowance is touched, a neighbour gets as many values as this node has keys. So one
+// that has lost its disk is not slowed, however large the state is.
+bool Courier::take_free_value(Peer& peer, Time now) const {
+  int64_t keys = 0;
+  for (const auto& [source, table] : keeper_.tables()) keys += std::ssize(table.rows());
+  const Time earned_at = std::max(peer.free_values_earned_at, now) + kFreeValueInterval;
+  if (earned_at > now + keys * kFreeValueInterval) return false;
+  peer.free_values_earned_at = earned_at;
+  return true;
 }
 
 // Each neighbour is asked for another value. One that does not come is asked for again when the

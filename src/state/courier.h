@@ -34,6 +34,7 @@ class Courier final : public Service {
     bool is_clogged = false;        // a question for rows may still wait in the link's full queue
     Time ask_at = Time::min();
     RateLimit allowance = RateLimit::per_second(kReplayBytesPerS, kStateBurstBytes);
+    Time free_values_earned_at = Time::min();  // When it will have all of them again.
   };
 
   void take(Port port, const RowsWanted& wanted);
@@ -41,6 +42,7 @@ class Courier final : public Service {
   void take(Port port, const RowsSent& page);
   void take(Port port, const ValueSent& sent);
   Time answer(Port port, Time now);
+  bool take_free_value(Peer& peer, Time now) const;
   Time ask_for_rows(Port port, Time now);
   Time ask_for_value(Port port, Time now);
   std::optional<ValueWanted> next_lacking(Time now);
