@@ -35,9 +35,7 @@ void Controller::set_topics(ManifestVersion version, const std::vector<std::stri
   state_topics = kept;
 }
 
-bool Controller::may_publish(std::string_view topic) const {
-  return std::ranges::find(topics, topic) != topics.end();
-}
+bool Controller::may_publish(std::string_view topic) const { return topics.contains(topic); }
 
 bool Controller::could_publish(std::string_view topic, ManifestVersion version) const {
   const auto later = changes_after(*this, version, topic);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/topic_list.h"
 #include "manifest/controller.h"
 #include "wire/authenticator.h"
 #include "wire/entry.h"
@@ -53,7 +54,7 @@ struct FormerNodeKeys {
 struct Controller {
   Source source;
   NodeId node;
-  std::vector<std::string> topics;  // in the newest version
+  TopicList topics;  // in the newest version
   std::vector<ControllerKey> keys;
   // It sent this much before it had its present neighbours, so they cannot vouch for it.
   Seq resume_after;
