@@ -35,6 +35,8 @@ class Churn : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(Churn, LosesNothingAndEndsReady) {
+  // A controller cannot start beside two faults, and no change can be pushed until one has.
+  ASSERT_TRUE(world.settle(5s));
   const std::vector<Source> sources{Source(1), Source(4), Source(13)};
   for (const Source source : sources) world.publish_every(random.spread(3ms, 30ms), source);
   for (int round = 0; round < 4; ++round) {

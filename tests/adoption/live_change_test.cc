@@ -121,7 +121,7 @@ TEST_F(LiveChange, NodesThatLackAVersionWaitForItAndBlameNobody) {
     const Status status = world.machine(node).status();
     EXPECT_NE(status.state, State::kReady);
     EXPECT_THAT(status.of(kBusy).waiting_for.value().reason, HasSubstr("version of the manifest"));
-    world.machine(node).stay_at(std::nullopt);
+    world.machine(node).stay_at(world.version());
   }
   EXPECT_EQ(world.finish({kCarrier, kBusy}), "");
 }
@@ -131,7 +131,7 @@ TEST_F(LiveChange, ANewControllerLosesNoNeighbourThatAdoptsLate) {
   world.machine(neighbours[0]).stay_at(kFirstManifest);
   ASSERT_TRUE(world.add(kAdded));
   world.run_for(2s);
-  world.machine(neighbours[0]).stay_at(std::nullopt);
+  world.machine(neighbours[0]).stay_at(world.version());
   ASSERT_EQ(world.finish({kCarrier, kAdded}), "");
 
   // Every majority now needs that neighbour.

@@ -99,14 +99,6 @@ def change_manifest(test, *edits, controller=None, nodes=None):
         wait_until(lambda: manifest_version(node) >= version, f"{node.folder} has version {version}")
 
 
-def sign_new_controller(test, host, **values):
-    """Gives that host its signing key, and returns the file with the signed change."""
-    change = sign(test, controller_setting(host, **values))
-    if (key := test.dir / f"site/hosts/{host}/signing.key").exists():
-        shutil.copy(key, test.nodes[host].folder)
-    return change
-
-
 def refound(test, *edits, nodes=None):
     """Gives stopped nodes another first manifest, with the same keys. It is for a cluster that starts again on
     empty disks. With `nodes`, only those get it and the site's folder stays as it is, which makes them liars."""

@@ -13,7 +13,7 @@ import unittest
 from faults import begin_again, configure, copy_folder, flip_a_bit_in, start, stop, stream, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 from manifests import (change_manifest, controller_setting, give_manifest, manifest_version, push, refound, sign,
-                       sign_new_controller, without_controller)
+                       without_controller)
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
@@ -494,13 +494,14 @@ class Apply(ClusterTest):
 
     def begin_without_launch_on_source_4(self):
         """This and the next return what undoes them."""
-        begin_again(self, controller_setting(4, **WITHOUT_LAUNCH))
+        begin_again(self, *(controller_setting(host, **WITHOUT_LAUNCH) for host in (1, 4)))
         return lambda: self.change_controller(4, topics=ALL_TOPICS)
 
     def begin_without_source_4(self):
         def add():
-            push(self.nodes[1], sign_new_controller(self, 4, topics=ALL_TOPICS, state_topics=["routes", "policy"]))
-            wait_until(lambda: all(manifest_version(node) == 2 for node in self.nodes), "all know it")
+            push(self.nodes[1], sign(self, controller_setting(4, topics=ALL_TOPICS, state_topics=["routes", "policy"])))
+            version = manifest_version(self.nodes[1])
+            wait_until(lambda: all(manifest_version(node) == version for node in self.nodes), "all know it")
             self.nodes[4].wait_ready()
 
         begin_again(self, without_controller(4))
@@ -946,7 +947,7 @@ class Apply(ClusterTest):
         # Root installs the change on this node alone, and it is pushed only later.
         change = sign(self, controller_setting(0, **WITHOUT_LAUNCH))
         self.node.stop()
-        succeed("toruscast", "init", self.dir / "site/inventory.toml", "--stopped")
+        succeed("toruscast", "init", self.dir / "site/inventory.toml", "--stopped", "--after", 3)
         give_manifest(self.node, (self.dir / "site/manifests/installed").read_text())
         self.node.start()
         self.node.wait_ready()

@@ -11,8 +11,7 @@ from pathlib import Path
 
 from faults import FaultTest, send_signal, start, stop, stream, wait_status, wipe
 from harness import PATIENCE_S, json_lines, message_line, wait_until
-from manifests import (change_manifest, controller_setting, manifest_version, push, sign_new_controller,
-                       without_controller)
+from manifests import change_manifest, controller_setting, manifest_version, push, sign, without_controller
 from test_monitoring import wait_for_check
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -26,7 +25,7 @@ class LiveChanges(FaultTest):
         self.handed.touch()
 
     def add(self, host, **values):
-        push(self.nodes[0], sign_new_controller(self, host, **values))
+        push(self.nodes[0], sign(self, controller_setting(host, **values)))
         version = manifest_version(self.nodes[0])
         wait_until(lambda: all(manifest_version(node) == version for node in self.nodes), "all have it")
         return self.nodes[host]

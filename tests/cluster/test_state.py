@@ -11,8 +11,7 @@ from unittest.mock import ANY
 
 from faults import FaultTest, begin_again, configure, copy_folder, start, start_rogue, stop, wait_status, wipe
 from harness import message_line, wait_until
-from manifests import (change_manifest, controller_setting, manifest_version, push, setting, sign_new_controller,
-                       without_controller)
+from manifests import change_manifest, controller_setting, manifest_version, push, setting, sign, without_controller
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -406,7 +405,7 @@ class LaterControllerTest(StateCluster):
     EDITS = (without_controller(26),)
 
     def add_rival(self, **values):
-        push(self.nodes[0], sign_new_controller(self, 26, **values))
+        push(self.nodes[0], sign(self, controller_setting(26, **values)))
         self.seq += 1
         wait_until(lambda: all(manifest_version(node) == 2 for node in self.nodes), "all have it")
         self.nodes[26].wait_ready()
