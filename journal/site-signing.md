@@ -1,0 +1,68 @@
+# Signing changes of the manifest offline
+
+## The problem
+
+Every config held the whole table of controllers, with keys that recorded past events. A change meant new files and a restart for 4,096 hosts, and many bugs came from hosts whose files differed.
+The manifest ends that on the nodes. This page is about the operator's side: what is edited, what is signed, and how a tool that never hears from the cluster avoids signing two drafts of one version.
+
+## What the operator states
+
+| | |
+|---|---|
+| A command for each kind of change | The inventory would stop describing the cluster. |
+| An inventory that lists the past, as before | Each procedure needed its own keys, such as `last_seq` and `drop_state_at_entry`, with numbers copied from a node. |
+| **The inventory says what is wanted, and the tool signs the difference** | Chosen. Retiring a topic is deleting its name. The price is that a slip can drop a topic's state, so the tool prints that in capitals. |
+
+Public keys follow the same rule, with one addition: a key in `keys/HOST.toml` counts only if no version has had it. That one rule replaced three checks of the old tool, for inherited keys, keys lost in a move, and forgotten sources.
+A source that moves gets a new signing key, which costs nothing now that each entry is judged by its own version.
+
+## Which version comes next
+
+The tool cannot know whether its last change was pushed.
+
+| | |
+|---|---|
+| Ask a node | The site keys would be on a machine with a path to the cluster. |
+| Demand a receipt of each push before the next signature | Safe, but each change would need a file carried back. |
+| Put every signed change into each file, and push what the cluster lacks | Nothing can be forgotten. But one who signs a mistake, sees it in the output, corrects it and signs again would push both, and a dropped state topic does not come back. |
+| **Take each signed change as final, and build on it** | Chosen. The usual case needs nothing. After a change that was never pushed, the next push is refused and names the way out, `--after N`. |
+
+That prevents a second draft within one folder. Against a copy of the folder, each site key has its own list of what it has signed, by the parent's digest, which also protects a holder who only ever sees single files.
+A backup that brings back the key's list too defeats both. The cluster then refuses the late draft, and `--base` teaches the folder what it missed.
+
+A holder must not take a change's description on trust. So a draft carries the earlier versions, and the holder's own tool computes the difference. A made-up history gives a parent digest that no node has.
+
+## What `init` does with an edited inventory
+
+Before the first start the operator wants the edit in the hosts' files. Afterwards that would split the cluster, and `init` cannot tell the two apart.
+A warning with exit 0 would let an old script roll 4,096 hosts and change nothing. So `init` refuses, and names both ways: `config sign`, or `init --stopped`.
+
+The hosts' manifest file holds a chain, and not only the first version. So one mechanism serves an edit before the first start, a renumbering, and the forced install after a split vote.
+That file is trusted without votes. Therefore `init` puts no merely signed change into it until `--after` or `--base` says that it was in force.
+
+## The migration
+
+The old configs have all that the first manifest needs, but the old tool could make them anew, so a site may have deleted them. The migration therefore reads what that tool read: the inventory and `keys/`.
+One old config is only a check that the inventory still describes the running cluster. A key replacement that is half done needs no finishing: the key in use goes into the manifest.
+
+The test's sample was made by the released programs. It has both kinds of key replacement, a retirement, a dropped state topic, a forgotten source, a revocation, a renumbering and three unfinished replacements.
+It found a bug that the plain sample had passed: the reader of `keys/` refused the fields that a replaced node key leaves behind.
+
+## Measured
+
+4,096 hosts and 40 controllers with Ed25519 keys, on a shared and busy machine, one run each. The first `init` mostly waits for the disk.
+
+| | configs with tables | manifest |
+|---|--:|--:|
+| a relay's `config.toml` | 14,218 bytes | 819 |
+| a controller's | 392,498 | 819 |
+| `manifest` | | 187,641 |
+| the site's folder | 127 MiB | 65 |
+| first `init` | 12.8 s (1.06 of user CPU) | 11.7 (0.35) |
+| `init` again | 1.21 s | 0.27 |
+| `config sign`, one topic | | 0.32 s, 562 bytes |
+| the same as the 200th change | | 0.39 s |
+
+The hosts' manifests are hard links. As copies they would add 733 MiB, by arithmetic, also to a lab of 4,096 daemons.
+
+With the tables gone, toml++ writes the config, in under half the lines of the writer by hand. It sorts the keys, which mattered while the file had hundreds of lines.
