@@ -8,7 +8,10 @@ from manifests import controller_setting, give_manifest, refound, setting
 
 
 class Miswiring(FaultTest):
-    """Node 13 is the one that is wrong. Node 14 is on its port +x, and 16 on +y."""
+    """Node 13 is the one that is wrong. Node 14 is on its port +x, and 16 on +y.
+
+    The manifest puts each key on its right port, so a config can misplace only the addresses that the node dials.
+    """
 
     def setUp(self):
         super().setUp()
@@ -60,16 +63,16 @@ class Miswiring(FaultTest):
 
     def test_two_ports_to_one_neighbour(self):
         self.ports["+y"].update(self.ports["+x"], port="+y")
-        self.expect("two ports to one neighbour", ["+x", "+y"])
+        self.expect("leads to node 14, which belongs on +x", ["+y"])
 
     def test_a_flipped_axis(self):
         self.swap("port", "+x", "-x")
-        self.expect("flipped", ["+x", "-x"])
+        self.expect("leads to node 12, which belongs on -x", ["+x"])
 
     def test_swapped_axes(self):
         self.swap("port", "+x", "+y")
         self.swap("port", "-x", "-y")
-        self.expect("swapped", ["+x", "-x", "+y", "-y"])
+        self.expect("swapped", ["+x", "+y"])
 
     def test_a_duplicated_id(self):
         self.config["node"] = 14

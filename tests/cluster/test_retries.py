@@ -3,8 +3,9 @@
 import json
 import unittest
 
-from faults import FaultTest, configure, read_config, start, stop, wait_status, wipe, write_config
+from faults import FaultTest, configure, start, stop, wait_status, wipe
 from harness import message_line, wait_until
+from manifests import change_manifest, controller_setting
 
 SHORT_RETENTION = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
 
@@ -60,27 +61,24 @@ class Retries(FaultTest):
         start([self.controller])
         self.assert_retries_get_their_first_seqs()
 
-    def test_after_its_topic_has_been_retired(self):
-        stop([self.controller])
-        config = read_config(self.controller)
-        own = next(each for each in config["controller"] if each["node"] == 0)
-        own["topics"].remove("launch")
-        own["retired_topics"] = [{"topic": "launch"}]
-        write_config(self.controller, config)
-        start([self.controller])
-        self.controller.wait_ready()
-        self.assertEqual([self.try_publish(line) for line in self.lines], self.answers)
-        self.assertEqual(self.try_publish(message_line(b"", id="fresh"))["outcome"], "refused")
+    def assert_retries_outlast_their_topic(self):
+        def assert_answers():
+            self.controller.wait_ready()
+            self.assertEqual([self.try_publish(line) for line in self.lines], self.answers)
+            self.assertEqual(self.try_publish(message_line(b"", id="fresh"))["outcome"], "refused")
 
-    def test_after_its_topic_has_been_deleted(self):
-        self.turn_logs_over(self.nodes)
+        change_manifest(self, controller_setting(0, topics=["routes", "policy"]))
+        assert_answers()
         stop([self.controller])
-        config = read_config(self.controller)
-        next(each for each in config["controller"] if each["node"] == 0)["topics"].remove("launch")
-        write_config(self.controller, config)
         start([self.controller])
-        self.controller.wait_ready()
-        self.assertEqual(self.try_publish(self.lines[0]), self.answers[0])
+        assert_answers()
+
+    def test_after_its_topic_has_been_retired(self):
+        self.assert_retries_outlast_their_topic()
+
+    def test_after_its_messages_have_been_trimmed_and_their_topic_retired(self):
+        self.turn_logs_over(self.nodes)
+        self.assert_retries_outlast_their_topic()
 
     def test_when_no_node_has_the_ids_it_takes_none_until_told_to_forget_them(self):
         self.assert_fails(self.controller.try_command("forget-ids"), "nothing to forget")
