@@ -111,10 +111,27 @@ void ChangeDriver::act() {
   }
 }
 
+bool ChangeDriver::is_deadlocked() {
+  forget_settled_drafts();
+  Machine& controller = world_.controller(world_.sources().front());
+  if (!has_rival_drafts() || !controller.running()) return false;
+  const std::vector<quorum::HeardBallot> ballots = controller.quorum().ballots();
+  const auto is_heard = [](const auto& heard) { return heard.as_of > Time::min(); };
+  return std::ranges::all_of(ballots, is_heard) &&
+         std::ranges::all_of(open_, [&](const auto& change) {
+           const size_t at_most =
+               std::ranges::count_if(ballots, [id = change.id()](const auto& heard) {
+                 return !heard.ballot.in_doubt && heard.ballot.choice.value_or(id) == id;
+               });
+           return at_most < controller.quorum().witnesses();
+         });
+}
+
 std::string ChangeDriver::unfinished() {
   forget_settled_drafts();
-  if (open_.size() == 1) {
-    const auto progress = push(open_.front(), world_.sources().front());
+  if (!open_.empty() && !is_deadlocked()) {
+    const auto turn = static_cast<size_t>(world_.clock().seconds() / 3);
+    const auto progress = push(open_[turn % open_.size()], world_.sources().front());
     return fmt::format("version {} is not in force: {}", open_.front().version,
                        progress ? progress->obstacle : progress.error());
   }

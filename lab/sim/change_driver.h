@@ -27,9 +27,12 @@ class ChangeDriver {
 
   // Amid faults: pushes a change for a while, sometimes beside a rival draft, or forges one.
   void act();
-  // Once all faults have ended: a draft without a rival comes into force, and every node adopts the
-  // newest version. Returns what keeps that from being so, or nothing.
+  // Once all faults have ended: the open drafts are pushed in turn until one is in force, and every
+  // node adopts the newest version. Returns what keeps that from being so, or nothing.
   std::string unfinished();
+  bool has_rival_drafts() const { return open_.size() > 1; }
+  // Neither draft has enough sentinels to draw the others over, so it takes a forced install.
+  bool is_deadlocked();
 
  private:
   void forget_settled_drafts();

@@ -103,7 +103,8 @@ Outcome Storm::run() {
     clear_up();
     if (trims() || budget_.keys_stolen() || world_.shape().max_fault_budget() == 0) continue;
     if (random_.one_in(3) && world_.violation().empty()) lose_a_controller();
-    if (random_.one_in(2) && world_.violation().empty()) compromise_a_controller();
+    if (random_.one_in(2) && world_.violation().empty() && !changes_.is_deadlocked())
+      compromise_a_controller();
   }
   const bool has_room_for_a_box = world_.shape().nodes() >= 36;
   if (!outcome_.stranded && (has_room_for_a_box || random_.one_in(3))) lose_a_box();
@@ -125,7 +126,9 @@ void Storm::clear_up() {
   calm({});
   if (outcome_.stranded) return;
   if (!changes_.unfinished().empty()) {
-    expect_within("a change of the manifest", [this] { return changes_.unfinished(); });
+    expect_within(
+        "a change of the manifest", [this] { return changes_.unfinished(); },
+        (changes_.has_rival_drafts() ? 4 : 1) * kCatchUpBound);
     calm({});
   }
   world_.ledger().mark_everywhere();

@@ -15,7 +15,7 @@ void Candidates::note_logged(const Entry& entry) {
   for (const StoredMessage& message : entry.messages()) {
     ManifestVersion parent;
     if (message.topic != kManifestTopic || !parse_number(message.key, parent.value)) continue;
-    if (parent <= account_of(entry.source()).last_parent) continue;
+    if (parent < parent_) continue;
     Message& place = unchecked_[entry.source()];
     if (parent == place.parent) continue;
     Bytes scratch;
@@ -33,19 +33,24 @@ Time Candidates::review(const Manifest& parent, Time now) {
   std::erase_if(valid_, [&](const auto& each) {
     return each.second.version != parent.version + 1 || each.second.parent != parent.digest;
   });
+  if (std::exchange(parent_, parent.version) != parent.version) {
+    for (auto& [source, account] : accounts_) account.drafts = 0;
+  }
   Time wake = Time::max();
   std::erase_if(unchecked_, [&](const auto& each) {
     const auto& [source, message] = each;
     if (message.parent != parent.version) return message.parent < parent.version;
     Account& account = account_of(source);
+    if (account.drafts >= kDraftsPerController) return true;
     if (now < account.refusals.available_at()) {
       wake = std::min(wake, account.refusals.available_at());
       return false;
     }
     Result<ManifestChange> change = decode_change(message.data);
+    const bool is_new = change && !valid_.contains(change->id());
     // planted: a-sentinel-chooses-an-unsigned-change
-    if (change && check_pushable(*change) && apply_change(parent, *change)) {
-      account.last_parent = parent.version;
+    if (is_new && check_pushable(*change) && apply_change(parent, *change)) {
+      ++account.drafts;
       add(std::move(*change));
     } else {
       account.refusals.spend(1, now);

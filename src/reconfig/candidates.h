@@ -13,8 +13,8 @@ inline std::string message_key(ManifestVersion parent) { return std::to_string(p
 // The valid successors of a sentinel's version that have reached its log. Only a majority of the
 // trees puts an entry there, so site keys are of no use without a controller.
 //
-// Each controller has one place for a message that is yet to be checked, and can bring one change
-// for each version. So a compromised one can neither fill the memory nor displace another's change.
+// Each controller has one place for a message that is yet to be checked, and can bring two drafts
+// of each version. So a compromised one can neither fill the memory nor displace another's change.
 class Candidates {
  public:
   // Show it each entry that is appended to the log, or restored.
@@ -36,12 +36,13 @@ class Candidates {
     Bytes data;
   };
   struct Account {
-    ManifestVersion last_parent;  // of the last valid change that it has brought
+    size_t drafts = 0;  // that it has brought of the next version
     RateLimit refusals;
   };
 
   Account& account_of(Source source);
 
+  ManifestVersion parent_;  // at the last review
   std::map<Source, Message> unchecked_;
   std::map<Source, Account> accounts_;
   std::map<Digest, ManifestChange> valid_;

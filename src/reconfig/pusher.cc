@@ -15,8 +15,8 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
     return fail(
-        "{}. The site's folder keeps each change under manifests/. To go on from the version in "
-        "force instead, save it with `config show --save FILE`, and sign with `--base FILE`",
+        "{}. The site's folder keeps each change under manifests/, and signing.md says how to go "
+        "on from the version in force instead",
         next.error());
   }
   TRY(check_pushable(change));
@@ -50,8 +50,10 @@ Result<size_t> Pusher::count_supporters(const ManifestChange& change, Time now) 
   if (supporters[id] > 0 || is_published) return supporters[id];
   for (const auto& [rival, count] : supporters) {
     if (count <= settings_.fault_budget) continue;
-    return fail("it is a second draft of version {}, and {} sentinels have chosen another",
-                change.version, count);
+    return fail(
+        "it is a second draft of version {}, and {} sentinels have chosen another. Push that one "
+        "first, and sign this change again after it",
+        change.version, count);
   }
   return 0;
 }

@@ -14,6 +14,8 @@ constexpr int kServedKibPerS = 1024;
 // False certificates that are checked for each link, and false changes for each controller.
 constexpr int kRefusalsPerS = 1;
 constexpr int kRefusalBurst = 4;
+// A split vote ends only if the sentinels have both drafts, and there may be just one controller.
+constexpr size_t kDraftsPerController = 2;
 // What one handshake hands over. A node that needs more gets it when the link is dialled again.
 constexpr size_t kVersionsPerHandshake = 16;
 constexpr size_t kBytesPerHandshake = 32 * KiB;

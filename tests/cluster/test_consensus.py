@@ -1,6 +1,7 @@
 """What docs/consensus.md promises of a controller that dies, restarts or is rolled back."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -9,8 +10,9 @@ import unittest
 
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
-                    wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, Node, wait_until
+                    wait_status, wipe)
+from harness import BIN, PATIENCE_S, Node, succeed, wait_until
+from manifests import give_manifest
 
 
 class Rack(FaultTest):
@@ -389,7 +391,7 @@ class ReplacedController(Rack):
         # The replacement has another port, and the neighbours are told so only while it runs.
         replacement = Node(self.dir / "replacement")
         replacement.folder.mkdir()
-        for name in ("config.toml", "node.key", "signing.key"):
+        for name in ("config.toml", "manifest", "node.key", "signing.key"):
             shutil.copy(self.controller.folder / name, replacement.folder)
         old = read_config(self.controller)["listen"]
         host, port = old.rsplit(":", 1)
@@ -418,11 +420,14 @@ class DeadController(Rack):
 
     def cut(self, node, port):
         """The node comes to expect another key of that neighbour."""
-        config = read_config(node)
-        wrong = read_config(self.nodes[62])["neighbour"][0]["public_keys"]
-        next(each for each in config["neighbour"] if each["port"] == port)["public_keys"] = wrong
+        neighbour = next(link["neighbour"] for link in node.status()["links"] if link["port"] == port)
+        site = shutil.copytree(self.dir / "site", node.folder / "site", ignore=shutil.ignore_patterns("hosts"))
+        keys = site / f"keys/{neighbour}.toml"
+        wrong = succeed("toruscast", "key", "make", "node", site / "wrong.key").decode().strip()
+        keys.write_text(re.sub("(?m)^node = .*", wrong, keys.read_text()))
+        succeed("toruscast", "init", site / "inventory.toml", "--stopped")
         stop([node])
-        write_config(node, config)
+        give_manifest(node, (site / "manifests/installed").read_text())
         start([node])
         wait_status(node, lambda status: links_up(status) == 5 and status["state"] == "ready", "it is back")
 

@@ -1,6 +1,7 @@
 """How a signed change comes into force on real daemons, and what a node does that lacks it."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -63,7 +64,7 @@ class Push(ManifestTest):
     def test_a_new_topic_works_at_once_on_every_controller_and_nothing_restarts(self):
         connects = [[link["connects"] for link in node.status()["links"]] for node in self.nodes]
         for version, topic in enumerate(("one", "two", "three"), 2):
-            self.assert_fails(self.nodes[26].try_command("publish", "--topic", topic, "--key", "k"), "only these topics")
+            self.assert_fails(self.nodes[26].try_command("publish", "--topic", topic, "--key", "k"), "only these")
             change = sign(self, adding(topic), adding(topic, 26))
             self.assertEqual(self.try_push(change).stdout, f"version {version} is in force\n".encode())
             for source in (26, 0):
@@ -90,19 +91,19 @@ class Push(ManifestTest):
         self.assert_versions(1)
 
         push(self.controller, second)
-        published = self.controller.dump()
         self.assertEqual(json.loads(self.try_push(second, "--json").stdout)["changed"], False)
         self.assert_fails(self.try_push(rival), "second draft of version 2")
         push(self.nodes[26], third)
         wait_until(lambda: manifest_version(self.controller) == 3, "it has the third version")
         self.assert_fails(self.try_push(second), "it is old")
-        self.assertEqual(self.controller.dump(), published)
+        self.assertEqual([(line["source"], line["seq"]) for line in self.controller.dump()], [(0, 1), (26, 1)])
 
     def test_one_of_two_site_keys_is_not_enough(self):
         other = self.dir / "other.key"
-        (self.site / "site-keys/other.pub").write_bytes(succeed("toruscast", "key", "make", "site", other))
+        added = re.search(r"ed25519:[\w+/=]+", succeed("toruscast", "key", "make", "site", other).decode())[0]
+        both = setting(site_keys=[*self.show(self.controller)["site_keys"], added], signatures_needed=2)
         own = next((self.site / "site-keys").glob("*.key"))
-        push(self.controller, sign(self, setting(signatures_needed=2), options=("--key", own, "--key", other)))
+        push(self.controller, sign(self, both, options=("--key", own, "--key", other)))
         change = sign(self, adding("one"))
         self.assert_fails(self.try_push(change), "too few signatures: 1 of")
         succeed("toruscast", "config", "cosign", change, "--key", other)
@@ -184,9 +185,9 @@ class Returning(ManifestTest):
 
     def test_a_node_that_missed_a_forced_install_says_so_until_it_gets_the_file(self):
         missed = self.nodes[13]
+        first = (missed.folder / "manifest").read_text()
         stop(self.nodes)
         succeed("toruscast", "init", edit_inventory(self.site, adding("one")), "--stopped")
-        first = (missed.folder / "manifest").read_text()
         for node in self.nodes:
             give_manifest(node, first if node is missed else (self.site / "manifests/installed").read_text())
         start(self.nodes)
@@ -242,7 +243,7 @@ class Lacking(ManifestTest):
             self.assert_answers_nothing(node)
         applying = self.spawn("apply", "--topic", "routes", "--cursor", self.dir / "cursor", "--count", "2", "--socket",
                               self.nodes[22].socket, "--", "cat", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        self.assertIn(b"manifest", applying.stderr.readline())
+        self.assertIn(b"waiting until this node has caught up", applying.stderr.readline())
         self.let_save(plane)
         self.assertIn(applying.communicate(timeout=PATIENCE_S)[0], (b"oldnew", b"newold"))
         for node in plane:

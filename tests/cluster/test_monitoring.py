@@ -11,13 +11,13 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from faults import FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream
+from faults import FaultTest, send_signal, start, start_rogue, stop, stream
 from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, wait_until
 from prometheus_server import RULES, start_prometheus
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
-                 "beyond_budget": False, "alarms": [], "lacking_state": [], "other_sources": [],
+                 "beyond_budget": False, "alarms": [], "lacking_state": [], "other_manifest": [], "other_release": [],
                  "stalled_streams": [], "cables_down": [], "failing_apply": [], "halted_apply": []}
 
 
@@ -89,19 +89,6 @@ class Seeing(FaultTest):
         start(gone)
         wait_for_view(self, controller, [])
         wait_for_check(victim, OK, "ready")
-
-    def test_a_node_whose_config_lacks_a_controller_is_shown_and_blames_nobody(self):
-        controller, beside = self.nodes[0], self.nodes[25]
-        stop([beside])
-        configure(beside, controller=[one for one in read_config(beside)["controller"] if one["node"] != 26])
-        start([beside])
-        wait_until(lambda: all(source["state"] == "ready" for source in beside.status()["sources"]), "it has caught up")
-        wait_until(lambda: all(link["up"] for link in beside.status()["links"]), "its links are up")
-        self.publish(1, source=26)
-        wait_for_view(self, controller, [], other_sources=[25])
-        wait_for_check(controller, WARNING, r"config lists other controllers: \[25\]$", "--torus")
-        wait_for_check(beside, WARNING, "catching-up: .* a stream that its config lacks, such as source 26")
-        self.assertEqual([link["bad_frames"] for link in beside.status()["links"]], [0] * 6)
 
     def test_two_liars_are_named_and_frame_nobody(self):
         stop(self.at(13, 14))

@@ -8,8 +8,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import (FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream, wait_status,
-                    wipe, write_config)
+from faults import FaultTest, configure, send_signal, start, start_rogue, stop, stream, wait_status, wipe
 from harness import PATIENCE_S, json_lines, message_line, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -148,28 +147,6 @@ class QuorumTest(FaultTest):
         start([lost, *around])
         self.wait_working(16)
         wait_until(lambda: not (lost.data / "catching-up").exists(), "its mark has gone")
-
-
-class OldImageTest(FaultTest):
-    SHAPE = "3x3"
-    CONTROLLERS = (0, 4)
-
-    def test_sentinels_that_are_reimaged_with_an_old_config_deny_no_key(self):
-        self.nodes[0].publish(b"known", topic="routes", key="known")
-        self.nodes[4].publish(b"added", topic="routes", key="added")
-        relays = self.others(self.at(0, 4))
-        for node in relays:
-            stop([node])
-            wipe(node)
-            config = read_config(node)
-            write_config(node, config | {"controller": [each for each in config["controller"] if each["node"] == 0]})
-            node.start()
-            wait_status(node, lambda status: status["quorum"]["heard"] == 9, "it hears the others")
-        stop(self.nodes)
-        start(relays)
-        wait_status(relays[0], lambda status: status["quorum"]["heard"] == 7, "it hears the others")
-        self.assertEqual(relays[0].status()["quorum"]["working"], 0)
-        self.assert_fails(relays[0].try_command("get", "routes", "added"), "catching-up")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 // Two drafts of one version, and what the sentinels' disks and the liars do meanwhile.
 #include "lab/sim/trickster.h"
+#include "manifest/encoding.h"
 #include "tests/reconfig/fixture.h"
 
 namespace toruscast::lab {
@@ -103,16 +104,14 @@ class HiddenCertificate : public Voting {
     Voting::SetUp();
     for (Machine* machine : sentinels) backups[machine] = machine->disk().snapshot();
     for (Machine* liar : liars()) {
-      withhold(*liar, [](const quorum::Statement& statement) {
-        return !statement.ballot.vote.empty() || statement.manifest.version == kSecond;
-      });
+      withhold(*liar, [](const auto& statement) { return !statement.ballot.vote.empty(); });
     }
     show(liars(), first);
     world.run_for(100ms);
     show(voters(), first);
     world.run_for(200ms);
-    for (const Machine* liar : liars()) ASSERT_EQ(liar->manifest_version(), kSecond);
-    for (const Machine* voter : voters()) ASSERT_EQ(voter->manifest_version(), kFirstManifest);
+    ASSERT_EQ(audit().votes_for(first.id()).size(), 11U);
+    ASSERT_EQ(audit().newest_adopted(), kFirstManifest);
     for (Machine* liar : liars()) liar->lose_power();
     for (Machine* liar : liars()) liar->intercept({});
     restore(liars());
@@ -182,8 +181,18 @@ class PastTheBudget : public HiddenCertificate {
 };
 
 TEST_F(PastTheBudget, AFourthRestoredDiskLetsTheRivalThrough) {
+  bystander().set_paused(true);
   restore(voters().first(4));
   EXPECT_EQ(votes_for_rival(), 11U);
+
+  std::vector<reconfig::Vote> votes;
+  for (const auto& [sentinel, signature] : audit().votes_for(first.id()))
+    votes.push_back({sentinel, std::string(as_text(signature))});
+  const Bytes change = encode_change(first);
+  bystander().manifests().take_over(
+      encode_as_frame(reconfig::CertifiedChange{kSecond, change, votes}));
+  bystander().set_paused(false);
+  world.run_for(1s);
 }
 
 // Drafts reach the sentinels in any order, amid faults that stay just within the budget.
