@@ -29,11 +29,14 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
 }
 
 std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& message) {
-  if (ledger_.is_compromised(source)) {
+  // An operator may push a change during a run. No plan has it, but all nodes must agree on it.
+  const bool is_change = message.topic == kManifestTopic;
+  if (is_change || ledger_.is_compromised(source)) {
     Bytes encoded;
     append_message(encoded, message);
     if (!ledger_.agrees(source, seq, sha256(encoded))) return Wrong::kTwoContents;
   }
+  if (is_change) return std::nullopt;
   if (ledger_.is_unplanned(message.publish_id, source)) {
     const auto rivals = leeway_.rivals.find(source);
     if (rivals == leeway_.rivals.end() || rivals->second.contains(as_text(message.data))) return {};

@@ -282,8 +282,7 @@ Subscription::Position* Subscription::find(Source source) {
 }
 
 bool Subscription::wants(std::string_view topic) const {
-  return topics_.empty() ? topic != kManifestTopic
-                         : std::binary_search(topics_.begin(), topics_.end(), topic);
+  return topics_.empty() || std::binary_search(topics_.begin(), topics_.end(), topic);
 }
 
 }  // namespace toruscast

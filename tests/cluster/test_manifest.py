@@ -8,7 +8,7 @@ import subprocess
 import unittest
 
 from faults import FaultTest, copy_folder, links_up, send_signal, start, stop, wait_status, wipe
-from harness import BIN, PATIENCE_S, run, succeed, wait_until
+from harness import BIN, PATIENCE_S, json_lines, run, succeed, wait_until
 from manifests import (change_manifest, controller_setting, edit_inventory, give_manifest, manifest_version, push,
                        setting, sign)
 from test_monitoring import WARNING, wait_for_check
@@ -72,6 +72,8 @@ class Push(ManifestTest):
         self.assertEqual([[link["connects"] for link in node.status()["links"]] for node in self.nodes], connects)
         self.assertEqual([line["topic"] for line in self.nodes[13].dump() if line["source"] == 26],
                          ["one", "two", "three"])
+        lines = json_lines(self.nodes[13].command("subscribe", "--from-start", "--jsonl", "--count", 9))
+        self.assertEqual([line["seq"] for line in lines if line["source"] == 0], list(range(1, 7)))
         shown = self.show(self.nodes[13])
         self.assertEqual((shown["version"], sorted(shown["controllers"][1]["topics"])), (4, sorted([*TOPICS, "three"])))
 
