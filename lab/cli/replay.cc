@@ -38,6 +38,8 @@ Replay make_replay(const Options& options, const Scenario& scenario) {
               .slow_bytes_per_s = bytes_per_s(options.slow_mbit),
               .cores = options.mbit > 0 ? options.cores.value_or(1) : options.cores,
               .nodes_per_computer = options.nodes_per_computer};
+  plan.log.retain_bytes = scenario.log.retain_bytes;
+  if (scenario.log.segment_bytes != 0) plan.log.segment_bytes = scenario.log.segment_bytes;
   for (const uint32_t node : options.slow) plan.slow_nodes.emplace_back(node);
   for (const uint32_t node : options.dead) plan.dead_nodes.emplace_back(node);
   for (const Planned& message : scenario.messages) {
@@ -64,6 +66,7 @@ void print_rates(const Replay& plan, const ReplayOutcome& outcome) {
   fmt::print("goodput: {}, over {:.2f} s\n",
              show_rate(outcome.goodput_bytes, outcome.elapsed, links * plan.bytes_per_s),
              to_seconds(outcome.elapsed));
+  fmt::print("controllers were held back for {} ms in all\n", outcome.held_back / 1ms);
   if (!plan.slow_nodes.empty()) {
     fmt::print("goodput of the slow nodes: {}\n",
                show_rate(outcome.slow_node_bytes, outcome.elapsed, links * plan.slow_bytes_per_s));

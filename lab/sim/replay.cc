@@ -13,7 +13,7 @@ WorldOptions world_options(const Replay& replay) {
           .controllers = replay.controllers,
           .seed = replay.seed,
           .network = {.delay = least_hop, .jitter = least_hop, .queue_bytes = replay.socket_bytes},
-          .machine = {.log = {.segment_bytes = 32 * MiB, .retain_bytes = 0},
+          .machine = {.log = replay.log,
                       .sync_time = replay.sync * 2 / 3,
                       .pace = replay.pace,
                       .costs = replay.cores ? kDaemonCosts : CpuCosts()},
@@ -117,6 +117,9 @@ class Player {
   void sum_up() {
     outcome_.elapsed = now();
     for (const auto& [source, stream] : streams_) {
+      if (std::ranges::count(replay_.dead_nodes, NodeId(source.value)) == 0)
+        outcome_.held_back +=
+            world_.controller(source).clerk().back_pressure()->status().held_back_for;
       for (size_t place = 0; place < stream.messages.size(); ++place) {
         const auto [message, id] = stream.messages[place];
         if (const std::optional<Time> at = world_.ledger().acknowledged_at(id)) {

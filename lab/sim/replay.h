@@ -22,6 +22,7 @@ struct Replay {
   Duration hop{};   // the mean time from the start of a turn until a neighbour can read its frames
   Duration sync{};  // the mean time of a commit
   uint64_t seed = 1;
+  LogLimits log{.segment_bytes = 32 * MiB, .retain_bytes = 0};
 
   // What a controller has not taken by then is never sent.
   std::optional<Duration> load_ends;
@@ -61,7 +62,8 @@ struct ReplayOutcome {
   WireBytes wire;
   uint64_t copies = 0;  // frames, on all links
   uint64_t windows = 0;
-  Duration cpu_time{};  // of all nodes
+  Duration cpu_time{};   // of all nodes
+  Duration held_back{};  // of all controllers, by back-pressure
 };
 
 // Fails if the cluster does not start, or breaks a promise other than that of time.
