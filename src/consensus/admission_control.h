@@ -13,6 +13,8 @@ class AdmissionControl {
 
   // If not, ask again after the next step.
   virtual bool may_admit() = 0;
+  // Whether the nodes are known to lag. A controller may also wait just for word from them.
+  virtual bool is_cluster_lagging() const = 0;
   virtual void note_admitted(Seq seq, size_t bytes, bool opens_entry) = 0;
   // A message that might be admitted has to wait all the same, for the neighbours or the disk.
   virtual void note_no_room() = 0;

@@ -65,7 +65,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
   if (admission_ && !admission_->may_admit()) {
-    batch_.header.marks |= Header::kBacklogged;
+    // Pulled entries are slower. On a deep torus that alone would keep the controller held back.
+    if (admission_->is_cluster_lagging()) batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
   }
   // A storm shows on these links long before the roll call tells of it. Meanwhile the nodes would

@@ -411,6 +411,7 @@ void BackPressure::choose_pace_setter(Time now) {
   const auto chosen = limits.begin() + std::ptrdiff_t(std::min(slow_minority(), limits.size() - 1));
   std::ranges::nth_element(limits, chosen);
   pace_setter_ = followers_[chosen->second];
+  lagging_rounds_ = keeps_up(pace_setter_) ? 0 : lagging_rounds_ + 1;
   reported_limit_ = limit_of(pace_setter_, Time::max());
 }
 

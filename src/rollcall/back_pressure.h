@@ -57,6 +57,8 @@ class BackPressure final : public AdmissionControl {
   static size_t most_bytes(size_t nodes);
 
   bool may_admit() override;
+  // The first report of a burst shows no rate yet, so any lag in it seems long.
+  bool is_cluster_lagging() const override { return lagging_rounds_ > 1; }
   void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
   void note_no_room() override { meter_.note_full(now_); }
   // Call for each entry of another controller that this node decides.
@@ -169,7 +171,8 @@ class BackPressure final : public AdmissionControl {
   HistoryWindow history_;
   // What all but a slow minority have. Nothing, if the history window cannot speak for them.
   std::optional<uint64_t> cluster_position_ = 0;
-  Follower pace_setter_;  // the node whose limit it obeys
+  Follower pace_setter_;         // the node whose limit it obeys
+  uint64_t lagging_rounds_ = 0;  // the last ones in a row in which the pace-setter did not keep up
   std::optional<Time> trial_began_;
   uint64_t reported_limit_ = 0;  // the furthest that the pace-setter's last report can allow
   bool wants_round_ = false;

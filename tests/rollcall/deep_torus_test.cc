@@ -46,6 +46,19 @@ TEST_F(DeepTorus, ShortLogsDoNotHoldTheBusiestToAnEqualShare) {
   EXPECT_LT(waiting_, 1);
 }
 
+TEST_F(DeepTorus, AWaitForTheFirstReportsIsNotTakenForLag) {
+  start(kShortHistory, 300ms);
+  offer(1);
+  for (int tenth = 0; tenth < 50; ++tenth) {
+    run_for(100ms);
+    ASSERT_FALSE(pressure_->is_cluster_lagging()) << tenth;
+  }
+  ASSERT_GT(pressure_->status().held_back_for, 0s);
+  set(1, kNodes - 1, kOwnPeak / 2);
+  run_for(3s);
+  EXPECT_TRUE(pressure_->is_cluster_lagging());
+}
+
 // Only its backstops are obeyed, so nothing else protects it.
 TEST_F(DeepTorus, ASlowBlockThatAnswersLateLacksNoMoreThanHalfOfTheHistory) {
   start(kShortHistory, 300ms);
