@@ -13,6 +13,10 @@ constexpr int kMostLooksAtDisk = kValuePatience / kReadWait;
 // Even if they are all of the largest size, the free values then come back no faster than the
 // allowance.
 constexpr Duration kFreeValueInterval = Duration(1s) * kMaxEntryBytes / kReplayBytesPerS;
+// Values are asked for in batches, or each would cost a round trip. A value counts with the block
+// that its file takes at least.
+constexpr size_t kBatchBytes = 128 * KiB;
+constexpr size_t kMaxBatchValues = kBatchBytes / kBlockBytes;
 
 }  // namespace
 
@@ -42,8 +46,8 @@ bool Courier::receive(Port port, ByteSpan bytes) {
 void Courier::take(Port port, const RowsWanted& wanted) { peers_[port.value].wants_rows = wanted; }
 
 void Courier::take(Port port, const ValueWanted& wanted) {
-  peers_[port.value].wants_value = wanted;
-  peers_[port.value].looks_at_disk = 0;
+  std::deque<ValueWanted>& queue = peers_[port.value].wants_values;
+  if (queue.size() < kMaxBatchValues) queue.push_back(wanted);
 }
 
 void Courier::take(Port port, const RowsSent& page) {
@@ -53,8 +57,10 @@ void Courier::take(Port port, const RowsSent& page) {
 
 void Courier::take(Port port, const ValueSent& sent) {
   Peer& peer = peers_[port.value];
-  if (!std::exchange(peer.owes_value, false)) return;
-  peer.had_value = keeper_.shelf().has_room() && keeper_.offer_value(sent.source, sent.value);
+  if (peer.owed_values == 0) return;
+  peer.has_answered = --peer.owed_values == 0;
+  if (keeper_.shelf().has_room() && keeper_.offer_value(sent.source, sent.value))
+    peer.largest_value_bytes = std::max(peer.largest_value_bytes, sent.value.size());
 }
 
 Time Courier::step(Time now) {
@@ -66,7 +72,7 @@ Time Courier::step(Time now) {
   }
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
-    wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_value(port, now)});
+    wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_values(port, now)});
   }
   return questioned_ ? std::min(wake, now + kPause) : wake;
 }
@@ -97,19 +103,30 @@ Time Courier::answer(Port port, Time now) {
     links_.send(port, page);
   }
   Time wake = Time::max();
-  if (peer.wants_value && may_answer()) {
-    const auto [source, slot] = *peer.wants_value;
-    if (keeper_.is_at_hand(source, slot)) {
+  for (; !peer.wants_values.empty() && may_answer(); peer.wants_values.pop_front()) {
+    const auto [source, slot] = peer.wants_values.front();
+    if (is_next_value_at_hand(peer)) {
       const Bytes value = keeper_.read(source, slot).value_or(Bytes());
       if (!take_free_value(peer, now)) peer.allowance.spend(kBlockBytes + value.size(), now);
       links_.send(port, ValueSent{source, value});
     } else if (++peer.looks_at_disk < kMostLooksAtDisk) {
       wake = now + kReadWait;
+      break;
     }
-    if (wake == Time::max()) peer.wants_value.reset();
+    peer.looks_at_disk = 0;
   }
-  questioned_ |= peer.wants_rows || peer.wants_value;
+  questioned_ |= peer.wants_rows || !peer.wants_values.empty();
   return wake;
+}
+
+// At the first miss it has the disk read the rest of the batch as well.
+bool Courier::is_next_value_at_hand(Peer& peer) {
+  const ValueWanted& next = peer.wants_values.front();
+  if (keeper_.is_at_hand(next.source, next.slot)) return true;
+  if (peer.looks_at_disk == 0) {
+    for (const auto& [source, slot] : peer.wants_values) keeper_.is_at_hand(source, slot);
+  }
+  return false;
 }
 
 // Before its allowance is touched, a neighbour gets as many values as this node has keys. So one
@@ -123,17 +140,27 @@ bool Courier::take_free_value(Peer& peer, Time now) const {
   return true;
 }
 
-// Each neighbour is asked for another value. One that does not come is asked for again when the
+// Each neighbour is asked for other values. One that does not come is asked for again when the
 // turn comes round to it, so a slow or lying neighbour holds up nothing but its own link.
-Time Courier::ask_for_value(Port port, Time now) {
+Time Courier::ask_for_values(Port port, Time now) {
   Peer& peer = peers_[port.value];
-  if (peer.had_value) peer.ask_at = *std::exchange(peer.had_value, {}) ? now : now + kPause;
+  if (std::exchange(peer.has_answered, false))
+    peer.ask_at = peer.largest_value_bytes > 0 ? now : now + kPause;
   if (now < peer.ask_at) return peer.ask_at;
-  if (!peer.up || !links_.has_room(port) || !keeper_.shelf().has_room()) return now + kPause;
-  const auto question = next_lacking(now);
+  if (!peer.up || !links_.has_room(port) || !keeper_.shelf().has_room(peers_.size() * kBatchBytes))
+    return now + kPause;
+  auto question = next_lacking(now);
   if (!question) return look_at_;
-  links_.send(port, *question);
-  peer.owes_value = true;
+
+  // Rows give no sizes, so it goes by the last batch. The last few values are asked for singly, or
+  // each would be sent many times.
+  const size_t largest = std::exchange(peer.largest_value_bytes, 0);
+  const size_t batch = std::min(largest == 0 ? 1 : kBatchBytes / (kBlockBytes + largest),
+                                keeper_.lacking(question->source).size() / peers_.size());
+  peer.owed_values = 0;
+  do {
+    links_.send(port, *question);
+  } while (++peer.owed_values < batch && links_.has_room(port) && (question = next_lacking(now)));
   return peer.ask_at = now + kValuePatience;
 }
 

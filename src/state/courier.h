@@ -23,15 +23,16 @@ class Courier final : public Service {
   bool is_fetching() const;
 
  private:
-  // One question of each kind waits for each neighbour, so none can make this node queue anything.
+  // A neighbour can make this node queue one question for rows, and one batch of those for values.
   struct Peer {
     bool up = false;
     std::optional<RowsWanted> wants_rows;
-    std::optional<ValueWanted> wants_value;
-    int looks_at_disk = 0;          // for `wants_value`, which was not at hand
-    bool owes_value = false;        // it has been asked, so its next ValueSent is worth a hash
-    std::optional<bool> had_value;  // its answer to this node's question, since the last step
-    bool is_clogged = false;        // a question for rows may still wait in the link's full queue
+    std::deque<ValueWanted> wants_values;
+    int looks_at_disk = 0;           // for the first of those, which was not at hand
+    size_t owed_values = 0;          // it has been asked, so this many ValueSent are worth a hash
+    bool has_answered = false;       // all of a batch, since the last step
+    size_t largest_value_bytes = 0;  // of the true values in that batch
+    bool is_clogged = false;         // a question for rows may still wait in the link's full queue
     Time ask_at = Time::min();
     RateLimit allowance = RateLimit::per_second(kReplayBytesPerS, kStateBurstBytes);
     Time free_values_earned_at = Time::min();  // When it will have all of them again.
@@ -42,9 +43,10 @@ class Courier final : public Service {
   void take(Port port, const RowsSent& page);
   void take(Port port, const ValueSent& sent);
   Time answer(Port port, Time now);
+  bool is_next_value_at_hand(Peer& peer);
   bool take_free_value(Peer& peer, Time now) const;
   Time ask_for_rows(Port port, Time now);
-  Time ask_for_value(Port port, Time now);
+  Time ask_for_values(Port port, Time now);
   std::optional<ValueWanted> next_lacking(Time now);
 
   Keeper& keeper_;

@@ -166,7 +166,9 @@ bool Shelf::is_at_hand(const Label& label) {
   return (*file)->is_cached(0) && (*file)->is_cached(bytes - 1);
 }
 
-bool Shelf::has_room() const { return unsaved_bytes_ < kMaxUnsavedStateBytes; }
+bool Shelf::has_room(size_t after_bytes) const {
+  return unsaved_bytes_ + after_bytes < kMaxUnsavedStateBytes;
+}
 
 void Shelf::add(const Label& label, Bytes value) {
   if (has(label)) return;

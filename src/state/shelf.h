@@ -45,7 +45,8 @@ class Shelf {
   // False if read() would wait for the disk, which has then been asked.
   bool is_at_hand(const Label& label);
 
-  bool has_room() const;
+  // Whether it would take a value even after this many more bytes of them.
+  bool has_room(size_t after_bytes = 0) const;
   bool is_all_saved() const { return unsaved_.empty(); }
   bool is_idle() const { return !busy_ && !has_work(); }
   void add(const Label& label, Bytes value);
