@@ -2,13 +2,12 @@
 
 namespace toruscast {
 
-// An honest neighbour asks only for entries that this node has decided. A pull replaces an earlier
-// one for the same entry, so a pull of no bytes cancels that.
+// A pull replaces an earlier one for the same entry, so a pull of no bytes cancels that. One that
+// comes before this node has decided its entry waits for that.
 void PullServer::receive(Port port, const Pull& pull) {
   std::vector<Wanted>& wanted = wanted_[port.value];
   std::erase_if(wanted, [&](const Wanted& earlier) { return earlier.index == pull.index; });
-  if (pull.from < pull.to && pull.index < context_.store.next(source_) &&
-      wanted.size() < kMaxPulls) {
+  if (pull.from < pull.to && wanted.size() < kMaxPulls) {
     wanted.push_back({pull.index, pull.from, pull.to});
   }
 }
@@ -18,6 +17,7 @@ Sending PullServer::send_next(Port port, Index child_next) {
   for (; !wanted.empty(); wanted.erase(wanted.begin())) {
     auto& [index, from, to] = wanted.front();
     if (index < child_next) continue;
+    if (index >= context_.store.next(source_)) break;
     if (!context_.may_read_for(port, source_, index)) return Sending::kLater;
     const EntryPtr entry = context_.store.read(source_, index);
     if (!entry) continue;
