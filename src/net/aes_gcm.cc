@@ -3,6 +3,8 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
+#include <optional>
+
 #ifdef TORUSCAST_IPSEC_MB
 #define NO_COMPAT_IMB_API_053  // whose macros clash with the names in OpenSSL
 #include <intel-ipsec-mb.h>
@@ -61,16 +63,29 @@ class OpenSslGcm final : public AesGcm {
 
 #ifdef TORUSCAST_IPSEC_MB
 
-// Without VAES the library is little faster than OpenSSL, and is not used. It asks only the
-// processor, but a kernel may have turned AVX-512 off, as one mitigation of Downfall does.
-bool has_vaes() {
-  return __builtin_cpu_supports("avx512f") &&
-         (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
+struct GcmFunctions {
+  decltype(&aes_gcm_pre_128_sse) expand_key;
+  decltype(&aes_gcm_enc_128_sse) encrypt;
+  decltype(&aes_gcm_dec_128_sse) decrypt;
+};
+
+// The library asks only the processor, but a kernel may have turned AVX off, as one mitigation of
+// Downfall does. The AVX2 code gains less than the other, but still 3% of a relay's CPU time.
+std::optional<GcmFunctions> functions_for_this_processor() {
+  const auto has = [](uint64_t flags) { return (imb_get_feature_flags() & flags) == flags; };
+  if (__builtin_cpu_supports("avx512f") && has(IMB_CPUFLAGS_AVX512_T2))
+    return {
+        {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512}};
+  if (__builtin_cpu_supports("avx2") && has(IMB_CPUFLAGS_AVX2))
+    return {{aes_gcm_pre_128_avx_gen4, aes_gcm_enc_128_avx_gen4, aes_gcm_dec_128_avx_gen4}};
+  return std::nullopt;
 }
 
 class IpsecMbGcm final : public AesGcm {
  public:
-  explicit IpsecMbGcm(const Key& key) { aes_gcm_pre_128_vaes_avx512(key.data(), &key_); }
+  IpsecMbGcm(const GcmFunctions& functions, const Key& key) : functions_(functions) {
+    functions_.expand_key(key.data(), &key_);
+  }
   ~IpsecMbGcm() override {
     sodium_memzero(&state_, sizeof state_);
     sodium_memzero(&key_, sizeof key_);
@@ -78,20 +93,21 @@ class IpsecMbGcm final : public AesGcm {
 
   void encrypt(const Nonce& nonce, ByteSpan associated, std::span<uint8_t> text) override {
     const size_t size = text.size() - kTagBytes;
-    aes_gcm_enc_128_vaes_avx512(&key_, &state_, text.data(), text.data(), size, nonce.data(),
-                                associated.data(), associated.size(), &text[size], kTagBytes);
+    functions_.encrypt(&key_, &state_, text.data(), text.data(), size, nonce.data(),
+                       associated.data(), associated.size(), &text[size], kTagBytes);
   }
 
   bool decrypt(const Nonce& nonce, ByteSpan associated, ByteSpan text, uint8_t* plain) override {
     const size_t size = text.size() - kTagBytes;
     // The library reports nothing if it rejects an argument. The tag then stays wrong.
     Tag tag{static_cast<uint8_t>(~text[size])};
-    aes_gcm_dec_128_vaes_avx512(&key_, &state_, plain, text.data(), size, nonce.data(),
-                                associated.data(), associated.size(), tag.data(), kTagBytes);
+    functions_.decrypt(&key_, &state_, plain, text.data(), size, nonce.data(), associated.data(),
+                       associated.size(), tag.data(), kTagBytes);
     return crypto_verify_16(tag.data(), &text[size]) == 0;
   }
 
  private:
+  const GcmFunctions functions_;
   gcm_context_data state_{};
   alignas(64) gcm_key_data key_{};
 };
@@ -111,8 +127,8 @@ std::unique_ptr<AesGcm> AesGcm::from_openssl(const Key& key) {
 
 std::unique_ptr<AesGcm> AesGcm::from_ipsec_mb([[maybe_unused]] const Key& key) {
 #ifdef TORUSCAST_IPSEC_MB
-  static const bool is_usable = has_vaes();
-  if (is_usable) return std::make_unique<IpsecMbGcm>(key);
+  static const auto functions = functions_for_this_processor();
+  if (functions) return std::make_unique<IpsecMbGcm>(*functions, key);
 #endif
   return nullptr;
 }

@@ -16,7 +16,7 @@ class AesGcm {
 
   static std::unique_ptr<AesGcm> fastest(const Key& key);
   static std::unique_ptr<AesGcm> from_openssl(const Key& key);
-  // Null unless the build has libipsec-mb and the processor has AES for 512-bit vectors.
+  // Null unless the build has libipsec-mb and the processor has AES and AVX2.
   static std::unique_ptr<AesGcm> from_ipsec_mb(const Key& key);
 
   virtual ~AesGcm() = default;
