@@ -236,6 +236,8 @@ Time Puller::step() {
   if (requests_.empty() && may_yet_be_rebuilt(*majority) && now < pull_at) {
     return std::min(wake, pull_at);
   }
+  // Beside a broken tree, the pulls and the healed shards would bring much of a storm twice.
+  if (now < storm_until_ && !is_behind()) fall_behind();
   // What was learnt in an earlier spell of pulling says nothing of the neighbours now.
   if (now >= pulling_until_ && requests_.empty()) suppliers_ = {};
   if (now >= context_.pulling_until) context_.pull_times = {};
