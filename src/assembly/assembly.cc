@@ -134,12 +134,9 @@ void Assembly::give_up_retired_holes() {
   }
 }
 
-// A busy node writes its links once a turn, and the next hop should not wait for the slow work.
-bool Assembly::begin_turn(Time now, WallTime wall_time) {
+void Assembly::begin_turn(Time now, WallTime wall_time) {
   pacer_.begin_turn(now, wall_time, router_->frames_received());
-  if (pacer_.next() <= now) return false;
-  node_->relay(now);
-  return true;
+  node_->set_busy(pacer_.next() > now);
 }
 
 Time Assembly::step(Time now) {

@@ -40,9 +40,7 @@ class Assembly {
   void start(Store& store, Links& links, Time now);
   LinkListener& listener() const { return *router_; }
 
-  // True if the node is busy, and has already
-  // relayed the copies that had come: the links should then be written before the step.
-  bool begin_turn(Time now, WallTime wall_time);
+  void begin_turn(Time now, WallTime wall_time);
   // Returns when to call it again, if nothing happens before. It may also be called between turns.
   Time step(Time now);
   // Whether the log has met damage since the last step began. Another step should then follow.

@@ -19,6 +19,8 @@ constexpr Duration kLongestInterval = 16 * kUsualInterval;
 constexpr int kTurnsPerEntry = 4;
 // This lets a few entries in a row pass without a rest.
 constexpr Duration kMostSavings = 32ms;
+// From so many hops on, one more interval adds at most a fifth to the time across the torus.
+constexpr uint32_t kDeepDiameter = 10;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
@@ -63,6 +65,13 @@ Duration Pacer::seal_spacing(size_t entries) const {
   if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
   return kBusySealSpacing + delay / 2 / static_cast<int64_t>(entries);
+}
+
+// A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
+// node leaves out every other commit, which saves more for the same wait than longer turns would.
+void Pacer::note_commit() {
+  if (has_many_entries_ && diameter_ >= kDeepDiameter && interval_ <= kUsualInterval)
+    next_commit_ = next_ + interval_ * 3 / 4;
 }
 
 // An interruption costs about as much as a turn, so a node that is short of cores allows none.

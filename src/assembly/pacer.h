@@ -28,6 +28,9 @@ class Pacer {
   Time next() const { return next_; }
   // How long a controller gathers messages, after a seal of so many entries.
   Duration seal_spacing(size_t entries) const;
+  // A commit that no controller waits for may begin from then on.
+  Time next_commit() const { return next_commit_; }
+  void note_commit();
 
   // Whether something urgent may break the rest once more.
   bool allow_interruption();
@@ -42,6 +45,7 @@ class Pacer {
   Duration interval_;
   Duration typical_lateness_{};
   Time next_;
+  Time next_commit_;
   int interruptions_ = 0;
 
   // A node is busy if it has used up either of two allowances. The further their times lie in the

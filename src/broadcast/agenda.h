@@ -61,13 +61,6 @@ class Agenda {
 
   Item& item(size_t place) { return items_[place]; }
 
-  // Calls `visit(place)` for each stream that has asked for a step.
-  void for_each_asking(const auto& visit) const {
-    for (const Item* item : listed_) {
-      if (item->need_ != Need::kNothing) visit(place_of(*item));
-    }
-  }
-
   // Calls `step(place, is_tick)` for each stream that is due. They take turns at going first, since
   // they compete for the disk. One that asks during another's step may be left for the next call.
   void run(Time now, const auto& step) {

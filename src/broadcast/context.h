@@ -79,6 +79,7 @@ struct Context {
   std::vector<RateLimit> repeats;  // by port: for windows that were closed and opened again
   size_t tally_bytes_added = 0;    // since the tallies were last added up
   Urgency urgency;
+  bool is_busy = false;         // so that a small frame seldom needs a packet of its own
   Time retry_at = Time::max();  // for work that waits for a limit or for the disk
 };
 

@@ -74,6 +74,10 @@ Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
 TreeSet TreeFamily::decided(const Entry& entry) {
   TreeSet outvoted;
   const auto votes = tally_.next_votes();
+  const size_t shard_bytes = context_.coder.shard_bytes(entry.bytes().size());
+  // A fifth of all copies would leave after their receiver has decided. A parent that hears of the
+  // decision in time keeps its shard.
+  const bool is_worth_a_window = context_.is_busy && shard_bytes > kVoteBytes;
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
     const Tally::Vote* vote = votes[tree.value];
@@ -85,12 +89,13 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
+      parents_[port.value].is_waiting |= is_worth_a_window && wanted_shards_[tree.value];
     } else if (vote->shard().empty()) {
       relay_.offer_shard(tree, entry.index());
     }
   }
   relay_.earn(entry);
-  decided_bytes_ += lane_cost(context_.coder.shard_bytes(entry.bytes().size()));
+  decided_bytes_ += lane_cost(shard_bytes);
   tally_.advance(entry.index() + 1);
   return outvoted;
 }

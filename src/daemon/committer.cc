@@ -38,8 +38,10 @@ Committer::~Committer() { loop_.forget(returned_.get()); }
 
 bool Committer::is_disk_quick() const { return typical_ < kQuickCommit; }
 
-void Committer::begin(bool is_urgent) {
-  if (state_ == State::kIdle && (commit_ = core_.log().begin_commit(steady_wall_time()))) {
+bool Committer::begin(bool is_urgent) {
+  const bool begins =
+      state_ == State::kIdle && (commit_ = core_.log().begin_commit(steady_wall_time()));
+  if (begins) {
     core_.trace({.event = TraceEvent::kCommitBegun});
     covered_ = core_.log().written();
     overwrite_ = !is_disk_quick() && write_.is_available() ? commit_->as_overwrite() : nullptr;
@@ -47,6 +49,7 @@ void Committer::begin(bool is_urgent) {
     state_ = State::kBegun;
   }
   loop_.set_urgent(returned_.get(), is_urgent || core_.log().written() != covered_);
+  return begins;
 }
 
 Result<bool> Committer::proceed() {

@@ -15,9 +15,9 @@ class Committer {
   Committer(Core& core, EventLoop& loop, Standby& standby);
   ~Committer();
 
-  // Begins a commit if there is something to write and none is under way. The end of one that is
-  // urgent wakes the loop from a rest.
-  void begin(bool is_urgent);
+  // Begins a commit if there is something to write and none is under way, and says whether it has.
+  // The end of one that is urgent wakes the loop from a rest.
+  bool begin(bool is_urgent);
   // Takes the commit as far as it goes without holding up the loop. False if this thread has lost
   // the loop.
   Result<bool> proceed();

@@ -107,7 +107,7 @@ class Daemon {
     if (phase_ == Phase::kStep) return;
     if (urgent_events_ > 0) --urgent_events_;  // the commit's own end
     urgent_events_ += awaits_disk_;
-    if (urgent_events_ == 0 && phase_ == Phase::kRead) committer_.begin(/*is_urgent=*/false);
+    if (urgent_events_ == 0 && phase_ == Phase::kRead) begin_commit(steady_clock::now());
     phase_ = Phase::kServe;
   }
 
@@ -133,10 +133,8 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
-    PortSet to_write = PortSet().set();
-    if (core_.assembly().begin_turn(now, std::chrono::system_clock::now()))
-      core_.mesh().step(now, std::exchange(to_write, {}));
-    return advance(now, to_write);
+    core_.assembly().begin_turn(now, std::chrono::system_clock::now());
+    return advance(now, PortSet().set());
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
@@ -148,8 +146,15 @@ class Daemon {
     const Time links = core_.mesh().step(now, to_write | urgency.to_write);
     core_.mesh().set_urgent(urgency.to_read);
     awaits_disk_ = urgency.disk;
-    committer_.begin(awaits_disk_);
-    return std::min({sealer, protocol, links});
+    return std::min({sealer, protocol, links, begin_commit(now)});
+  }
+
+  // Returns when to try again.
+  Time begin_commit(Time now) {
+    const bool has_writes = core_.log().written() > core_.log().durable();
+    if (has_writes && !awaits_disk_ && now < pacer_.next_commit()) return pacer_.next_commit();
+    if (committer_.begin(awaits_disk_)) pacer_.note_commit();
+    return Time::max();
   }
 
   // The end of a turn: all that no neighbour waits for.

@@ -387,17 +387,7 @@ Result<> Node::force_recovery(std::optional<Source> source) {
       "them have answered and kept their disks; see its status");
 }
 
-void Node::relay(Time now) {
-  Parts& parts = *parts_;
-  parts.begin_step(now);
-  for (Port port : parts.context.ports) {
-    Acceptor* acceptor = parts.acceptors[port.value].get();
-    if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
-  }
-  parts.agenda.for_each_asking(
-      [&](size_t place) { parts.context.links.wake(*parts.streams[place]); });
-  parts.send_flows();
-}
+void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
 Links& Node::links() { return parts_->context.links; }
 

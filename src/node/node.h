@@ -69,9 +69,8 @@ class Node final : public LinkListener {
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.
   Time step(Time now);
-  // Passes on the copies that have come, and does none of the slow work. It may come before a step,
-  // so that the links can be written sooner.
-  void relay(Time now);
+  // Whether the node writes nearly all its links in each turn anyway.
+  void set_busy(bool is_busy);
   // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
   const RoundTrips& round_trips() const;

@@ -123,6 +123,26 @@ TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   EXPECT_EQ(pacer.seal_spacing(15), 3500us);
 }
 
+int commits_in_100_turns(Pacer pacer) {
+  busy_interval(pacer, 100us);
+  int commits = 0;
+  for (int turn = 0; turn < 100; ++turn) {
+    const Time now = pacer.next() + 70us;
+    pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), turn);
+    if (now < pacer.next_commit()) continue;
+    pacer.note_commit();
+    ++commits;
+  }
+  return commits;
+}
+
+TEST(Pacer, LeavesOutEveryOtherCommitOnlyOnADeepTorusWithShortTurns) {
+  EXPECT_EQ(commits_in_100_turns(make_pacer()), 50);
+  EXPECT_EQ(commits_in_100_turns(make_pacer(5ms)), 100);
+  EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), {}}), 100);
+}
+
 TEST(Pacer, NeverMakesAQuietNodeWait) {
   Pacer pacer = make_pacer();
   Time now(1h);
