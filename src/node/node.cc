@@ -495,14 +495,7 @@ Result<> Node::force_recovery(std::optional<Source> source) {
       "them have answered and kept their disks; see its status");
 }
 
-void Node::relay(Time now) {
-  Parts& parts = *parts_;
-  parts.begin_step(now);
-  parts.acceptors.cast_votes(now);
-  parts.agenda.for_each_asking(
-      [&](size_t place) { parts.context.links.wake(*parts.streams[place]); });
-  parts.send_flows();
-}
+void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
 const Tally& Node::tally(Source source) const { return parts_->find(source)->own_trees().tally(); }
 
