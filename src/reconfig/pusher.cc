@@ -14,9 +14,15 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
+    if (change.version > history.version() + 1) {
+      return fail(
+          "{}. The site's folder keeps them under manifests/. To give them up instead, sign again "
+          "with `--after {}`",
+          next.error(), history.version());
+    }
     return fail(
-        "{}. The site's folder keeps each change under manifests/, and signing.md says how to go "
-        "on from the version in force instead",
+        "{}. Save the versions in force with `config show --save FILE`, and sign again with "
+        "`--base FILE`",
         next.error());
   }
   TRY(check_pushable(change));
