@@ -62,11 +62,13 @@ class PlannedRogue final : public LinkLayer {
 struct OwnLimits {
   bool ignores_own_rate = false;
   uint64_t max_state_keys = 0;  // or 0 for the manifest's
+  std::string extra_topic;      // that every controller may publish; or empty
 };
 
 // The digest stays as it is, so no other node can tell.
 Result<> override_limits(Config& config, const OwnLimits& limits) {
-  if (!limits.ignores_own_rate && limits.max_state_keys == 0) return {};
+  if (!limits.ignores_own_rate && limits.max_state_keys == 0 && limits.extra_topic.empty())
+    return {};
   Manifest forged = *config.installed->newest();
   if (forged.version != kFirstManifest) return fail("only a first manifest can be overridden");
   if (limits.max_state_keys != 0) forged.site.max_state_keys = limits.max_state_keys;
@@ -76,6 +78,13 @@ Result<> override_limits(Config& config, const OwnLimits& limits) {
     ControllerRecord record = *own;
     record.policy.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
     forged.put(std::move(record));
+  }
+  if (!limits.extra_topic.empty()) {
+    for (const auto& controller : config.installed->newest()->controllers) {
+      ControllerRecord record = *controller;
+      record.policy.topics.push_back(limits.extra_topic);
+      forged.put(std::move(record));
+    }
   }
   config.installed = std::make_shared<ManifestHistory>(std::make_shared<Manifest>(forged));
   return {};
@@ -111,6 +120,8 @@ Action define_rogue(CLI::App& command) {
   command.add_flag("--ignore-own-rate", limits->ignores_own_rate,
                    "As a controller, seal whatever clients publish");
   command.add_option("--max-state-keys", limits->max_state_keys, "In place of the manifest's");
+  command.add_option("--extra-topic", limits->extra_topic,
+                     "Take every controller to have this topic");
   return [=] { return run_rogue(*config, *plan, *limits); };
 }
 

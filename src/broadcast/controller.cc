@@ -20,7 +20,7 @@ std::span<const TopicChange> changes_after(const Controller& controller, Manifes
 
 void Controller::set_topics(ManifestVersion version, const std::vector<std::string>& all,
                             const std::vector<std::string>& kept) {
-  if (topics == all && state_topics == kept) return;
+  if (std::ranges::equal(topics, all) && state_topics == kept) return;
   std::map<std::string, TopicChange> changes;
   for (const std::string& topic : topics) changes[topic].before = TopicRight::kOrdered;
   for (const std::string& topic : state_topics) changes[topic].before = TopicRight::kState;

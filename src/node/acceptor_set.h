@@ -44,11 +44,6 @@ class AcceptorSet {
     }
     return wake;
   }
-  void cast_votes(Time now) {
-    for (Member& member : members_) {
-      if (now >= member.idle_until) member.acceptor->cast_votes();
-    }
-  }
 
  private:
   struct Member {

@@ -5,10 +5,9 @@ import os
 import subprocess
 import unittest
 
-from faults import (FaultTest, configure, links_up, read_config, reform, start, start_rogue, stop,
+from faults import (FaultTest, links_up, reform, start, start_rogue, stop,
                     stream, wait_status)
-from harness import message_line, run, wait_until
-from manifests import controller_setting, give_manifest, refound
+from harness import BIN, message_line, run, wait_until
 
 
 class Forgery(FaultTest):
@@ -84,13 +83,10 @@ class Forgery(FaultTest):
 
     def widen_topics(self, nodes):
         stop(nodes)
-        refound(self, controller_setting(0, topics=["launch", "routes", "policy", "firmware"]), nodes=nodes)
-        start(nodes)
+        for node in nodes:
+            node.start([BIN / "toruscast-lab", "rogue", "--extra-topic", "firmware"])
         for node in nodes:
             node.wait_ready()
-
-    def restore_manifest(self, node):
-        give_manifest(node, (self.dir / "site/manifests/installed").read_text())
 
     def test_a_controller_cannot_widen_its_own_topics(self):
         controller = self.nodes[0]
@@ -108,17 +104,16 @@ class Forgery(FaultTest):
         self.publish(3, source=26)
         self.assert_delivered(self.others([controller]))
 
-        # Nothing was acknowledged, so the right manifest mends its stream.
+        # Nothing was acknowledged, so an honest start mends its stream.
         stop([controller])
         self.assertNotIn(b'"seq"', publisher.stdout.read())
-        self.restore_manifest(controller)
         start([controller])
         controller.wait_ready()
         self.publish(3)
         self.assert_delivered()
 
     def leave_a_foreign_entry_with(self, count):
-        """Then the controller is down, and every manifest is right again."""
+        """Then the controller is down."""
         controller = self.nodes[0]
         gang = [controller, *self.neighbours(controller)[:count]]
         self.widen_topics(gang)
@@ -126,8 +121,6 @@ class Forgery(FaultTest):
         for node in gang[1:]:
             wait_until(lambda: any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")), "it is staged")
         stop([controller])
-        for node in gang:
-            self.restore_manifest(node)
 
     def test_a_neighbour_that_has_staged_a_foreign_topic_does_not_stop_the_next_start(self):
         self.leave_a_foreign_entry_with(1)

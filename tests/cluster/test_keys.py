@@ -10,7 +10,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from faults import begin_again, configure, start, start_rogue, stop, wipe
+from faults import begin_again, start, start_rogue, stop, wipe
 from harness import ClusterTest, json_lines, succeed, wait_until
 from manifests import setting
 from test_state import StateCluster

@@ -42,7 +42,7 @@ class LiveChanges(FaultTest):
         self.assertEqual(self.handed.read_text().split(), list(words))
 
     def test_clients_that_are_running_follow_a_new_controller(self):
-        subscriber = self.enterContext(toruscast.Subscriber(self.node.socket))
+        subscriber = self.enterContext(toruscast.Subscriber(self.node.socket, topics=["launch", "routes"]))
         self.start_apply("launch", "routes")
         added = self.add(4, topics=["launch", "routes"], state_topics=["routes"])
         added.publish(b"value", topic="routes")
@@ -153,12 +153,14 @@ class LiveChanges(FaultTest):
         send_signal(neighbours, signal.SIGSTOP)
         self.addCleanup(send_signal, neighbours, signal.SIGCONT)
         start([self.node])
-        subscriber = self.enterContext(toruscast.Subscriber(self.node.socket, from_start=True, after={4: 1}))
+        subscriber = self.enterContext(
+            toruscast.Subscriber(self.node.socket, from_start=True, after={4: 1}, topics="jobs"))
         self.start_apply("jobs")
         self.assertEqual(manifest_version(self.node), 1)
         send_signal(neighbours, signal.SIGCONT)
         wait_status(self.node, lambda status: status["state"] == "ready", "it has caught up")
-        wait_until(lambda: {"source": 4, "seq": 1} in json.loads((self.dir / "cursor").read_text())["after"], "it is there")
+        wait_until(lambda: {"source": 4, "seq": 1} in json.loads((self.dir / "cursor").read_text())["after"],
+                   "it is there")
         added.wait_ready()
         added.publish(b"new", topic="jobs")
         self.wait_handed("new")

@@ -26,13 +26,13 @@ class StateCluster(FaultTest):
         self.seq = 0
         begin_again(self, setting(max_state_keys=4096), *self.EDITS, skip_gaps=True, log={"retain_bytes": RETAIN_BYTES})
 
-    def change(self, *edits, nodes=None):
+    def push_change(self, *edits, nodes=None):
         """The change takes a seq of source 0."""
         change_manifest(self, *edits, nodes=nodes)
         self.seq += 1
 
     def keep(self, *topics):
-        self.change(controller_setting(0, state_topics=list(topics)))
+        self.push_change(controller_setting(0, state_topics=list(topics)))
 
     def put(self, keys, topic="routes", size=300):
         sent = [(key, os.urandom(size)) for key in keys]
@@ -164,7 +164,7 @@ class StateTest(StateCluster):
         self.put_some_twice()
         restarted, reimaged = self.at(13, 14)
         self.outlast_retention(self.nodes)
-        self.change(setting(max_state_keys=len(self.newest) - 1))
+        self.push_change(setting(max_state_keys=len(self.newest) - 1))
         self.assert_fails(self.nodes[0].try_command("publish", "--topic", "routes", "--key", "new"), "max_state_keys")
         self.put(["rack-3"])
         stop([restarted, reimaged])
@@ -172,7 +172,7 @@ class StateTest(StateCluster):
         start([restarted, reimaged])
         self.assert_has_state([restarted, reimaged])
 
-        self.change(setting(max_state_keys=5000))
+        self.push_change(setting(max_state_keys=5000))
         self.put(map(str, range(4200)), size=1)
         self.settle([reimaged])
         self.assert_has_state([reimaged], {("routes", "4199"): self.newest["routes", "4199"]})
@@ -324,12 +324,12 @@ class ControllerTest(StateCluster):
         controller, backup = self.nodes[0], self.dir / "backup"
         self.put(["dropped"])
         self.newest.clear()
-        self.change(controller_setting(0, **taken_away))
+        self.push_change(controller_setting(0, **taken_away))
         stop([controller])
         copy_folder(controller.data, backup)
         start([controller])
         controller.wait_ready()
-        self.change(controller_setting(0, topics=["launch", "routes", "policy"], state_topics=["routes", "policy"]))
+        self.push_change(controller_setting(0, topics=["launch", "routes", "policy"], state_topics=["routes", "policy"]))
         self.put(["rack-1"])
         stop([controller])
         copy_folder(backup, controller.data)
@@ -341,7 +341,7 @@ class ControllerTest(StateCluster):
         self.assertEqual(self.nodes[13].status()["kept"][0]["keys"], 2)
         self.assert_has_state(self.at(13))
 
-        self.change(controller_setting(0, **taken_away))
+        self.push_change(controller_setting(0, **taken_away))
         return wait_status(self.nodes[13], lambda status: status["kept"][0]["keys"] == 0, "they are dropped")["kept"][0]
 
     def test_a_disk_from_its_retirement_does_not_drop_a_topic_that_was_brought_back(self):
@@ -457,7 +457,7 @@ class LaterControllerTest(StateCluster):
 
     def test_nor_a_rival_that_got_the_topic_later_does_not_keep_it_and_is_off(self):
         self.add_rival(topics=["launch"])
-        self.change(controller_setting(26, topics=["launch", "routes"]))
+        self.push_change(controller_setting(26, topics=["launch", "routes"]))
         self.publish_on_both()
         node = self.nodes[13]
         stop(self.at(13, 26))

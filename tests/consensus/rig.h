@@ -66,7 +66,7 @@ class ConsensusRig : public testing::Test, private Links {
   const std::unique_ptr<Log> log;
   Context context;
   FakeQuorum quorum{*log, context.now};
-  Agenda agenda{1, context.now};
+  Agenda agenda{context.now};
   Stream stream{context, context.settings.controllers[0], agenda.item(0)};
 
  private:
