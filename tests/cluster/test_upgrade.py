@@ -6,6 +6,7 @@ import random
 import shutil
 import sys
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -135,6 +136,16 @@ class WithAPast(UpgradeTest):
             self.assert_has_everything(node)
         for number in (8, 3, 0, 4):
             self.replace(self.nodes[number])
+
+    def test_a_site_that_wrote_its_configs_by_hand_needs_only_an_inventory_and_its_public_keys(self):
+        for node in self.nodes:
+            node.config.unlink()
+            record = self.site / f"keys/{node.folder.name}.toml"
+            listed = [key["public_key"] for key in tomllib.loads(record.read_text())["node"]]
+            in_use = listed[0 if record.with_suffix(".node.key.next").exists() else -1]
+            record.write_text(f'node = "{in_use}"\n' + "".join(record.read_text().partition("signing =")[1:]))
+        self.upgrade()
+        self.replace(self.nodes[8])
 
     def test_the_lines_about_the_past_may_go_and_the_cluster_then_changes_and_renumbers(self):
         self.upgrade()
