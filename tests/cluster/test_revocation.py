@@ -1,61 +1,63 @@
-"""The runbook's procedure for a compromised controller, while another controller's traffic flows."""
+"""The procedures of docs/revocation.md: one signed change under traffic, and a revocation that root installs."""
 
-import collections
 import hashlib
 import json
 import os
 import shutil
 import signal
-import tomllib
+import subprocess
+import threading
 import unittest
 
-from faults import copy_folder, links_up, read_config, start_rogue, stop, stream, wait_status, wipe
-from harness import PATIENCE_S, json_lines, run, succeed, wait_until
-from test_site import SiteTest, Traffic
+import manifests
+from faults import copy_folder, links_up, start_rogue, stop, stream, wait_status, wipe
+from harness import PATIENCE_S, json_lines, message_line, run, succeed, wait_until
+from rekeying import KeysTest
+from test_site import Traffic
 
 NOTHING = "0:" + "00" * 32
-NO_GAP = 'host = "cn0"\nunused_seqs_after_fence = 0'
 
 
-class Command(SiteTest):
-    def keys(self):
-        """The controller's signing keys and node keys, as its neighbour on +x is told them."""
-        self.push(self.nodes[1])
-        config = read_config(self.nodes[1])
-        return config["controller"][0]["keys"], config["neighbour"][1]["public_keys"]
+class Command(KeysTest):
+    def sign(self, *options):
+        done = self.try_to_sign(*options)
+        self.assertEqual(done.returncode, 0, done)
+        return done.stdout.decode()
 
-    def fence(self, *arguments):
-        return run("toruscast", "key", "fence", self.inventory, *arguments)
+    def test_it_takes_both_keys_at_once_and_must_be_told_what_a_second_run_means(self):
+        self.assert_fails(self.try_to_sign("--revoke", "cn1"), "not a controller")
+        self.assert_fails(self.try_to_sign("--unused-seqs", 0), "--revoke HOST")
+        self.assert_fails(self.try_to_sign("--revoke", "cn0", "--unused-seqs", 10**9 + 1), "`unused_seqs`")
+        self.make_keys(self.nodes[0].folder, "node")  # A rotation was under way.
+        self.assert_fails(self.try_to_sign("--revoke", "cn0"), "keys/cn0.toml has a new key")
+        self.assert_fails(self.try_to_sign("--revoke", "cn0", "--successor"), "a new node key and a new signing key")
 
-    def test_it_replaces_both_keys_at_once_and_must_be_told_what_a_second_run_means(self):
-        early, late, later = (f"{index}:" + "ab" * 32 for index in (5, 7, 9))
-        self.assert_fails(self.fence("cn0", "7"), "INDEX:DIGEST")
-        self.assert_fails(self.fence("cn1", early), "not a controller")
-        self.assert_fails(self.fence("cn0", early, "--move"), "no fence to move")
-        self.edit('host = "cn0"', NO_GAP)
-        self.assert_fails(self.fence("cn0", early), "remove `unused_seqs_after_fence`")
-        self.edit(NO_GAP, 'host = "cn0"')
+        self.make_successor()
+        first = self.sign("--revoke", "cn0", "--successor")
+        for words in ("version 2", "REVOKE", "withhold all its state", "use the node key", "use the signing key"):
+            self.assertIn(words, first)
+        self.assertEqual(self.sign("--revoke", "cn0", "--successor"), first)
+        self.assert_fails(self.try_to_sign("--revoke", "cn0", "--unused-seqs", 5), "--again")
+        self.assertIn("version 4", self.sign("--revoke", "cn0", "--again"))
+        self.assert_fails(self.try_to_sign("--revoke", "cn0", "--again"), "revoked already")
 
-        self.key("add", "cn0")  # a rotation that was under way is given up
-        _, old_node_keys = self.keys()
-        self.assertEqual(self.key("fence", "cn0", early), self.nodes)
-        signing, node_keys = self.keys()
-        self.assertEqual([key.get("starts_after") for key in signing], [None, early])
-        self.assertEqual([key in old_node_keys for key in node_keys], [False])
-        self.assert_fails(run("toruscast", "key", "switch", self.inventory, "cn0"), "`add` one first")
+        # The site's folder still names the revoked keys, and no later change brings them back.
+        self.edit("shape =", "max_state_keys = 9\nshape =")
+        self.assertNotIn("key ", self.sign())
 
-        self.assert_fails(self.fence("cn0", late), "--move")
-        self.assertIn(b"roll cn[1-3,6] first", self.fence("cn0", late, "--move").stderr)
-        self.assertEqual(self.keys(), ([signing[0], signing[1] | {"starts_after": late}], node_keys))
-
-        self.assert_fails(self.fence("cn0", early, "--again"), "earlier fence")
-        self.key("fence", "cn0", later, "--again")
-        self.assert_fails(self.fence("cn0", early, "--move"), "earlier fence")
-        self.key("add", "cn0", "--signing")  # ordinary rotations still work
-        self.assertEqual([key.get("starts_after") for key in self.keys()[0]], [None, late, later, None])
+    def test_a_stopped_cluster_needs_its_fence_which_never_falls(self):
+        early, late = (f"{index}:" + "ab" * 32 for index in (5, 7))
+        self.assert_fails(self.try_to_install("7"), "INDEX:DIGEST")
+        self.assert_fails(run("toruscast", "init", self.inventory, "--stopped", "--revoke", "cn0"), "--fence")
+        self.install_revocation(late)
+        files = self.files()
+        self.assertEqual(self.try_to_install(late, "--successor").returncode, 0)
+        self.assert_fails(self.try_to_install(early, "--successor"), "--again")
+        self.assert_fails(self.try_to_install(early, "--again"), "below an earlier one")
+        self.assertEqual(self.files(), files)
 
 
-class Revocation(SiteTest):
+class Revocation(KeysTest):
     NODES = 27
     INVENTORY = """
 cluster = "halvard"
@@ -84,10 +86,8 @@ topics = ["launch"]
         super().setUp()
         self.controller, *self.rest = self.nodes
         self.acceptors = [self.nodes[n] for n in (1, 2, 3, 6, 9, 18)]
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
-            start_rogue(node) if node is self.controller else node.start()
+        self.boot(self.rest)
+        start_rogue(self.controller)
         self.traffic = Traffic(self.nodes[13])
         self.addCleanup(self.traffic.finish)
         self.controller.wait_ready()
@@ -111,28 +111,22 @@ topics = ["launch"]
         self.wait_all_have(seq + 1)
         self.assert_fails(self.nodes[26].try_command("get", "routes", "table"), "lacks part")
 
-    def highest_entry(self):
-        """The highest that more than two nodes name, so that no liar chooses it."""
-        counts = collections.Counter(node.command("last-entry", "--source", 0).decode().strip()
-                                     for node in self.rest)
-        return max((entry for entry, count in counts.items() if count > 2),
-                   key=lambda entry: int(entry.split(":")[0]))
+    def revoke(self, *options):
+        self.sign_and_push(self.nodes[13], "--revoke", "cn0", "--unused-seqs", 0, *options, nodes=self.rest)
+        self.assert_all_stop_at_the_fence(self.rest)
 
-    def roll(self, nodes):
-        for node in nodes:
-            self.push(node)
-            node.stop(signal.SIGTERM)
-            node.start()
-            links = 5 if node in self.acceptors else 6
-            wait_status(node, lambda status: links_up(status) == links, "it is linked")
-            node.wait_delivered(*self.traffic.flows())
+    def assert_all_stop_at_the_fence(self, nodes):
+        fences = {wait_status(node, lambda status: status["kept"][0].get("fence") == stream(status)["last_entry"],
+                              "its last entry is the fence")["kept"][0]["fence"] for node in nodes}
+        self.assertEqual(len(fences), 1)
+        return fences.pop()
 
     def finish_and_expect_a_clean_controller(self):
-        self.roll(node for node in self.rest if node not in self.acceptors)
+        if self.controller_in_manifest(self.nodes[13])["state"] == "revoked":
+            self.make_successor()
+            self.sign_and_push(self.nodes[13], nodes=self.rest)
         self.assertEqual([node for node in self.rest if node.status()["state"] == "forked"], [])
         before = [line for line in self.nodes[26].dump() if line["source"] == 0]
-        self.edit('host = "cn0"', NO_GAP)  # as the runbook allows, since every node has answered
-        self.change("init", self.inventory)
         self.controller.reap()
         shutil.rmtree(self.controller.folder)
         self.push(self.controller)
@@ -163,7 +157,8 @@ topics = ["launch"]
         for node in self.nodes:
             node.wait_delivered(0, seq + 3)
             node.wait_delivered(*max(sent))
-            self.assertEqual(sorted((line["source"], line["seq"], line["sha256"]) for line in node.dump()), wanted)
+            self.assertEqual(sorted((line["source"], line["seq"], line["sha256"]) for line in node.dump()
+                                    if line["topic"] != "toruscast.manifest"), wanted)
             wait_status(node, lambda status: status["state"] == "ready" and links_up(status) == 6, "it is well")
             self.assertEqual(node.command("get", "routes", "table"), b"clean")
             self.assertEqual(node.command("get", "policy", "k"), b"deny")
@@ -181,14 +176,42 @@ topics = ["launch"]
                        "the planted entry is on its disk")
             self.assertIn(b"generation 65535", node.try_command("check").stdout)
 
-        # The attacker's machine stays on, and loses each link as that neighbour is rolled.
-        self.assertEqual(self.key("fence", "cn0", self.highest_entry()), self.nodes)
-        self.roll(self.acceptors)
+        self.make_successor()
+        self.revoke("--successor")
         wait_status(self.controller, lambda status: links_up(status) == 0, "the attacker is locked out")
         self.finish_and_expect_a_clean_controller()
 
-    def test_a_fence_that_is_too_low_is_reported_and_can_be_moved(self):
-        too_low = self.highest_entry()
+    def test_an_attacker_that_goes_on_publishing_is_stopped_at_one_entry(self):
+        done = threading.Event()
+
+        def flood():
+            lines = message_line(b"x" * 2000, topic="routes", key="forged") * 200
+            while not done.is_set():
+                self.controller.try_command("publish", "--jsonl", "--timeout", "1", input=lines)
+
+        attacker = threading.Thread(target=flood)
+        attacker.start()
+        self.addCleanup(attacker.join)
+        self.addCleanup(done.set)
+        self.wait_all_have(200)
+        self.revoke()
+        done.set()
+        self.controller.stop()
+        attacker.join()
+        self.finish_and_expect_a_clean_controller()
+
+    def test_the_sentinels_finish_it_if_the_carrier_dies_between_its_steps(self):
+        carrier, others = self.nodes[13], [node for node in self.rest if node is not self.nodes[13]]
+        change = manifests.sign(self, options=["--revoke", "cn0", "--unused-seqs", 0])
+        self.spawn("config", "push", change, "--socket", carrier.socket, stderr=subprocess.DEVNULL)
+        wait_until(lambda: manifests.manifest_version(self.nodes[26]) >= 2, "the first step is adopted")
+        carrier.stop()
+        self.assert_all_stop_at_the_fence(others)
+        carrier.start()
+        carrier.wait_ready()
+        self.finish_and_expect_a_clean_controller()
+
+    def test_one_that_has_jammed_its_stream_and_is_switched_off(self):
         self.poison()
         self.attack("jam")
         for node in self.acceptors:
@@ -197,35 +220,24 @@ topics = ["launch"]
             self.assertNotIn("not its own", [line["topic"] for line in node.dump()])
         self.controller.stop()
 
-        self.key("fence", "cn0", too_low)
-        witness = self.acceptors[0]
-        self.roll([witness])
-        check = witness.try_command("check")
-        self.assertEqual((check.returncode, b"forked" in check.stdout), (2, True), check)
-
-        highest = self.highest_entry()
+        self.revoke()
+        witness, highest = self.acceptors[0], self.assert_all_stop_at_the_fence(self.rest)
         witness.stop()
         for source, entry in [(0, highest), (5, NOTHING)]:
             self.assertEqual(succeed("toruscast", "last-entry", "--source", source, "--data", witness.data),
                              entry.encode() + b"\n")
         witness.start()
         self.assert_fails(witness.try_command("last-entry", "--source", 5), "no source 5")
-
-        self.key("fence", "cn0", highest, "--move")
-        self.roll(self.acceptors)
         self.finish_and_expect_a_clean_controller()
 
 
-class LostNodeKey(SiteTest):
+class LostNodeKey(KeysTest):
     NODES = Revocation.NODES
     INVENTORY = Revocation.INVENTORY.replace('\ntopics = [', '\ntopics = ["launch", ', 1)
 
     def test_what_it_acknowledged_is_recovered_with_the_public_key_alone(self):
         controller, acceptors = self.nodes[0], [self.nodes[n] for n in (1, 2, 3, 6, 9, 18)]
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
-            node.start()
+        self.boot()
         for node in self.nodes:
             node.wait_ready()
         stop([node for node in self.nodes if node not in (controller, *acceptors[:4])])
@@ -237,20 +249,11 @@ class LostNodeKey(SiteTest):
         stolen = (controller.folder / "node.key").read_text()
         wipe(controller)
         wipe(acceptors[0])
-        for step in ("add", "switch", "revoke"):
-            self.key(step, "cn0")
-        for node in self.nodes:
+        (self.dir / "site/hosts/cn0/node.key").unlink()
+        self.make_keys(self.dir / "site/hosts/cn0", "node")
+        for node in self.change("init", self.inventory, "--stopped"):
             self.push(node)
-            node.start()
-        wait_status(acceptors[5], lambda status: "former_node_keys" in status["reason"], "it names the way out")
-
-        former = tomllib.loads((self.dir / "site/keys/cn0.toml").read_text())["former_node"]
-        self.edit('host = "cn0"', f'host = "cn0"\nformer_node_keys = {json.dumps(former)}')
-        self.assertEqual(self.change("init", self.inventory), [controller, *acceptors])
-        controller.stop(signal.SIGTERM)
-        for node in acceptors:
-            node.stop(signal.SIGTERM)
-            self.push(node)
+        for node in self.nodes[1:]:
             node.start()
 
         (controller.folder / "node.key").write_text(stolen)
@@ -270,12 +273,9 @@ class LostNodeKey(SiteTest):
                              [hashlib.sha256(data).hexdigest() for data in (b"acknowledged", b"next")])
 
 
-class StolenNodeKey(SiteTest):
-    def test_the_roll_beside_the_stopped_node_comes_to_an_end(self):
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
-            node.start()
+class StolenNodeKey(KeysTest):
+    def test_it_is_replaced_while_the_node_is_stopped(self):
+        self.boot()
         self.nodes[0].wait_ready()
         self.nodes[0].publish(b"before")
         victim, neighbours = self.nodes[1], [self.nodes[n] for n in (0, 2, 4, 7)]
@@ -284,28 +284,24 @@ class StolenNodeKey(SiteTest):
             node.wait_ready()
         victim.stop()
 
-        named = {node for step in ("add", "switch", "revoke", "finish") for node in self.key(step, "cn1")}
-        for node in (node for node in self.nodes if node in named - {victim}):
-            self.push(node)
-            node.stop(signal.SIGTERM)
-            node.start()
+        self.make_keys(victim.folder, "node")
+        rest = [node for node in self.nodes if node is not victim]
+        self.sign_and_push(self.nodes[0], nodes=rest)
+        for node in rest:
             links = 3 if node in neighbours else 4
-            wait_status(node, lambda status: links_up(status) == links and status["state"] == "ready", "it is back")
-        self.push(victim)
+            wait_status(node, lambda status: links_up(status) == links and status["state"] == "ready", "it is well")
         victim.start()
         wait_status(victim, lambda status: links_up(status) == 4 and status["state"] == "ready", "it is back")
         victim.wait_delivered(0, self.nodes[0].publish(b"after")["seq"])
 
 
-class AfterAnEnd(SiteTest):
+class AfterAnEnd(KeysTest):
     """The controller has ended epoch 1, and is revoked at that end."""
 
     def setUp(self):
         super().setUp()
         self.controller, self.node = self.nodes[0], self.nodes[4]
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
+        self.boot([])
         self.receipt = self.run_until_the_end()
         self.end = succeed("toruscast", "last-entry", "--source", 0, "--data", self.node.data).decode().strip()
         wipe(self.controller)
@@ -338,7 +334,7 @@ class AfterAnEnd(SiteTest):
 
     def test_a_successor_that_could_run_in_that_epoch_needs_a_receipt_of_its_own(self):
         site, copy = self.inventory.parent, self.dir / "copy"
-        self.key("fence", "cn0", self.end)
+        self.install_revocation(self.end)
         copy_folder(site, copy)
         self.renumber(self.receipt)
         self.push(self.node)
@@ -351,14 +347,14 @@ class AfterAnEnd(SiteTest):
 
     def test_a_successor_whose_keys_are_of_the_next_epoch_keeps_that_receipt(self):
         self.renumber(self.receipt)
-        self.key("fence", "cn0", self.end)
+        self.install_revocation(self.end)
         self.start_all()
         wait_until(lambda: b"from before its revocation" in self.controller.command("status"), "it says why")
         self.controller.command("force-recovery", "--accept-risk")
         self.assert_goes_on_with(100_002)
 
 
-class PastTheFence(SiteTest):
+class PastTheFence(KeysTest):
     """Node 4 has delivered seqs 2 to 4 of the attacker, and no other node has. An accomplice can bring that
     about. Here the others are put back on copies of their disks."""
 
@@ -368,9 +364,7 @@ class PastTheFence(SiteTest):
         self.change("init", self.inventory)
         self.controller, self.forked = self.nodes[0], self.nodes[4]
         self.rest = [node for node in self.nodes if node is not self.forked]
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
+        self.boot([])
         self.run_until_all_have([b"good"])
         self.fence = succeed("toruscast", "last-entry", "--source", 0, "--data", self.forked.data).decode().strip()
         for node in self.rest:
@@ -390,10 +384,7 @@ class PastTheFence(SiteTest):
             node.stop(signal.SIGTERM)
 
     def revoke(self, without=None, leave_a_gap=True):
-        self.key("fence", "cn0", self.fence)
-        if not leave_a_gap:
-            self.edit('host = "cn0"', NO_GAP)
-            self.change("init", self.inventory)
+        self.install_revocation(self.fence, *([] if leave_a_gap else ["--unused-seqs", 0]))
         wipe(self.controller)
         for node in self.nodes:
             if node is not without:
@@ -416,6 +407,8 @@ class PastTheFence(SiteTest):
         self.assert_wait_leaves_it_out()
         self.give_the_fence_late()
         wait_status(self.forked, lambda status: status["state"] == "forked", "it says so")
+        check = self.forked.try_command("check")
+        self.assertEqual((check.returncode, b"forked" in check.stdout), (2, True), check)
         self.assert_wait_leaves_it_out()
 
     def test_it_stays_forked_when_retention_has_passed_it(self):
@@ -430,8 +423,8 @@ class PastTheFence(SiteTest):
         self.assertEqual((self.forked.status()["state"], self.forked.delivered(0)), ("forked", 4))
 
     def test_a_second_revocation_at_the_same_entry_leaves_out_the_first_successors_seqs_too(self):
-        self.key("fence", "cn0", self.fence)
-        self.key("fence", "cn0", self.fence, "--again")
+        self.install_revocation(self.fence)
+        self.install_revocation(self.fence, "--again")
         wipe(self.controller)
         for node in self.nodes:
             self.push(node)

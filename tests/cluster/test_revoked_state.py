@@ -4,22 +4,23 @@ import signal
 import subprocess
 import unittest
 
-from faults import read_config, start, stop, wipe, write_config
-from harness import run, succeed, wait_until
-from test_site import INVENTORY, SiteTest
+import manifests
+from faults import wipe
+from harness import succeed, wait_until
+from rekeying import KeysTest
+from test_site import INVENTORY
 
 
-class RevokedState(SiteTest):
-    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n'
+class RevokedState(KeysTest):
+    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\n'
 
     def setUp(self):
         super().setUp()
         self.controller, *self.rest = self.nodes
         self.node = self.nodes[8]
-        for node in self.nodes:
-            self.push(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
-        start(self.nodes)
+        self.carrier = self.nodes[5]
+        self.boot()
+        self.carrier.wait_ready()
         self.controller.wait_ready()
         for key, data in [("untouched", b"good"), ("replaced", b"good"), ("replaced", b"evil")]:
             self.controller.publish(data, topic="policy", key=key)
@@ -35,15 +36,11 @@ class RevokedState(SiteTest):
     def revoke(self, *options):
         if not self.fence:
             self.switch_the_attacker_off()
-        done = run("toruscast", "key", "fence", self.inventory, "cn0", self.fence, *options)
-        self.assertEqual(done.returncode, 0, done)
-        stop(self.rest, signal.SIGTERM)
-        for node in self.nodes:
-            self.push(node)
-        start(self.rest)
+        self.make_successor()
+        self.sign_and_push(self.carrier, "--revoke", "cn0", "--successor", *options, nodes=self.rest)
         for node in self.rest:
             node.wait_ready()
-        return done.stderr.decode()
+            self.assertEqual(node.status()["kept"][0]["fence"], self.fence)
 
     def ask(self, node, until):
         return node.try_command("good-state", "--source", 0, "--until", until, self.fence)
@@ -54,6 +51,7 @@ class RevokedState(SiteTest):
         return done.stdout.decode().strip()
 
     def start_successor(self):
+        self.push(self.controller)
         self.controller.start()
         self.controller.wait_ready()
         self.node.wait_delivered(0, self.controller.publish(b"clean", topic="policy", key="new")["seq"])
@@ -73,7 +71,8 @@ class RevokedState(SiteTest):
         return output, errors
 
     def test_none_of_it_is_handed_over_and_every_command_says_why(self):
-        self.assertIn("--good-state-until", self.revoke())
+        self.revoke()
+        self.assert_fails(self.node.try_command("get", "policy", "untouched"), "--good-state-until")
         for key in ("untouched", "replaced", "absent"):
             done = self.node.try_command("get", "policy", key, "--json")
             self.assert_fails(done, "source 0 was revoked")
@@ -122,15 +121,13 @@ class RevokedState(SiteTest):
         self.switch_the_attacker_off()
         self.assert_fails(self.ask(unsure, 2), "rests on what source 0 stamped at seq 3")
 
-        def fence(entry, *options):
-            return run("toruscast", "key", "fence", self.inventory, "cn0", entry, *options)
-
         receipt = self.receipt(self.node, 2)
         later = "9" + self.fence
         for entry, word in [(self.fence, 2), (self.fence, "3" + receipt[1:]), (later, receipt)]:
-            self.assert_fails(fence(entry, "--good-state-until", word), "may have stamped an older table")
-        self.revoke("--good-state-until", receipt)
-        self.assert_fails(fence(later, "--move"), "checked at the old fence")
+            self.assert_fails(self.try_to_install(entry, "--good-state-until", word), "may have stamped an older table")
+        self.install_revocation(self.fence, "--good-state-until", receipt)
+        self.restart_with_new_files(self.rest)
+        self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
 
         self.start_successor()
         self.assertEqual(self.receipt(self.node, 2), receipt)
@@ -144,7 +141,7 @@ class RevokedState(SiteTest):
             node.wait_delivered(0, 5)
         self.switch_the_attacker_off()
         self.assert_fails(self.ask(self.node, 3), "stamped at seq 4")
-        self.revoke("--good-state-until", self.receipt(self.node, 4))
+        self.revoke("--good-state-until", 4)
         self.start_successor()
         listing = self.node.try_command("list", "policy")
         self.assertEqual(listing.stdout, b"new\nuntouched\n", listing)
@@ -153,10 +150,21 @@ class RevokedState(SiteTest):
         self.controller.command("delete", "policy", "invented")
         self.assertEqual(self.node.command("get", "policy", "--prefix", ""), b"new\nclean\nuntouched\ngood\n")
 
+    def test_the_sentinels_keep_no_state_that_rests_on_a_stamp_after_the_good_seq(self):
+        self.controller.command("delete", "policy", "replaced")
+        for node in self.nodes:
+            node.wait_delivered(0, 4)
+        self.revoke("--good-state-until", 3)
+        self.assert_fails(self.node.try_command("get", "policy", "untouched"), "source 0 was revoked, so")
+
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
-        self.revoke("--move", "--good-state-until", self.receipt(self.node, 2))
-        self.assertNotIn("--good-state-until", self.revoke("--move"))
+        later = ["--state-of", "cn0", "--good-state-until"]
+        self.assert_fails(self.try_to_sign(*later, self.receipt(self.node, 2)), "--base")
+        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
+        self.assert_fails(self.try_to_sign(*later, 2, "--base", self.dir / "base"), "may have stamped an older table")
+        self.sign_and_push(self.carrier, *later, self.receipt(self.node, 2), "--base", self.dir / "base",
+                           nodes=self.rest)
         self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
         self.assert_fails(self.node.try_command("get", "policy", "replaced"), "trusted only up to seq 2")
 
