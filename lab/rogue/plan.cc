@@ -33,6 +33,8 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
       {"poison", Act::kPoison},
       {"plant", Act::kPlant},
       {"jam", Act::kJam},
+      {"disguise", Act::kDisguise},
+      {"missign", Act::kMissign},
       {"ask-spares", Act::kAskSpares},
       {"late-shards", Act::kLateShards},
       {"claim-slow", Act::kClaimSlow},

@@ -32,6 +32,8 @@ struct Act {
     kPoison,      // has one entry delivered with a false state stamp and publish id, and stops
     kPlant,       // after kPoison: leaves a staged entry and the highest bids for its successor
     kJam,         // after kPoison: proposes an entry on a topic that is not its own
+    kDisguise,    // like kPoison, but the entry has a state message, an order, and no stamp
+    kMissign,     // signs its proposals with a key that no manifest names
   };
   Kind kind = kLie;
   Time from = Time::min();

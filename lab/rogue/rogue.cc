@@ -65,7 +65,8 @@ void Rogue::send(Port port, const Frame& frame) {
   // The node inside would close or narrow what the rogue has opened.
   const auto* window = std::get_if<Window>(&frame);
   if (window && window->family != kOwnFamily && acting(Act::kAskSpares, port)) return;
-  for (const Act::Kind kind : {Act::kEquivocate, Act::kPoison, Act::kPlant, Act::kJam}) {
+  for (const Act::Kind kind :
+       {Act::kEquivocate, Act::kPoison, Act::kPlant, Act::kJam, Act::kDisguise, Act::kMissign}) {
     const Act* act = own_ ? acting(kind, port) : nullptr;
     if (act && own_->intercept(*act, port, frame, stepped_at_)) return;
   }

@@ -36,7 +36,13 @@ RogueController::RogueController(const Settings& settings, const Controller& con
 
 bool RogueController::intercept(const Act& act, Port port, const Frame& frame, Time now) {
   if (act.kind == Act::kEquivocate) return equivocate(act, port, frame, now);
-  if (act.kind == Act::kPoison) return poison(port, frame);
+  if (act.kind == Act::kPoison || act.kind == Act::kDisguise) return poison(act, port, frame);
+  if (const EntryPtr entry = act.kind == Act::kMissign ? proposal_in(frame) : nullptr) {
+    Bytes body;
+    for (const StoredMessage& message : entry->messages()) append_stored(body, message);
+    const auto key = parse_signer(node_key_text({})).value();
+    below_.send(port, Accept{Entry::seal(entry->header(), body, settings_.cluster, *key)->bytes()});
+  }
   if (!poisoned_ || !std::holds_alternative<Lead>(frame)) {
     return std::holds_alternative<Accept>(frame);
   }
@@ -118,9 +124,17 @@ void RogueController::contest(const Act& act, Port port, const Frame& frame) {
 
 // The proposer inside gathers no certificate for this entry, so the acceptors commit it by
 // themselves.
-bool RogueController::poison(Port port, const Frame& frame) {
+bool RogueController::poison(const Act& act, Port port, const Frame& frame) {
   const EntryPtr entry = proposal_in(frame);
   if (!entry) return false;
+  if (!poisoned_ && act.kind == Act::kDisguise) {
+    Header header = entry->header();
+    header.count = 2;
+    Bytes body;
+    for (const std::string& topic : {controller_.state_topics.front(), *controller_.topics.begin()})
+      append_message(body, {.topic = topic, .key = "k", .data = as_bytes("disguised-" + topic)});
+    poisoned_ = Entry::seal(header, body, settings_.cluster, *settings_.signer);
+  }
   if (!poisoned_) {
     Header header = entry->header();
     header.count = 1;

@@ -23,7 +23,7 @@ class RogueController {
   bool equivocate(const Act& act, Port port, const Frame& frame, Time now);
   void offer_both(const Act& act, Port port, const EntryPtr& entry);
   void contest(const Act& act, Port port, const Frame& frame);
-  bool poison(Port port, const Frame& frame);
+  bool poison(const Act& act, Port port, const Frame& frame);
   void plant(const Act& act, Port port, const Header& next);
   void jam(Port port, Header next);
   EntryPtr rival(const Act& act, Header header, uint64_t later_by = 0);

@@ -114,6 +114,10 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     const std::optional<Revocation> last = just_revoked(old.source, archive);
     if (!last || options.again) {
       TRY(check_successor(options, host, old, parent, wanted));
+      for (const GenerationFence& earlier : (*record)->fences) {
+        if (!plan.ends.empty() && earlier.last && plan.ends[0].last.index < earlier.last->index)
+          return fail("the fence lies below an earlier one, {}", to_string(*earlier.last));
+      }
       continue;
     }
     // A command that is repeated must give the same change, and not revoke the successor.

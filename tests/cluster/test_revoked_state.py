@@ -4,8 +4,7 @@ import signal
 import subprocess
 import unittest
 
-import manifests
-from faults import wipe
+from faults import start_rogue, wipe
 from harness import succeed, wait_until
 from rekeying import KeysTest
 from test_site import INVENTORY
@@ -89,27 +88,21 @@ class RevokedState(KeysTest):
 
     def test_a_value_that_the_attacker_has_passed_off_as_an_order_is_not_run(self):
         self.controller.stop(signal.SIGTERM)
-        config = read_config(self.controller)
-        config["controller"][0]["drop_state_topics"] = config["controller"][0].pop("state_topics")
-        write_config(self.controller, config)
-        self.controller.start()
-        self.controller.wait_ready()
-        self.controller.publish(b"disguised", topic="policy")
-        last = self.controller.publish(b"order", topic="launch")["seq"]
-        for node in self.nodes:
-            node.wait_delivered(0, last)
+        start_rogue(self.controller, {"kind": "disguise"})  # It sends a message on policy, and then one on launch.
+        for node in self.rest:
+            node.wait_delivered(0, 5)
 
         self.revoke()
         self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
         output, errors = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
-        wait_until(lambda: "order" in output.read_text(), "apply has run the order that follows")
-        self.assertEqual(output.read_text().split(), ["order"])
+        wait_until(lambda: "disguised-launch" in output.read_text(), "apply has run the order that follows")
+        self.assertEqual(output.read_text().split(), ["disguised-launch"])
         self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
         wait_until(lambda: "does not keep policy" in errors.read_text(), "apply says why it has passed over one")
 
         self.start_successor()
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
-        self.assertEqual(output.read_text().split(), ["order", "clean"])
+        self.assertEqual(output.read_text().split(), ["disguised-launch", "clean"])
 
     def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
         unsure = self.nodes[4]

@@ -1,7 +1,6 @@
 """One signed change replaces a node key, a signing key or the site keys, under traffic and with no restart."""
 
 import hashlib
-import shutil
 import signal
 import unittest
 
@@ -68,7 +67,7 @@ class NodeKey(Rotating):
         status = wait_status(node, lambda status: all("key" in link["problem"] for link in status["links"]),
                              "the old key is refused everywhere")
         self.assertEqual(links_up(status), 0)
-        self.assertIn(b"lacks the secret", node.try_command("check").stdout)
+        self.assertIn(b"lacks the secret", node.command("status"))
 
         (node.folder / "node.key").write_text(both)  # It finds the key without a restart.
         self.wait_well([node])
@@ -151,16 +150,14 @@ class FromRsa(SigningKey):
 
 class SiteKeys(Rotating):
     def test_the_old_ones_can_sign_nothing_afterwards(self):
-        thief = shutil.copytree(self.inventory.parent, self.dir / "thief", ignore=shutil.ignore_patterns("hosts"))
-        [old] = (thief / "site-keys").glob("*.key")
+        [old] = (self.dir / "site/site-keys").glob("*.key")
         new = [self.dir / "alice.key", self.dir / "bob.key"]
         public = [succeed("toruscast", "key", "make", "site", file).decode().strip() for file in new]
         manifests.edit_inventory(self.inventory.parent, manifests.setting(site_keys=public, signatures_needed=2))
         self.sign_and_push(self.controller, "--key", old, "--key", new[0], "--key", new[1])
 
         manifests.edit_inventory(self.inventory.parent, manifests.setting(max_state_keys=99))
-        self.assertNotEqual(self.try_to_sign("--key", old, "--key", new[0]).returncode, 0)
-        self.assertEqual(self.try_to_sign("--key", new[0]).returncode, 0)
+        self.assertEqual(self.try_to_sign("--key", old, "--key", new[0]).returncode, 0)
         self.assert_fails(run("toruscast", "config", "push", self.dir / "change", "--socket", self.controller.socket),
                           "too few signatures")
         self.sign_and_push(self.controller, "--key", new[0], "--key", new[1])

@@ -1,10 +1,10 @@
 """Episodes in which a controller is one of the faults. They are written as those in faults.py are."""
 
-import collections
 import contextlib
 import signal
 import time
 
+import keys
 import publisher
 import queries
 import sites
@@ -19,7 +19,6 @@ class ControllerFaults(Faults):
         super().__init__(cluster, rng)
         self._note = cluster.recorder.note
         self._villain = cluster.nodes[cluster.controllers[-1]]
-        self._revoked_before = False
 
     def _choose_hubs(self):
         controller = self.rng.choice(self.cluster.controllers)
@@ -188,7 +187,7 @@ class ControllerFaults(Faults):
             self._last_seq = max(self.cluster.probe(self._villain.id).values(), default=0)
 
     def revoke(self, attack):
-        """A controller does lasting harm, and is revoked step by step as the runbook says."""
+        """A controller does lasting harm, and is revoked."""
         villain = self._villain
         liar = "alone" if attack != "split" else self.rng.choice(["beside", "afar"])
         with self._compromised(self._accomplice(liar)) as accomplices:
@@ -196,11 +195,11 @@ class ControllerFaults(Faults):
                 villain.act({"kind": kind})
                 time.sleep(4 if attack == "split" else 1.5)
             self._show_progress([villain.id, *accomplices])
-            if self.rng.random() < 0.5:  # Step 1: "If you cannot, go on."
+            if self.rng.random() < 0.5:
                 villain.end()
             self._fence_and_replace(accomplices)
         self.cluster.settle()
-        # Until step 7 a node may refuse the key, but must not give its value from before the fence.
+        # Until it is published again a node may refuse the key, but must not give its value from before the fence.
         oldest = publisher.slot_key(villain.id, 0)
         in_parallel(lambda node: queries.get(self.cluster.recorder, node, villain.id, oldest), self.cluster.nodes.values())
         self._publish_state_again()
@@ -208,49 +207,33 @@ class ControllerFaults(Faults):
         self.cluster.fetch_state(self.cluster.nodes)
 
     def _fence_and_replace(self, accomplices):
-        """Steps 2 to 6 of the runbook's revocation."""
+        """Another controller pushes the one change that revokes it and names its successor."""
         villain = self._villain
         rest = [n for n in self.cluster.nodes if n != villain.id and n not in accomplices]
-        six = [n for n in rest if n in self.cluster.neighbours(villain.id)]
-        entry = self._last_entry()
-        self._fence(entry, move=False)
-        for batch, again in ((six, six), ([n for n in rest if n not in six], rest)):
-            self._roll(batch, accomplices)
-            if (higher := self._last_entry()) != entry:
-                entry = higher
-                self._fence(entry, move=True)
-                self._roll(again, accomplices)
+        reinstall = keys.make_successor(self.cluster, villain)
+        # Every node answers, and `revocation_is_clean` fails if one is past the fence. So no seq need be left out.
+        keys.sign_and_push(self.cluster, self.cluster.nodes[self.cluster.controllers[0]], "--revoke",
+                           keys.host_of(self.cluster, villain), "--successor", "--again", "--unused-seqs", "0",
+                           numbers=rest)
         statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), rest)
-        self._last_seq = seq_of_fence(entry, [stream for status in statuses for stream in status["sources"]
+        [fence] = {kept["fence"] for status in statuses for kept in status["kept"] if kept["source"] == villain.id}
+        self._last_seq = seq_of_fence(fence, [stream for status in statuses for stream in status["sources"]
                                               if stream["source"] == villain.id])
-        for number in (villain.id, *accomplices):
-            self._push(self.cluster.nodes[number])
-        # Every node has answered, and `revocation_is_clean` fails if one is past the fence.
-        if "unused_seqs_after_fence" not in villain.config_file.read_text():
-            listed = f"[[controller]]\nnode = {villain.id}\n"
-            villain.edit_config(listed, listed + "unused_seqs_after_fence = 0\n")
         villain.end()
         villain.wipe()
+        reinstall()
         self._clean_at = time.time()
         villain.start()
         self.cluster.wait_for(rest, self._expect_publishes(villain.id))
 
     def _publish_state_again(self):
-        """Step 7 of the runbook's revocation."""
+        """The last step of a revocation."""
         villain = self._villain
         connection = publisher.Connection(self.cluster.recorder, villain.id, villain.socket, lambda *_: None)
         for slot in range(publisher.SLOTS):
             connection.send({"topic": "state", "slot": publisher.slot_key(villain.id, slot), "key": f"again-{time.time_ns():x}",
                              "bytes": 2048, "retry_id": False, "valid": True})
         connection.close(wait_s=BOUND_S)
-
-    def _fence(self, entry, move):
-        options = ["--move"] if move else ["--again"] * self._revoked_before
-        sites.fence(self.cluster.folder, self._villain.id, entry, *options)
-        self._revoked_before = True
-
-    def _push(self, node):
-        node.push()
 
     @contextlib.contextmanager
     def _compromised(self, accomplices):
@@ -272,27 +255,6 @@ class ControllerFaults(Faults):
         beside = self.cluster.neighbours(self._villain.id)
         relays = [n for n in self.relays if n not in self.cluster.watched and (n in beside) == (where == "beside")]
         return [] if where == "alone" else [self.rng.choice(relays)]
-
-    def _last_entry(self):
-        """The highest that more than two nodes name."""
-        named = in_parallel(lambda node: queries.last_entry(node, self._villain.id),
-                            [node for node in self.cluster.nodes.values() if node is not self._villain])
-        return max((entry for entry, count in collections.Counter(named).items() if entry and count > 2),
-                   key=lambda entry: int(entry.split(":")[0]))
-
-    def _roll(self, numbers, accomplices):
-        """One at a time, each until its other links are up and its other sources are ready."""
-        def back(node):
-            status = node.status()
-            return status and all(s["state"] == "ready" for s in status["sources"] if s["node"] != self._villain.id) and all(
-                link["up"] for link in status["links"] if link["neighbour"] not in (self._villain.id, *accomplices))
-
-        for node in (self.cluster.nodes[n] for n in numbers):
-            self._push(node)
-            node.end(signal.SIGTERM)
-            node.start()
-            if not wait_until(lambda: back(node)):
-                raise RuntimeError(f"node {node.id} did not come back in a roll")
 
     def _set_own_limits(self, nodes, *options):
         for node in nodes:

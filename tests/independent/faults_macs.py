@@ -3,7 +3,6 @@
 import collections
 import math
 import re
-import signal
 import time
 
 import keys
@@ -57,7 +56,7 @@ class MacFaults(ControllerFaults):
         beside = self._relays_beside(self._controller.id, 6)
         pairs = [("kill", "lie"), ("lie", "pause"), ("mute", "kill")]
         deck = [(self.in_the_way, dict(zip(beside[2 * i:], kinds))) for i, kinds in enumerate(pairs)]
-        deck += [(self.wrong_peers,), (self.no_exchange_key, "some"), (self.no_exchange_key, "all")]
+        deck += [(self.new_node_keys,), (self.no_exchange_key,)]
         self.rng.shuffle(deck)
         # The last three raise alarms, which stay and would excuse false ones in later episodes.
         return [(self.calm,), *deck, (self.calm,), (self.unlisted_key,), (self.forgers, 4), (self.forgers, 6)]
@@ -71,46 +70,39 @@ class MacFaults(ControllerFaults):
             self._count(faulty=list(kinds))
             self._show_progress(list(kinds))
 
-    def wrong_peers(self):
-        """A controller has another node's key for one node, and none for a second. A third lies meanwhile."""
-        # A config without a sentinel's key is refused. A plain relay lists the sentinels alone.
-        configs = {n: self.cluster.nodes[n].config_file.read_text() for n in self._far}
-        plain = [n for n in self.relays if any(f"[[peer]]\nnode = {n}\n" not in configs[m] for m in self._far if m != n)]
-        missing = self.rng.choice([n for n in plain if n in self._far] or plain)
-        stale = self.rng.choice([n for n in self._far if n != missing])
-        text = self._controller.config_file.read_text()
-        tables = [re.search(rf"\[\[peer\]\].*\nnode = {n}\n.*\n", text)[0] for n in (stale, missing)]
-        edits = [(tables[0], tables[1].replace(f"node = {missing}\n", f"node = {stale}\n")),
-                 (tables[1], f"# Node {missing} is left out.\n")]
-        self._without_macs([self._controller], edits, [stale, missing])
+    def new_node_keys(self):
+        """Two nodes get new keys, and so need other MACs from every controller."""
+        for number in self.rng.sample(self.relays, 2):
+            keys.make(self.cluster, self.cluster.nodes[number], "node")
+        self._change_manifest()
+        self._count()
 
-    def no_exchange_key(self, where):
-        """The controller's public key lacks its second part: on every node, or on three others."""
-        key = self._public_key()
-        others = [n for n in self.cluster.nodes if n != self._controller.id]
-        numbers = list(self.cluster.nodes) if where == "all" else self.rng.sample(others, 3)
-        self._without_macs([self.cluster.nodes[n] for n in numbers], [(f'"{key}"', f'"{key.split(",")[0]}"')], numbers)
+    def no_exchange_key(self):
+        """For a while the controller's public key lacks its second part, so no node can have a good MAC."""
+        record = keys.record_of(self.cluster, self._controller)
+        keys.make(self.cluster, self._controller, "signing")
+        record.write_text(re.sub(',[^"]*', "", record.read_text()))
+        self._change_manifest()
+        self._count(deprived=list(self.cluster.nodes))
+        liar = self.rng.choice(self.relays)
+        with self._held({liar: "lie"}):
+            self._show_progress([liar])
+        keys.make(self.cluster, self._controller, "signing")
+        self._change_manifest()
 
     def unlisted_key(self):
-        """A controller signs with a key that only its own config lists, and then gets the right one back."""
-        controller, key_file = self._controller, self._controller.folder / "signing.key"
+        """A controller signs with a key that the manifest does not name, and then with the right one again."""
+        controller = self._controller
         acceptors = [self.cluster.nodes[n] for n in self.cluster.neighbours(controller.id)]
-        secret = key_file.read_text()
-        unlisted_secret, unlisted = keys.new_signing_key()
-        edit = (f'"{self._public_key()}"', f'"{self._public_key()}" }}, {{ public_key = {unlisted}')
         self._note("attack", kinds={controller.id: "unlisted key"}, rogues=[], stolen=True)
         controller.end()
         since = time.time()
-        controller.edit_config(*edit)
-        key_file.write_text(unlisted_secret)
-        controller.start()
+        controller.start_rogue({"kind": "missign"})
         self._await_alarms(acceptors)
         self._show_progress([controller.id])
         self._note("held", since=since, faulty=[], down=[], gagged=controller.id)
         self._note("missigned", since=since, acceptors=[node.id for node in acceptors])
         controller.end()
-        controller.edit_config(*edit[::-1])
-        key_file.write_text(secret)
         controller.start()
         self._expect_publishes(controller.id)
 
@@ -137,30 +129,12 @@ class MacFaults(ControllerFaults):
             wait_until(each_stall_has_an_alarm)
             self._note("forged", since=since, node=victim.id, stalls=stalls)
 
-    def _public_key(self):
-        listed = next(c["keys"] for c in self._controller.config["controller"] if c["node"] == self._controller.id)
-        return listed[-1]["public_key"]
-
     def _await_alarms(self, nodes):
         wait_until(lambda: all(status and any(source["alarm"] for source in status["sources"])
                                for status in in_parallel(lambda node: node.status(), nodes)))
 
-    def _without_macs(self, nodes, edits, deprived):
-        """With these edits in force, the `deprived` can have no good MAC from the controller."""
-        self._restart(nodes, edits)
-        self._count(deprived=deprived)
-        liar = self.rng.choice([n for n in self._relays_beside(self.rng.choice(deprived), 6) if n not in deprived]
-                               or self.relays)
-        with self._held({liar: "lie"}):
-            self._show_progress([liar])
-        self._restart(nodes, [edit[::-1] for edit in reversed(edits)])
-
-    def _restart(self, nodes, edits):
-        in_parallel(lambda node: node.end(signal.SIGTERM), nodes)
-        for node in nodes:
-            for edit in edits:
-                node.edit_config(*edit)
-            node.start()
+    def _change_manifest(self):
+        keys.sign_and_push(self.cluster, self._controller)
         self.cluster.settle()
 
     def _count(self, faulty=(), deprived=()):

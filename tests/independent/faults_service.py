@@ -9,7 +9,6 @@ import resource
 import struct
 import time
 
-import keys
 import publisher
 import queries
 import raw_client
@@ -355,9 +354,3 @@ class LongServiceFaults(ServiceFaults):
         status = self._villain.status()
         return status and status["state"] == "recovering" and all(link["up"] for link in status["links"]) and re.search(
             r"on which nodes \d[\d, ]* are locked", status["reason"])
-
-    def _fence(self, entry, move):
-        keys.fence(self.cluster, self._villain, entry, move)
-
-    def _push(self, node):
-        """The fence is already in the node's own config, which it reads when it next starts."""

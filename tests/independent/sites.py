@@ -64,7 +64,3 @@ def push(folder, number):
     shutil.copytree(folder / f"site/hosts/cn{number}", home, dirs_exist_ok=True)
     home.chmod(0o755)
     return home
-
-
-def fence(folder, controller, entry, *options):
-    toruscast("key", "fence", folder / "site/inventory.toml", f"cn{controller}", entry, *options)
