@@ -243,7 +243,7 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
     store_.discard(id);
     return false;
   }
-  if (blob.ticket != 0 && blob.ticket != transfer.receipts.ticket()) {
+  if (blob.ticket != 0 && !transfer.receipts.is_for(blob.ticket)) {
     transfer.receipts = Receipts(settings_, id, blob.ticket);
     transfer.poll_at = now_;
     transfer.idle_polls = 0;

@@ -180,7 +180,7 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
 Outbox::Holders Outbox::count_holders(const Outgoing& outgoing) const {
   Holders holders;
   const Transfer* transfer = service_.transfer(outgoing.id);
-  if (!transfer || transfer->receipts.ticket() != outgoing.ticket) return holders;
+  if (!transfer || !transfer->receipts.is_for(outgoing.ticket)) return holders;
   const size_t links = settings_.shape.links();
   const uint64_t chunks = transfer->picker.held_by(std::min(settings_.shape.majority(), links));
   holders.sent_bytes = std::min(outgoing.id.ref.size, chunks * kChunkBytes);

@@ -13,7 +13,11 @@ class Receipts {
  public:
   // The settings must outlive it. With a ticket of 0 there is no offer, and it takes no receipt.
   Receipts(const Settings& settings, const BlobId& id, uint64_t ticket)
-      : settings_(&settings), id_(id), ticket_(ticket) {}
+      : settings_(&settings), id_(id), ticket_(under_present_keys(ticket)) {}
+
+  // False once the offer or the version of the manifest is another. The receipts are then made
+  // anew.
+  bool is_for(uint64_t ticket) const { return ticket_ == under_present_keys(ticket); }
 
   // Adds this node's own, if it is a sentinel and has signed none for this offer.
   void sign(bool is_stored);
@@ -41,6 +45,11 @@ class Receipts {
     uint32_t checked = 0;
   };
 
+  // A version may replace the sentinels' keys. So neighbours exchange receipts only while they have
+  // the same one, and the ticket in their frames stands for both the offer and the version.
+  uint64_t under_present_keys(uint64_t ticket) const {
+    return ticket * (2 * uint64_t{settings_->manifest - kFirstManifest} * 0x9e3779b97f4a7c15 + 1);
+  }
   Bytes statement(uint8_t sentinel, bool is_stored) const;
 
   const Settings* settings_;

@@ -19,6 +19,29 @@ auto boaster(const std::function<std::vector<Bytes>(Bytes)>& spoil) {
   };
 }
 
+TEST(Spreading, GoesOnIfTheSentinelsKeysChangeWhileTheirReceiptsAreUnderWay) {
+  Torus torus("4x4x4");
+  const Value value(MiB, 1);
+  const auto outgoing = torus.upload(0, value, /*key=*/1);
+  for (Member& member : torus.members) {
+    member.lie = [](const Bytes& frame) {
+      return std::vector<Bytes>(!is_frame<Receipt>(frame), frame);
+    };
+  }
+  torus.run(500ms);
+  for (Member& member : torus.members) {
+    member.lie = {};
+    ++member.settings.manifest;
+    member.settings.node_signer = std::make_shared<NodeSeal>(member.settings.self + 100);
+    for (Sentinel& sentinel : member.settings.sentinels)
+      sentinel.keys = {std::make_shared<NodeSeal>(sentinel.node + 100)};
+    torus.tick();
+  }
+  ASSERT_TRUE(torus.run(120s, [&] { return outgoing->phase >= Outgoing::kSafe; }));
+  EXPECT_EQ(outgoing->error, "");
+  for (const Member& member : torus.members) EXPECT_EQ(member.bad_frames, 0);
+}
+
 TEST(Spreading, EveryNodeSendsEachByteAboutOnce) {
   Torus torus("3x3x3");
   const Value value(8 * MiB, 1);

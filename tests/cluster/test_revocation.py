@@ -187,7 +187,7 @@ topics = ["launch"]
         def flood():
             lines = message_line(b"x" * 2000, topic="routes", key="forged") * 200
             while not done.is_set():
-                self.controller.try_command("publish", "--jsonl", "--timeout", "1", input=lines)
+                self.controller.try_command("publish", "--jsonl", input=lines)
 
         attacker = threading.Thread(target=flood)
         attacker.start()
@@ -202,6 +202,7 @@ topics = ["launch"]
 
     def test_the_sentinels_finish_it_if_the_carrier_dies_between_its_steps(self):
         carrier, others = self.nodes[13], [node for node in self.rest if node is not self.nodes[13]]
+        self.controller.publish(b"evil", topic="routes", key="table")
         change = manifests.sign(self, options=["--revoke", "cn0", "--unused-seqs", 0])
         self.spawn("config", "push", change, "--socket", carrier.socket, stderr=subprocess.DEVNULL)
         wait_until(lambda: manifests.manifest_version(self.nodes[26]) >= 2, "the first step is adopted")

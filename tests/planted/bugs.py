@@ -5,6 +5,16 @@ stands below a comment `// planted: NAME`. markers.py says how a pattern is matc
 WHOLE = None  # in place of a pattern: the whole statement
 
 BUGS = {
+    "a-fence-lock-does-not-bind": [("own_.lock.round > 0 ? own_.lock.ends :", "")],
+    "a-fence-lock-needs-no-proof": [("ballot.lock.round > own_.lock.round &&", "false &&")],
+    "a-sentinel-votes-in-a-round-that-it-has-left": [("own_.lock.round >= own_.proposal.round", "true")],
+    "a-fence-ballot-is-forgotten": [(WHOLE, "saved_ = FenceBallot();")],
+    "a-fence-may-lie-below-a-settled-entry": [("< settings_.sentinel_quorum", "== 0")],
+    "one-sentinel-can-name-the-fence": [("<= settings_.fault_budget", "== 0")],
+    "the-fence-ignores-waiting-votes": [("> settings.fault_budget", "> kMaxLinks")],
+    "acceptors-vote-while-the-fence-is-chosen": [(WHOLE, "")],
+    "a-stopping-stream-settles": [("controller &&", "false &&")],
+    "a-new-node-key-begins-no-new-run": [(WHOLE, "if (old) return old;")],
     "majority-of-three": [
         ("majority_(trees / 2 + 1)", "majority_((trees + 1) / 2)"),
         ("majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
@@ -425,6 +435,13 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    **dict.fromkeys(["a-fence-lock-does-not-bind", "a-fence-lock-needs-no-proof", "a-fence-ballot-is-forgotten",
+                     "a-sentinel-votes-in-a-round-that-it-has-left", "a-fence-may-lie-below-a-settled-entry",
+                     "one-sentinel-can-name-the-fence"], ("keys_test", "FenceAgreement.*")),
+    "the-fence-ignores-waiting-votes": ("keys_test", "*LateFourthVote*"),
+    "acceptors-vote-while-the-fence-is-chosen": ("keys_test", "*LateCertificate*"),
+    "a-stopping-stream-settles": ("keys_test", "*SettlesNothing*"),
+    "a-new-node-key-begins-no-new-run": ("keys_test", "Rotation.TakesBack*"),
     "a-lost-disk-passes-on-the-controllers-copies":
         ("sim_test", "ReimagedAcceptor.DoesNotPassThemOn*"),
     "copies-outlast-their-link": ("sim_test", "RepairedLiar.DoesNotHelp*"),
