@@ -23,3 +23,5 @@ A disk that an attacker could write to proves nothing under any key. The runbook
 **Cost.** Four bytes of the header, in log format 13, and one more step and restart in the replacement of a node key. A start with another tag forgets that note, also at the upgrade, and so does every start between `key switch` and `key finish`. So [a stopped controller's last messages can then wait](bug-promise-strands-acknowledged-messages.md) for it, as if that holder were down. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
 
 **Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at each start from the switch to the last step, and `test_a_host_that_is_restored_to_the_middle_of_a_key_replacement_trusts_no_mark_of_that_time` that a backup's does not come back. The testers' scripts now end without a split.
+
+**Later.** The four steps are now [one](replacing-keys-live.md), and the tag follows from the key alone. `Rotation.TakesBack*` in `tests/keys` and `tests/cluster/test_rotation.py` have taken the place of the two tests of `test_site.py`.

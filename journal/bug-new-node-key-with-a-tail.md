@@ -15,3 +15,5 @@ We do not accept former keys for good: a discarded disk has both of a controller
 **Cost.** That case needs an operator, and two rolls of seven hosts.
 
 **Test.** `LostNodeKey` in `tests/cluster/test_revocation.py`, and `HeldEntry.IsNotTakenOverWithoutTheControllersCountersignature`.
+
+**Later.** An entry is now judged by the node key of [its own version of the manifest](replacing-keys-live.md), so this case needs no operator.

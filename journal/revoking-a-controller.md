@@ -43,3 +43,5 @@ the clean controller has started. Either wrong guess forks nodes, so the operato
    alarm that lasted until its next restart, and later counted honest trees as forgers. Void entries now raise
    no alarm, and outvoted copies are not counted in the first window after a fence. A liar goes unnoticed on
    that one stream for those 256 entries.
+
+**Later.** The roll has given way to [one signed change](fence-agreement.md).

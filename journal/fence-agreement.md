@@ -1,0 +1,39 @@
+# Who chooses the fence when nothing restarts
+
+**Problem.** [The rolled revocation](revoking-a-controller.md) restarted every node once or twice, and the operator surveyed them all to find the fence.
+With a manifest, one signature has to do. But the attacker publishes while it is being signed, so the signed change cannot name the fence.
+It must be found afterwards, be the same on all nodes, and lie below no settled entry.
+
+All the options but the last were rejected by reasoning, and were not built.
+
+| option | why not |
+|---|---|
+| The fence follows from the positions in the certificate's votes. | Any 11 of 16 votes are a certificate, so two nodes would get two fences. |
+| The controller that carried the change publishes the fence, and each sentinel votes once. | If it dies, another must step in. Two proposals can split the single vote, and then no later version can ever be certified. |
+| The successor chooses it. | There may be none for days, and it may lose its disk and choose again. |
+| Each sentinel votes once, when it sees a quorum agree. | An accomplice that releases one held entry at that moment splits the vote. |
+| The sentinels agree in rounds, with Tendermint's lock. | Chosen. It takes about 500 lines, and no leader, since the reports of a stopped stream converge. |
+
+The fence is a version of its own, so that storing, fetching and waiting for it need no new code. Its place is left out of the digests, since the signing tool is offline and must still name the parent of its next change.
+That had a price which we saw late: a lying node could move a fence in the file that `config show --save` writes, and a renumbering would then install it. The file now carries the votes.
+
+## Keeping nodes from passing it
+
+A node that has delivered past the fence is `forked`, and must be replaced. So agreeing is not enough.
+
+- **Our first design froze the sentinels when they adopted the revocation.** Under load, many nodes would have delivered the entries still in flight, with no liar at all. So the stream drains first.
+- **Our second took the end of the sentinels' logs after the drain.** An accomplice can hold back a certificate, or the fourth vote for an entry that has three. It sees the sentinels' ballots pass, and releases it then. The entry floods faster than a version can be synced, so the whole torus would fork.
+- Stopping every node's deliveries only moves that moment.
+
+So the neighbours stop voting after 1.5 s, and the fence includes every entry that has three votes in the sentinels' tallies. Nothing beyond it can get four.
+Nothing settles in between, which makes the promise about settled entries independent of all timing.
+
+**What is left.** A neighbour that adopts the revocation over 0.7 s late counts as a fault. Votes that did not fit the sentinels' lanes are not seen. Either could fork nodes, which is why the successor still leaves out 100,000 seqs.
+
+## State
+
+The receipt of `good-state` names the fence, so it cannot be made before the signature. The sentinels run the same test instead, and the fence says whether more than half of them passed it.
+
+## Tests
+
+`tests/keys` runs the agreement alone under an adversary's schedule, and whole simulated clusters with a power cut, a late fourth vote and a late certificate at each stage. The storms revoke a Byzantine controller while it attacks.
