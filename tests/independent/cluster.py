@@ -30,7 +30,7 @@ def create(folder, shape, controllers, retain_bytes=0):
     for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers)), *log], ["down"]):
         subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
     inventory = folder / "site/inventory.toml"
-    head = inventory.read_text().partition("[[controller]]")[0]
+    head = inventory.read_text().partition("[log]")[0]
     text = f"{head}[log]\nsegment_bytes = {4 << 20}\nretain_bytes = {retain_bytes}\n"
     for node in controllers:
         state = ["state"] * (node != controllers[0])  # The first keeps none, so that both kinds of stream are tried.
