@@ -7,7 +7,7 @@
 #include "config/config.h"
 #include "config/files.h"
 #include "manifest/encoding.h"
-#include "reconfig/manifest_store.h"
+#include "reconfig/saved_history.h"
 
 namespace toruscast::cli {
 namespace {
@@ -16,6 +16,7 @@ using OrderedJson = nlohmann::ordered_json;
 
 struct NodesHistory {
   ManifestHistory history;
+  std::string saved_text;
   bool is_confirmed = false;
 };
 
@@ -26,7 +27,7 @@ Result<NodesHistory> ask_daemon(const std::string& socket) {
   if (!file.is_confirmed)
     warn("no quorum has lately confirmed that this is the newest version; see this node's status");
   return history_from_text(file.text).map([&](ManifestHistory history) {
-    return NodesHistory{std::move(history), file.is_confirmed};
+    return NodesHistory{std::move(history), std::string(file.text), file.is_confirmed};
   });
 }
 
@@ -35,7 +36,8 @@ Result<NodesHistory> read_files(const std::string& config_file) {
   TRY(config);
   const auto disk = open_directory(config->data_dir, Access::kReadOnly);
   TRY(disk);
-  return NodesHistory{reconfig::ManifestStore(*config->installed, **disk).history()};
+  const reconfig::ManifestStore store(*config->installed, **disk);
+  return NodesHistory{store.history(), reconfig::saved_history_text(store)};
 }
 
 const char* state_name(ControllerState state) {
@@ -98,8 +100,7 @@ Result<> config_show(const ConfigShowOptions& options) {
   const auto read =
       options.config.empty() ? ask_daemon(options.socket) : read_files(options.config);
   TRY(read);
-  if (!options.save.empty())
-    TRY(replace_durably(options.save, history_to_text(read->history), 0644));
+  if (!options.save.empty()) TRY(replace_durably(options.save, read->saved_text, 0644));
   const Manifest& manifest = *read->history.newest();
   OrderedJson whole = describe(manifest);
   if (!options.json) {

@@ -73,6 +73,7 @@ Result<> install_change(Site& site, InitOptions options) {
         archive.newest().version, in_force.version);
   }
   TRY(archive.put_in_force());
+  if (options.signing.revocation.move) TRY(archive.move_fences(std::exchange(plan->fences, {})));
   if (!plan->change.changes_nothing()) {
     if (plan->fences.size() < plan->change.revoked.size())
       return fail("no sentinel runs to choose the fence, so give --fence; see revocation.md");

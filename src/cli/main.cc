@@ -316,6 +316,8 @@ void define_init(CLI::App& app, Commands& commands) {
       ->add_option("--fence", options.signing.revocation.fence,
                    "With --revoke: its last entry that stands")
       ->type_name("INDEX:DIGEST");
+  command->add_flag("--move", options.signing.revocation.move,
+                    "The last run's fence was wrong, and no successor has started");
   command->add_option("--signed", options.signed_change, "That change, as others have cosigned it")
       ->type_name("FILE");
 

@@ -1,6 +1,8 @@
 #include "cli/planned_change.h"
 
 #include "cli/revocation_options.h"
+#include "config/files.h"
+#include "reconfig/saved_history.h"
 #include "site/site_keys.h"
 
 namespace toruscast::cli {
@@ -8,6 +10,11 @@ namespace toruscast::cli {
 Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options) {
   Result<ManifestArchive> archive = site.load_archive(options.base);
   TRY(archive);
+  if (!options.base.empty()) {
+    const Result<std::string> saved = read_small_file(options.base, kMaxManifestFileBytes);
+    TRY(saved);
+    TRY(about_file(options.base, reconfig::check_saved_fences(*saved, site.installed().version)));
+  }
   if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
   Result<ManifestDraft> draft = site.draft(*archive);
   TRY(draft);

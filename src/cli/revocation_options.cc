@@ -91,7 +91,8 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
                                           const ManifestArchive& archive, const Manifest& wanted) {
   const Manifest& parent = archive.newest();
   if (options.hosts.empty()) {
-    if (options.successor || options.again || options.unused_seqs || !options.fence.empty())
+    if (options.successor || options.again || options.move || options.unused_seqs ||
+        !options.fence.empty())
       return fail("name the controller with --revoke HOST");
     if (options.state_of.empty() != options.good_state_until.empty())
       return fail("--good-state-until goes with --revoke or with --state-of, which needs it");
@@ -112,6 +113,12 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     const ControllerPolicy& old = (*record)->policy;
     TRY(add_revocation(plan, old.source, options));
     const std::optional<Revocation> last = just_revoked(old.source, archive);
+    if (options.move) {
+      if (last != plan.revoked.back() || plan.ends.empty() || options.again)
+        return fail(
+            "--move goes with the command that has made the newest version, and another --fence");
+      return PlannedRevocation{.ends = plan.ends};
+    }
     if (!last || options.again) {
       TRY(check_successor(options, host, old, parent, wanted));
       for (const GenerationFence& earlier : (*record)->fences) {

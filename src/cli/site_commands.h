@@ -12,6 +12,7 @@ struct RevocationOptions {
   std::vector<std::string> hosts;
   bool successor = false;  // keys/ has the new keys of each
   bool again = false;      // the last change has revoked them too, and this is no repetition of it
+  bool move = false;       // the last change has revoked it at another fence, which was wrong
   std::optional<uint64_t> unused_seqs;
   std::string fence;             // only for a cluster that is stopped
   std::string good_state_until;  // a seq; or a receipt, where the fence is known

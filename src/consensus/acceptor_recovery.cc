@@ -43,11 +43,11 @@ bool Acceptor::is_current(Incarnation incarnation) {
   const Generation expected = stream_.controller().generation();
   // planted: generation-not-checked
   if (generation_of(incarnation) == expected) return true;
-  stream_.raise_alarm(
-      fmt::format("the controller speaks for generation {} of its key, but this node's config has "
-                  "generation {}. "
-                  "Give both the newest config; if they have it, the controller is compromised",
-                  generation_of(incarnation), expected));
+  stream_.raise_alarm(fmt::format(
+      "the controller speaks for generation {} of its key, but this node's manifest has "
+      "generation {}. "
+      "If both have the newest version, the controller is compromised",
+      generation_of(incarnation), expected));
   return false;
 }
 

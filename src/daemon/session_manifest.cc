@@ -1,6 +1,7 @@
 // The handlers of `toruscast config push` and `toruscast config show`.
 #include "daemon/session.h"
 #include "manifest/encoding.h"
+#include "reconfig/saved_history.h"
 
 namespace toruscast {
 
@@ -18,7 +19,7 @@ Session::Progress Session::handle(const request::PushChange& request, Turn turn)
 
 Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {
   const Assembly& assembly = core_.assembly();
-  const std::string text = history_to_text(assembly.manifests().store().history());
+  const std::string text = reconfig::saved_history_text(assembly.manifests().store());
   if (text.size() + KiB > kMaxReplyBytes) {
     return answer(reply::Refused{"the history is too long for a reply; read it with --config"});
   }

@@ -129,7 +129,9 @@ void tagged_fields(auto& io, FlatManifest& manifest) {
 constexpr std::string_view kChangeLabel = "toruscast-change";
 constexpr std::string_view kHistoryLabel = "toruscast-manifest";
 
-std::string to_text(std::string_view label, Bytes bytes) {
+}  // namespace
+
+std::string to_text_block(std::string_view label, Bytes bytes) {
   constexpr size_t kLineLength = 76;
   Writer{bytes}(sha256(bytes));
   const std::string one_line = key_to_text(label, bytes);
@@ -140,7 +142,7 @@ std::string to_text(std::string_view label, Bytes bytes) {
   return text;
 }
 
-Result<Bytes> from_text(std::string_view label, std::string_view text) {
+Result<Bytes> from_text_block(std::string_view label, std::string_view text) {
   const size_t start = text.find(std::string(label) + ':');
   if (start == text.npos) return fail("it has no line \"{}:\"", label);
   std::string one_line(text.substr(start, text.find("toruscast-", start + 1) - start));
@@ -155,8 +157,6 @@ Result<Bytes> from_text(std::string_view label, std::string_view text) {
   }
   return fail("it is damaged or cut short; copy it again");
 }
-
-}  // namespace
 
 Bytes encode_manifest(const Manifest& first) {
   FlatManifest flat{first.cluster, first.topology, first.site, {}, {}};
@@ -197,11 +197,11 @@ Result<ManifestChange> decode_change(ByteSpan bytes) {
 }
 
 std::string change_to_text(const ManifestChange& change) {
-  return to_text(kChangeLabel, encode_change(change));
+  return to_text_block(kChangeLabel, encode_change(change));
 }
 
 Result<ManifestChange> change_from_text(std::string_view text) {
-  return from_text(kChangeLabel, text).and_then(decode_change);
+  return from_text_block(kChangeLabel, text).and_then(decode_change);
 }
 
 std::string history_to_text(const ManifestHistory& history) {
@@ -211,11 +211,11 @@ std::string history_to_text(const ManifestHistory& history) {
   for (ManifestVersion version = kFirstManifest + 1; version <= history.version(); ++version) {
     out(ByteSpan(encode_change(*history.change_to(version))));
   }
-  return to_text(kHistoryLabel, std::move(bytes));
+  return to_text_block(kHistoryLabel, std::move(bytes));
 }
 
 Result<ManifestHistory> history_from_text(std::string_view text) {
-  const Result<Bytes> bytes = from_text(kHistoryLabel, text);
+  const Result<Bytes> bytes = from_text_block(kHistoryLabel, text);
   TRY(bytes);
   Reader in(*bytes);
   ByteSpan part;

@@ -17,6 +17,9 @@ Result<ManifestChange> decode_change(ByteSpan bytes);
 // The files that operators copy are text: a line that says what follows, and then base64 with a
 // checksum. White space and line ends do not matter, and one file may hold a block of each kind.
 // The errors do not name the file.
+std::string to_text_block(std::string_view label, Bytes bytes);
+Result<Bytes> from_text_block(std::string_view label, std::string_view text);
+
 std::string change_to_text(const ManifestChange& change);
 Result<ManifestChange> change_from_text(std::string_view text);
 

@@ -140,6 +140,15 @@ Result<> ManifestArchive::put_in_force(const std::vector<StreamEnd>& fences) {
   return {};
 }
 
+Result<> ManifestArchive::move_fences(const std::vector<StreamEnd>& fences) {
+  ManifestHistory history(in_force_.first());
+  while (history.version() + 1 < in_force_.version())
+    TRY(history.append(*in_force_.change_to(history.version() + 1)));
+  TRY(history.append(fence_step_after(*history.newest(), fences)));
+  *this = ManifestArchive(std::move(history));
+  return {};
+}
+
 std::string ManifestArchive::to_draft_text(const ManifestChange& change) const {
   std::string text = change_to_text(change) + history_to_text(in_force_);
   for (const ManifestChange& earlier : later_) {

@@ -38,6 +38,8 @@ class ManifestArchive {
   // Takes all the versions to be in force. It fails for one that lacks signatures or a fence.
   // `fences` are for the revocations of the last change.
   Result<> put_in_force(const std::vector<StreamEnd>& fences = {});
+  // The newest version is a fence step, and is in force. Its digest stays the same.
+  Result<> move_fences(const std::vector<StreamEnd>& fences);
 
   // A change with the versions before it, from which another holder's tool shows what it does.
   std::string to_draft_text(const ManifestChange& change) const;

@@ -412,6 +412,25 @@ class PastTheFence(KeysTest):
         self.assertEqual((check.returncode, b"forked" in check.stdout), (2, True), check)
         self.assert_wait_leaves_it_out()
 
+    def test_a_fence_that_is_too_low_is_reported_and_can_be_moved(self):
+        others = self.rest[1:]
+        self.install_revocation(NOTHING)
+        self.push(others[0])
+        others[0].start()
+        wait_status(others[0], lambda status: status["state"] == "forked", "it says so")
+        others[0].stop()
+
+        self.assert_fails(self.try_to_install(self.fence, "--move", "--unused-seqs", 0), "--move goes with")
+        self.assertEqual(self.try_to_install(self.fence, "--successor", "--move").returncode, 0)
+        wipe(self.controller)
+        for node in self.rest:
+            self.push(node)
+            node.start()
+        self.controller.wait_ready()
+        self.assertEqual(self.controller.publish(b"clean")["seq"], 100_002)
+        for node in others:
+            node.wait_delivered(0, 100_002)
+
     def test_it_stays_forked_when_retention_has_passed_it(self):
         self.revoke()
         for _ in range(60):

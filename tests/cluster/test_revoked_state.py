@@ -1,11 +1,13 @@
 """What nodes hand over of a revoked controller's state, before and after its clean successor starts."""
 
+import base64
+import hashlib
 import signal
 import subprocess
 import unittest
 
 from faults import start_rogue, wipe
-from harness import succeed, wait_until
+from harness import run, succeed, wait_until
 from rekeying import KeysTest
 from test_site import INVENTORY
 
@@ -149,6 +151,17 @@ class RevokedState(KeysTest):
             node.wait_delivered(0, 4)
         self.revoke("--good-state-until", 3)
         self.assert_fails(self.node.try_command("get", "policy", "untouched"), "source 0 was revoked, so")
+
+    def test_the_node_that_saves_the_history_cannot_move_its_fence(self):
+        self.revoke()
+        base = self.dir / "base"
+        succeed("toruscast", "config", "show", "--save", base, "--socket", self.node.socket)
+        _, history, votes = base.read_text().split("toruscast-")
+        content = base64.b64decode(history.partition(":")[2])[:-32]
+        moved = content.replace(bytes.fromhex(self.fence.split(":")[1]), b"x" * 32)
+        block = base64.b64encode(moved + hashlib.sha256(moved).digest()).decode()
+        base.write_text(f"toruscast-manifest:\n{block}\ntoruscast-{votes}")
+        self.assert_fails(run("toruscast", "init", self.inventory, "--stopped", "--base", base), "not certified")
 
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
