@@ -196,7 +196,8 @@ class Returning(ManifestTest):
         self.controller.wait_ready()
         self.nodes[26].wait_ready()
         self.change_and_publish()
-        wait_for_check(missed, WARNING, "version 3 of the manifest, and this node has version 1")
+        wait_status(missed, lambda status: "version 3 of the manifest, and this node has version 1" in status["reason"],
+                    "it says what it lacks")
         stop([missed])
         give_manifest(missed, (self.controller.folder / "manifest").read_text())
         missed.start()
