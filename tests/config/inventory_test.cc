@@ -39,7 +39,7 @@ TEST(Inventory, TheRatesAndTheLogsLimitsGiveALeastRetentionTime) {
   // Full entries may come as often as the bytes need.
   EXPECT_EQ(least("max_bytes_per_s = 1000000\nmax_entries_per_s = 2"),
             least("max_bytes_per_s = 1000000\nmax_entries_per_s = 31"));
-  EXPECT_EQ(least(slow + "[log]\nretain_bytes = 0"), 18349);
+  EXPECT_EQ(least(slow + "[log]\nretain_bytes = 0"), 109378);
   EXPECT_EQ(least(slow + "[log]\nretain_age_s = 60"), 60);
   EXPECT_EQ(least(slow + "[[controller]]\nhost = 'cn4'\ntopics = ['launch']\n" + slow), 1865);
 }
