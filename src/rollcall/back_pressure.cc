@@ -102,8 +102,17 @@ bool BackPressure::may_admit() {
 // This is the one rule for slow nodes: a minority of them can deny only the surplus.
 uint64_t BackPressure::minority_limit() const {
   if (!site_rate_.has_tokens()) return backstops_.slowest;
-  if (now_ < meter_.expires_at() && !half_capacity_.has_tokens()) return backstops_.nearby;
+  if (now_ < meter_.expires_at() && !half_capacity_.has_tokens()) return nearby_backstop();
   return UINT64_MAX;
+}
+
+// A node's position lies a share before its backstop. If that is recent, it is in no danger.
+bool BackPressure::is_recent(uint64_t backstop) const {
+  return options_.retain_age == 0s && backstop >= history_.old_end() + options_.most_window_bytes;
+}
+
+uint64_t BackPressure::nearby_backstop() const {
+  return is_recent(backstops_.nearby) ? UINT64_MAX : backstops_.nearby;
 }
 
 void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
@@ -152,12 +161,15 @@ void BackPressure::step_meter(Time now) {
   if (is_blocked_ && admitted_.end() >= minority_limit()) {
     meter_.note_backstop(now);
     if (!site_rate_.has_tokens()) site_rate_bound_at_ = now;
-  } else if (is_blocked_ && admitted_.end() >= cluster_limit_) {
+  } else if (is_blocked_ && admitted_.end() >= cluster_limit_ && lagging_rounds_ > 0) {
     meter_.note_full(now);
   }
   meter_.step(now, double(other_streams_bytes_ + committed_) - pace_setter_.lag,
               double(committed_));
   half_capacity_.set_rate(meter_.bytes_per_s() / 2);
+  // The others may have seen no overload. This controller must not then make the whole cut alone.
+  half_capacity_.set_own_rate(
+      std::max(meter_.own_bytes_per_s(), meter_.bytes_per_s() * options_.own_part) / 2);
 }
 
 // The earliest time at which a message may have room, if no report comes before.
@@ -171,7 +183,7 @@ Time BackPressure::next_room(Time now) const {
     wait = std::chrono::ceil<Duration>(double(end - cluster_limit_ + 1) / pace_setter_.rate() * 1s);
   }
   if (end >= backstops_.slowest) wait = std::max(wait, site_rate_.time_until_tokens());
-  if (end >= backstops_.nearby && now < meter_.expires_at()) {
+  if (end >= nearby_backstop() && now < meter_.expires_at()) {
     wait = std::max(wait, std::min(half_capacity_.time_until_tokens(), meter_.expires_at() - now));
   }
   return now + std::min(wait, for_guarantee);
@@ -290,8 +302,10 @@ void BackPressure::update_backstops() {
   if (all.empty()) all.push_back(backstop_of({}));
   std::ranges::sort(all);
   const auto slack = uint64_t(meter_.own_bytes_per_s() * seconds(kMeasuringSlack));
+  const uint64_t binding =
+      std::min(admitted_.end(), history_.old_end() + options_.most_window_bytes);
   const auto nearby =
-      std::ranges::lower_bound(all, excess(admitted_.end(), options_.most_window_bytes + slack));
+      std::ranges::lower_bound(all, excess(binding, options_.most_window_bytes + slack));
   backstops_ = {.cluster = all[std::min(slow_minority(), all.size() - 1)],
                 .slowest = all.front(),
                 .nearby = nearby == all.end() ? UINT64_MAX : *nearby};
@@ -448,7 +462,8 @@ BackPressure::Status BackPressure::status() const {
     if (!is_followed(node)) status.left_out.push_back(id);
     const uint64_t backstop = backstop_of(node);
     const bool is_waited_for = status.is_held_back && (waits_for_all || backstop >= obeyed);
-    if (!is_waited_for && node.round != 0 && backstop < rounds_.back().committed)
+    if (!is_waited_for && node.round != 0 && backstop < rounds_.back().committed &&
+        !is_recent(backstop))
       status.falling_behind.push_back(id);
     // Between two reports even a node that is up to date has a limit. That is no fault of its own.
     if (!status.is_held_back || binding(id) > limit) continue;

@@ -129,6 +129,8 @@ class BackPressure final : public AdmissionControl {
   uint64_t most_lead() const {
     return std::max(options_.most_window_bytes, is_cluster_recent() ? history_.size() : 0);
   }
+  bool is_recent(uint64_t backstop) const;
+  uint64_t nearby_backstop() const;
   uint64_t minority_limit() const;
   uint64_t limit() const { return std::min(cluster_limit_, minority_limit()); }
   void step_meter(Time now);

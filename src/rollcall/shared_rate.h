@@ -49,6 +49,7 @@ class SharedRate {
     all_.refill(passed);
     own_.refill(passed);
   }
+  void set_own_rate(double bytes_per_s) { own_.set_rate(bytes_per_s); }  // after set_rate()
   void charge_own(size_t bytes) {
     all_.charge_with_debt(bytes);
     own_.charge(bytes);

@@ -25,6 +25,12 @@ class DeepTorus : public PressureRig {
     offered_bytes_per_s_ = times_the_peak * kOwnPeak;
     other_streams_bytes_per_s_ = 3 * offered_bytes_per_s_;
   }
+  // Long enough to be measured. Afterwards the nodes take this many times the load.
+  void overload_for_a_while(double headroom) {
+    set(1, kNodes - 1, 0.7 * offered_bytes_per_s_);
+    run_for(8s);
+    set(1, kNodes - 1, headroom * offered_bytes_per_s_);
+  }
 };
 
 TEST_F(DeepTorus, ABurstFromAQuietStartIsTakenAtOnce) {
@@ -57,6 +63,37 @@ TEST_F(DeepTorus, AWaitForTheFirstReportsIsNotTakenForLag) {
   set(1, kNodes - 1, kOwnPeak / 2);
   run_for(3s);
   EXPECT_TRUE(pressure_->is_cluster_lagging());
+}
+
+// Beside dead nodes, some reports get through only now and then.
+TEST_F(DeepTorus, NodesThatSeldomReportDoNotMakeAnOverloadLast) {
+  start(kShortHistory, 400ms);
+  offer(1.0 / 3);
+  overload_for_a_while(1.5);
+  for (int spell = 0; spell < 24; ++spell) {
+    nodes_[5].is_silent = nodes_[6].is_silent = true;
+    run_for(2s);
+    nodes_[5].is_silent = nodes_[6].is_silent = false;
+    run_for(500ms);
+  }
+  EXPECT_LT(waiting_, 1);
+}
+
+// The other controllers have seen no overload, and go on taking more than half of what it measured.
+TEST_F(DeepTorus, LiarsCannotTakeMoreThanHalfFromOneController) {
+  start(kDefaultHistory / 16, 400ms);
+  pressure_->set_history_window(0);
+  offer(1.0 / 3);
+  overload_for_a_while(0.7);
+  double least_admitted = 0;
+  const uint64_t before = admitted_;
+  for (int tenth = 0; tenth < 600; ++tenth, least_admitted += 0.07 * offered_bytes_per_s_ / 2) {
+    set(10, 2, kMessageBytes);
+    nodes_[10].decided = nodes_[11].decided =
+        std::max(nodes_[10].decided, double(admitted_) - 5 * MiB / kMessageBytes);
+    run_for(100ms);
+  }
+  EXPECT_GT(double(admitted_ - before) * kMessageBytes, 0.9 * least_admitted);
 }
 
 // Only its backstops are obeyed, so nothing else protects it.
