@@ -7,6 +7,8 @@ constexpr uint64_t kSamplesInWindow = 16;
 // So much may be on its way to the neighbours and to the disk when the window closes. A log that
 // has less slack than that cannot be protected, and its controller is not slowed in vain.
 constexpr uint64_t kMinWindowBytes = 2 * kMaxUnsettledBytes;
+// If half of the window lasts this long, the sentinels' usual statements come soon enough.
+constexpr Duration kAmpleHalfWindow = 2 * kHeartbeatInterval;
 
 }  // namespace
 
@@ -17,12 +19,14 @@ Time SettleWindow::step(Time now) {
     return std::exchange(holds_back_, false) ? now : Time::max();
   }
   const uint64_t written = log_.committed_bytes();
-  if (samples_.empty()) samples_.push_back({written, {}});
+  if (samples_.empty()) samples_.push_back({written, {}, now});
   samples_.back().last = log_.delivered(source_);
   if (written >= samples_.back().written_bytes + window / kSamplesInWindow) {
-    samples_.push_back({written, samples_.back().last});
+    samples_.push_back({written, samples_.back().last, now});
     for (const Sample& sample : samples_) {
-      if (written >= sample.written_bytes + window / 2) due_ = sample.last;
+      if (written < sample.written_bytes + window / 2) break;
+      due_ = sample.last;
+      fills_quickly_ = now - sample.at < kAmpleHalfWindow;
     }
     for (; written >= samples_.front().written_bytes + window; samples_.pop_front())
       overdue_ = samples_.front().last;
@@ -33,19 +37,20 @@ Time SettleWindow::step(Time now) {
   // Sentinels that come back far behind must not stop the stream until they have caught up.
   const bool is_full = overdue_ > settled_;
   has_let_go_ = is_full && (has_let_go_ || now >= moved_at_ + kFreshFor);
-  // It waits only behind a message that the sentinels will state at once.
+  // It waits only behind a message that the sentinels will state in good time.
   // planted: a-controller-outruns-the-quorum
   const bool held_back = std::exchange(holds_back_, is_full && !has_let_go_ && awaited_ > settled_);
   if (holds_back_) return moved_at_ + kFreshFor;
   return held_back ? now : Time::max();
 }
 
-// Left to themselves the sentinels speak once a second, which may be more than a window.
+// Left to themselves the sentinels speak once a second, which may be more than a window. But each
+// statement costs every node a signature check, and a cluster that lags can least afford those.
 void SettleWindow::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   next_.note_admitted(seq, bytes, opens_entry);
   if (due_ <= settled_ || awaited_ > settled_) return;
   awaited_ = seq;
-  node_.mark_awaited();
+  if (fills_quickly_) node_.mark_awaited();
 }
 
 }  // namespace toruscast

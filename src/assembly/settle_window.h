@@ -36,6 +36,7 @@ class SettleWindow final : public AdmissionControl {
   struct Sample {
     uint64_t written_bytes;
     Seq last;
+    Time at;
   };
 
   const Source source_;
@@ -47,9 +48,10 @@ class SettleWindow final : public AdmissionControl {
   std::deque<Sample> samples_;  // those within the window, oldest first
   Seq due_;                     // the last seq that is half a window old
   Seq overdue_;                 // and a whole one
-  Seq awaited_;                 // the last that the sentinels were asked to state at once
+  Seq awaited_;                 // the last that it is prepared to wait behind
   Seq settled_;
   Time moved_at_;  // when more settled, or nothing was left to settle
+  bool fills_quickly_ = false;
   bool has_let_go_ = false;
   bool holds_back_ = false;
 };

@@ -55,6 +55,16 @@ TEST_F(SlowSentinels, HoldAControllerBackBeforeItsLogWouldTrimWhatTheyLack) {
   EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
 }
 
+TEST_F(SlowSentinels, AreNotHurriedWhileTheLogLastsManyOfTheirStatements) {
+  for (NodeId node : far_nodes()) world.network().set_receive_rate(node, 500'000);
+  for (int i = 0; i < kMessagesInLog / 2; ++i) {
+    world.publish(kSource, kMessageBytes);
+    world.run_for(Duration(1s) * kMessageBytes / 2'000'000);
+    const EntryPtr newest = controller().store().newest(kSource);
+    ASSERT_FALSE(newest->header().count > 0 && newest->is_awaited()) << i;
+  }
+}
+
 struct HalfATorus : ShortLogs {
   static constexpr uint64_t kRetainBytes = 12 * MiB;
   HalfATorus() : ShortLogs(kRetainBytes) {}
