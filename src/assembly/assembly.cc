@@ -182,6 +182,7 @@ void Assembly::adopt(Settings next, Time now) {
 // A node that has lost its disk starts on an old manifest. So it learns only later of some
 // controllers to which it may have made promises.
 void Assembly::own_up_to_lost_pledges(ManifestVersion known) {
+  // planted: a-lost-disk-forgets-only-the-first-controllers
   if (!has_lost_disk_) return;
   for (const Controller& controller : settings_.controllers) {
     if (controller.first_version <= known || !settings_.port_to(controller.node) ||

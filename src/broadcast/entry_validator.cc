@@ -132,6 +132,7 @@ bool EntryValidator::is_countersigned(const Entry& entry) const {
 }
 
 bool EntryValidator::has_allowed_topics(const Entry& entry) const {
+  // planted: entries-judged-by-the-newest-version
   const ManifestVersion version = entry.header().manifest;
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {

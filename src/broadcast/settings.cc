@@ -96,11 +96,13 @@ Result<> check_settings(const Settings& settings) {
   }
   TRY(check_controllers(settings));
 
-  const size_t needed =
-      settings.narrowest_lane_bytes() * settings.controllers.size() * shape.links();
+  // A running node cannot refuse the controllers that a later version adds, so nor does a start.
+  const size_t first =
+      std::ranges::count(settings.controllers, kFirstManifest, &Controller::first_version);
+  const size_t needed = settings.narrowest_lane_bytes() * first * shape.links();
   if (settings.tally_bytes < needed) {
-    return fail("too little memory for {} controllers; allow at least {} MiB more",
-                settings.controllers.size(), (needed - settings.tally_bytes) / MiB + 1);
+    return fail("too little memory for {} controllers; allow at least {} MiB more", first,
+                (needed - settings.tally_bytes) / MiB + 1);
   }
 
   // Every source's trees are those of node 0, moved.

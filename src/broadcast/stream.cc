@@ -34,6 +34,7 @@ void Stream::adopt() {
   set_weight(controller_.weight);
   limiter_.set_rate(controller_.rate);
   lag_balancer_.adopt();
+  // planted: an-entry-waits-past-its-version
   if (std::exchange(waits_for_manifest_, false)) reconsider();
   stir();
 }

@@ -43,6 +43,7 @@ void Stream::report(Time now, bool tick) {
     return;
   }
   for (Port port : context_.ports) {
+    // planted: windows-go-to-neighbours-without-the-stream
     if (!context_.port_status[port.value].up || !is_shared_with(port)) continue;
     report_windows(port, tick);
     if (in_full) report_range(port, tick);

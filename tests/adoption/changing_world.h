@@ -66,6 +66,11 @@ class ChangingWorld : public World {
   // Empty if every node is ready in time, with all that was published on these sources.
   std::string finish(const std::vector<Source>& all) {
     end_traffic();
+    const auto has_it = [this](NodeId node) {
+      return machine(node).manifest_version() == version();
+    };
+    if (!run_until([&] { return std::ranges::all_of(nodes(), has_it); }, kPatience))
+      return "a node lacks the newest version; " + violation();
     run_until([&] { return unfinished(nodes(), all).empty(); }, kPatience);
     for (const NodeId node : nodes()) {
       machine(node).audit();

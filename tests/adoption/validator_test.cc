@@ -102,6 +102,21 @@ TEST_F(Validator, VersionsNeverFallAlongAStream) {
   EXPECT_EQ(check_next(seal(1, "routes", 0, first)), kDoesNotFollow);
 }
 
+using LaterSettings = Validator;
+
+TEST_F(LaterSettings, AControllerThatWasAddedPastANodesMemoryStopsNoStart) {
+  settings.tally_bytes = 2 * settings.shape.links() * settings.narrowest_lane_bytes();
+  change([&](Manifest& manifest, ControllerPolicy&) {
+    manifest.put({{.source = Source(8),
+                   .node = NodeId(8),
+                   .topics = {"routes"},
+                   .signing_key = site.make_signing_key(NodeId(8))}});
+  });
+  EXPECT_TRUE(check_settings(settings));
+  --settings.tally_bytes;
+  EXPECT_FALSE(check_settings(settings));
+}
+
 TEST_F(Validator, TheVersionIsSignedAndHasOneSpelling) {
   Bytes before_version;
   Writer out(before_version);

@@ -346,6 +346,18 @@ BUGS = {
     "a-later-lie-counts-from-the-start-of-its-run": [
         (".heard_since = polls_made_,", ".heard_since = answer ? answer->heard_since : polls_made_,"),
     ],
+    "a-lost-disk-forgets-only-the-first-controllers": [
+        (WHOLE, "return;"),
+    ],
+    "an-entry-waits-past-its-version": [
+        (WHOLE, "waits_for_manifest_ = false;"),
+    ],
+    "windows-go-to-neighbours-without-the-stream": [
+        ("|| !is_shared_with(port)", ""),
+    ],
+    "entries-judged-by-the-newest-version": [
+        ("entry.header().manifest", "settings_.manifest"),
+    ],
     "a-thiefs-tip-is-adopted": [
         ("is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],
@@ -525,6 +537,10 @@ SCRIPTED = {
     "unsettled-holes-are-given-up": ("sim_test", "BackfillTest.AnEntryThatHasNotSettled*"),
     "a-controller-outruns-the-quorum": ("restart_test", "SlowSentinels.*"),
     "old-incarnation-vouched-for": ("sim_test", "ManyRestarts.ThatDoNotFitAreEnded*"),
+    "a-lost-disk-forgets-only-the-first-controllers": ("adoption_test", "LiveChange.ReimagedNeighbours*"),
+    "an-entry-waits-past-its-version": ("adoption_test", "LiveChange.NodesThatLackAVersion*"),
+    "windows-go-to-neighbours-without-the-stream": ("adoption_test", "LiveChange.ANewControllerLoses*"),
+    "entries-judged-by-the-newest-version": ("adoption_test", "Validator.JudgesTopics*"),
     "a-thiefs-tip-is-adopted": ("sim_test", "FalseTip.AMessageUnderAStolen*"),
     "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
