@@ -29,8 +29,8 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
 }
 
 std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& message) {
-  // An operator may push a change during a run. No plan has it, but all nodes must agree on it.
-  const bool is_change = message.topic == kManifestTopic;
+  // No plan has a change of the manifest, but all nodes must agree on it.
+  const bool is_change = ledger_.is_allowed_change(message.topic);
   if (is_change || ledger_.is_compromised(source)) {
     Bytes encoded;
     append_message(encoded, message);

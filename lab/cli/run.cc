@@ -10,11 +10,14 @@ Action define_run(CLI::App& command) {
   auto before_start = std::make_shared<std::string>();
   command.add_option("--before-start", *before_start,
                      "A shell command to run in each process that is about to become node $0");
+  auto changes = std::make_shared<uint16_t>();
+  command.add_option("--changes", *changes, "Allow so many changes of the manifest during the run");
   return define_scenario_command(
       command,
       [=](const Scenario& scenario, const Folder& folder, RunOptions options) {
         options.stages = *stages;
         options.before_start = *before_start;
+        options.changes = *changes;
         return run_scenario(scenario, folder, options);
       },
       [](const Scenario& scenario) -> Result<> {

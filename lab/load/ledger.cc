@@ -3,6 +3,8 @@
 #include <charconv>
 #include <numeric>
 
+#include "wire/entry.h"
+
 namespace toruscast::lab {
 namespace {
 
@@ -16,14 +18,19 @@ bool claim(std::atomic<uint64_t>& slot, uint64_t value) {
 
 }  // namespace
 
-Ledger::Ledger(std::span<const Planned> messages, std::span<const Source> compromised)
-    : messages_(messages), fates_(messages.size()) {
+Ledger::Ledger(std::span<const Planned> messages, std::span<const Source> compromised,
+               size_t changes)
+    : messages_(messages), changes_(changes), fates_(messages.size()) {
   std::map<Source, size_t> counts;
   for (const Planned& message : messages) ++counts[message.source];
   for (const auto& [source, count] : counts) {
-    streams_[source].holders = std::vector<std::atomic<uint64_t>>(count);
+    streams_[source].holders = std::vector<std::atomic<uint64_t>>(count + changes);
   }
   for (Source source : compromised) streams_[source].compromised = true;
+}
+
+bool Ledger::is_allowed_change(std::string_view topic) const {
+  return changes_ > 0 && topic == kManifestTopic;
 }
 
 bool Ledger::is_compromised(Source source) const {

@@ -31,7 +31,10 @@ using Heads = std::map<Source, Seq>;
 // first fixes the message's seq, and the rest must agree. Safe to use from several threads.
 class Ledger {
  public:
-  explicit Ledger(std::span<const Planned> messages, std::span<const Source> compromised = {});
+  // Each source may also publish this many changes of the manifest, which take seqs.
+  explicit Ledger(std::span<const Planned> messages, std::span<const Source> compromised = {},
+                  size_t changes = 0);
+  bool is_allowed_change(std::string_view topic) const;
 
   std::span<const Planned> messages() const { return messages_; }
 
@@ -118,6 +121,7 @@ class Ledger {
   std::optional<Wrong> bind(size_t message, Source source, Seq seq);
 
   std::span<const Planned> messages_;
+  size_t changes_;
   std::vector<Fate> fates_;
   std::map<Source, Stream> streams_;
   std::atomic<size_t> acknowledged_ = 0;

@@ -110,7 +110,7 @@ void Watcher::note(Post& post, const client::Delivery& delivery) {
   post.gaps.messages += gap;
   if (gap > 0) post.gaps.ends[source] = seq - 1;
   if (ledger_.is_unplanned(delivery.message.id, source) ||
-      delivery.message.topic == kManifestTopic) {
+      ledger_.is_allowed_change(delivery.message.topic)) {
     // Only the logs can show whether the nodes agree on it.
   } else if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
     const uint64_t stamp = delivery.durable_unix_ns;

@@ -295,7 +295,7 @@ Result<Report> run_scenario(const Scenario& scenario, const Folder& folder,
   const Result<Fd> lock = folder.lock();
   TRY(lock);
   TRY(folder.clear());
-  Books books{.ledger = Ledger(scenario.messages, scenario.compromised()),
+  Books books{.ledger = Ledger(scenario.messages, scenario.compromised(), options.changes),
               .report = {.nodes = scenario.shape.nodes()}};
   OneMachine machine(scenario, folder, books.clock);
   const Result<Waits> waits = play_at(machine, scenario, folder, options, books);

@@ -14,6 +14,7 @@ struct RunOptions {
   std::function<void(const std::string&)> say;
   bool stages = false;       // trace the nodes, and report where the time went
   std::string before_start;  // see Cluster
+  size_t changes = 0;        // of the manifest, which somebody may push during the run
 };
 
 // An error means that the run could not be made. A broken promise is in the report.
