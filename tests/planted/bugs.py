@@ -186,7 +186,7 @@ BUGS = {
         (WHOLE, "add_streams(false);"),
     ],
     "votes-are-not-checked": [
-        ("verifier &&", "!verifier || true ||"),
+        ("return verifier", "return true || verifier"),
     ],
     "a-few-votes-make-a-certificate": [
         ("votes.size() < needed", "votes.empty()"),
