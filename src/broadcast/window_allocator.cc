@@ -26,7 +26,8 @@ void WindowAllocator::grow(size_t sources, size_t least_bytes) {
 
 bool WindowAllocator::note(size_t source, size_t decided_bytes) {
   shares_[source].recent_bytes += decided_bytes;
-  if ((decided_bytes_ += decided_bytes) < least_bytes_) return false;
+  // A narrow lane brings less than its size in one loop, and a storm should not wait for another.
+  if ((decided_bytes_ += decided_bytes) < least_bytes_ / 4) return false;
   const double kept = std::exp(-1.0 * std::exchange(decided_bytes_, 0) / total_bytes_);
   // A claim is capped, or a storm would leave next to nothing for a source that is merely busy.
   const auto claim = [this](const Share& share) {
@@ -45,7 +46,8 @@ bool WindowAllocator::note(size_t source, size_t decided_bytes) {
     // Each change costs frames, and narrowing a lane has its undecided copies sent again.
     const bool widens = bytes > share.bytes + std::min(share.bytes, pool_bytes_) / 8;
     const size_t extra_bytes = share.bytes - least_bytes_;
-    const bool narrows = bytes - least_bytes_ < (one_was_short ? extra_bytes : extra_bytes * 2 / 3);
+    const bool narrows =
+        claims > 1 && bytes - least_bytes_ < (one_was_short ? extra_bytes : extra_bytes * 2 / 3);
     one_is_short_ |= bytes < due * 2 / 3;
     if (!widens && !narrows) continue;
     free_bytes_ = free_bytes_ + std::exchange(share.bytes, bytes) - bytes;
