@@ -74,6 +74,10 @@ bool Relay::send_one(Port port, const Tally& tally) {
     return true;
   }
   const Index cursor = child(port).cursor();
+  // A child that pulls from far behind cannot use the newest votes yet. It gets them as its window
+  // moves, many in one packet.
+  const Index useful_end = child(port).next() + 2 * kMaxPulls;
+  if (!child(port).wants_shards() && std::min(cursor, tally.next()) >= useful_end) return false;
   return child(port).has_room() && send(port, cursor, tally);
 }
 

@@ -106,7 +106,9 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
-      parents_[port.value].is_waiting |= is_worth_a_window && wanted_shards_[tree.value];
+      // A parent that declines shards is short of room, and may be too far behind to have any.
+      parents_[port.value].is_waiting |=
+          is_worth_a_window && wanted_shards_[tree.value] && relay_.child(port).wants_shards();
     } else if (vote->shard().empty()) {
       relay_.offer_shard(tree, entry.index());
     }

@@ -24,5 +24,18 @@ TEST(Windows, CarryOneControllersStormAndLeaveRoomForAnother) {
   EXPECT_LT(times[times.size() - 2], 2 * calm);  // the storm's last message
 }
 
+// A node that is not beside the controller would otherwise get six shards of each entry.
+TEST(BusyNodes, AreSparedShardsThatWouldComeAfterTheirDecision) {
+  Replay load{.shape = *Shape::parse("6x6x6"),
+              .controllers = {NodeId(0)},
+              .hop = 200us,
+              .sync = 100us,
+              .cores = 1};
+  for (int i = 0; i < 100; ++i) load.messages.push_back({i * 2ms, Source(0), 16'000});
+  const ReplayOutcome outcome = replay(load).value();
+  EXPECT_EQ(outcome.missing, 0u);
+  EXPECT_LT(outcome.wire.by_kind[Frame(Copy{}).index()], 1.35 * outcome.delivered_bytes);
+}
+
 }  // namespace
 }  // namespace toruscast::lab
