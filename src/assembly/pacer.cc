@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kUsualInterval = 1250us;
 // The interval doubles until it is this multiple of how long the node has lately waited for a core.
 // Doubling keeps the phases in step, also between neighbours whose intervals differ.
-constexpr int kLatenessFactor = 3;
+constexpr int kLatenessFactor = 6;
+// A machine with cores to spare wakes up to this late, which does not count as a wait.
+constexpr Duration kUsualLateness = 200us;
 constexpr int kLatenessSmoothing = 64;
 // 25 hops must still take well under the time after which a node counts as lagging.
 constexpr Duration kLongestInterval = 16 * kUsualInterval;
@@ -26,6 +28,8 @@ constexpr Duration kQuietSealSpacing = 500us;
 constexpr Duration kBusySealSpacing = 2ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
+
+Duration interval_for(Duration lateness) { return kLatenessFactor * (lateness - kUsualLateness); }
 
 // A step along an axis adds half an interval. On an odd side it adds a little less, so that the
 // ring closes.
@@ -76,16 +80,26 @@ void Pacer::note_commit() {
 
 // An interruption costs about as much as a turn, so a node that is short of cores allows none.
 bool Pacer::allow_interruption() {
-  return (is_fixed_ || interval_ == kUsualInterval) && interruptions_++ < kMostInterruptions;
+  return !is_short_of_cores() && interruptions_++ < kMostInterruptions;
 }
 
 // One long stall, such as a pause, counts for too little to change the interval.
 void Pacer::note_lateness(Duration lateness) {
   if (is_fixed_) return;
   typical_lateness_ += (std::min(lateness, 2 * interval_) - typical_lateness_) / kLatenessSmoothing;
-  interval_ = kUsualInterval;
-  while (interval_ < std::min(kLatenessFactor * typical_lateness_, kLongestInterval))
-    interval_ *= 2;
+  choose_interval();
+}
+
+void Pacer::set_slow_links(bool are_slow) {
+  has_slow_links_ = are_slow;
+  if (!is_fixed_) choose_interval();
+}
+
+bool Pacer::is_short_of_cores() const { return interval_for(typical_lateness_) > kUsualInterval; }
+
+void Pacer::choose_interval() {
+  interval_ = has_slow_links_ ? 2 * kUsualInterval : kUsualInterval;
+  while (interval_ < std::min(interval_for(typical_lateness_), kLongestInterval)) interval_ *= 2;
 }
 
 }  // namespace toruscast

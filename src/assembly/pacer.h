@@ -25,6 +25,8 @@ class Pacer {
   void begin_turn(Time now, WallTime wall_time, uint64_t frames);
   // The node has decided an entry.
   void note_entry() { ++entries_; }
+  // A frame then waits in the links' queues for several intervals, so short turns gain little.
+  void set_slow_links(bool are_slow);
   Time next() const { return next_; }
   // How long a controller gathers messages, after a seal of so many entries.
   Duration seal_spacing(size_t entries) const;
@@ -39,11 +41,15 @@ class Pacer {
   void note_lateness(Duration lateness);
 
  private:
+  bool is_short_of_cores() const;
+  void choose_interval();
+
   const bool is_fixed_;
   const uint32_t diameter_;
   const double phase_;  // where in each interval this node's turn lies, from 0 to 1
   Duration interval_;
   Duration typical_lateness_{};
+  bool has_slow_links_ = false;
   Time next_;
   Time next_commit_;
   int interruptions_ = 0;

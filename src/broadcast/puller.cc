@@ -31,6 +31,8 @@ constexpr Duration kLongestWaitForShards = 35ms;
 constexpr Duration kStormLaneTime = 128ms;
 // As one lane counts them, this is about eight of the largest entries.
 constexpr int64_t kMostSurplusBytes = 128 * KiB;
+// A source that was behind this recently is probably one of those that fill the links.
+constexpr Duration kRelapseTime = 5s;
 // Bounds the walk along the chain that each pulled entry costs.
 constexpr uint64_t kMostEntriesPerCheck = 64;
 
@@ -74,7 +76,8 @@ TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   // A storm would soon use up the node's cores or links, so it does not wait for that.
   if (context_.now < storm_until_) return context_.coder.data_trees();
   // Where pulled sources fill the links, they give way, so the others can afford their parity.
-  if (context_.pulled_surplus_bytes > 0 && context_.is_congested()) return TreeSet().set();
+  if (context_.pulled_surplus_bytes > 0 && context_.now > behind_until_ + kRelapseTime)
+    return TreeSet().set();
   // planted: a-current-node-declines-parity
   return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
 }
@@ -172,7 +175,7 @@ void Puller::advance() {
                        kMostSurplusBytes);
   if (own_.decided_bytes() < lane_began_.decided_bytes + kMaxLaneBytes) return;
   if (context_.now < lane_began_.at + kStormLaneTime)
-    storm_until_ = context_.now + 2 * kStormLaneTime;
+    context_.storm_until = storm_until_ = context_.now + 2 * kStormLaneTime;
   lane_began_ = {own_.decided_bytes(), context_.now};
 }
 

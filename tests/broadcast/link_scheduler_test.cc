@@ -20,6 +20,7 @@ struct RecordingLinks final : Links {
     } else if (const Pulled* pulled = std::get_if<Pulled>(&frame)) {
       senders[port.value].push_back(pulled->source.value);
     } else {
+      if (const Pong* pong = std::get_if<Pong>(&frame)) last_pong = *pong;
       ++control_frames;
     }
   }
@@ -27,6 +28,7 @@ struct RecordingLinks final : Links {
 
   std::array<std::vector<uint32_t>, 2> senders;
   std::array<uint32_t, 2> last_ping{};
+  Pong last_pong;
   size_t pings = 0;
   size_t control_frames = 0;
   PortSet full;
@@ -249,6 +251,13 @@ TEST_F(LinkSchedulerTest, LongRestsAreNotTakenForAQueue) {
   }
   EXPECT_FALSE(scheduler.is_congested(now));
   EXPECT_GT(scheduler.credit(kPort).window_bytes(), window_bytes);
+}
+
+TEST_F(LinkSchedulerTest, AnAnswerOwnsUpToTheWholeRestAlthoughThatWasInterrupted) {
+  for (int i = 0; i < 100; ++i) scheduler.collect_credit(now += 5ms);
+  for (int i = 0; i < 4; ++i) scheduler.collect_credit(now += 100us);
+  scheduler.pong(kPort, 1);
+  EXPECT_NEAR(links.last_pong.step_gap_us, 5000, 500);
 }
 
 TEST_F(LinkSchedulerTest, CreditForWhatWasNeverReadDoesNotOverfillTheSocket) {

@@ -86,7 +86,8 @@ TEST(Pacer, RestsNoLongerWhenTheWallClockIsSet) {
 
 TEST(Pacer, RestsLongerOnAMachineThatIsShortOfCores) {
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 600us), 2500us);
-  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1500us), 5ms);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1ms), 5ms);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1500us), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 900us, 18ms), 20ms);
 }
 
@@ -109,6 +110,15 @@ TEST(Pacer, DoesNotTakeANodeThatWaitsForACoreToBeQuiet) {
   EXPECT_GT(pacer.next(), now);
 }
 
+TEST(Pacer, TakesHalfAsManyTurnsWhileTheLinksAreSlow) {
+  Pacer pacer = make_pacer();
+  pacer.set_slow_links(true);
+  EXPECT_EQ(busy_interval(pacer, 100us), 2500us);
+  EXPECT_TRUE(pacer.allow_interruption());
+  pacer.set_slow_links(false);
+  EXPECT_EQ(busy_interval(pacer, 100us), 1250us);
+}
+
 TEST(Pacer, KeepsToAFixedInterval) {
   EXPECT_EQ(busy_interval(make_pacer(5ms), 100us, 3ms), 5ms);
   EXPECT_EQ(busy_interval(make_pacer(0ms), 100us), 0ms);
@@ -118,7 +128,7 @@ TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
   EXPECT_EQ(pacer.seal_spacing(1), 2ms);
-  busy_interval(pacer, 100us, 1500us);
+  busy_interval(pacer, 100us, 1ms);
   EXPECT_EQ(pacer.seal_spacing(1), 24500us);
   EXPECT_EQ(pacer.seal_spacing(15), 3500us);
 }
