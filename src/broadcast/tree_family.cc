@@ -1,6 +1,17 @@
 #include "broadcast/tree_family.h"
 
 namespace toruscast {
+namespace {
+
+// A neighbour that declines shards, or whose link is slow, has no room for frames that it can do
+// without.
+bool keeps_up(Port port, const ChildProgress& child, const Context& context) {
+  const RoundTrips& times = context.round_trips;
+  return child.wants_shards() && context.links.credit(port).has_credit() &&
+         times.delay(port) <= 2 * times.round_trip() + LinkCredit::kTargetQueueing;
+}
+
+}  // namespace
 
 TreeFamily::TreeFamily(Context& context, Source source, Family family, NodeId root,
                        size_t lane_bytes)
@@ -106,9 +117,8 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
-      // A parent that declines shards is short of room, and may be too far behind to have any.
-      parents_[port.value].is_waiting |=
-          is_worth_a_window && wanted_shards_[tree.value] && relay_.child(port).wants_shards();
+      parents_[port.value].is_waiting |= is_worth_a_window && wanted_shards_[tree.value] &&
+                                         keeps_up(port, relay_.child(port), context_);
     } else if (vote->shard().empty()) {
       relay_.offer_shard(tree, entry.index());
     }
