@@ -20,6 +20,8 @@ constexpr int kSlowAnswers = 256;
 // of their length.
 constexpr int kSteadyAnswers = 4;
 constexpr int kSteadyPart = 64;
+// With a full window it must also last this long, since the link is then drained to make sure.
+constexpr Duration kSteadyWhileBlocked = 1s;
 
 // One answer, such as that across a pause, counts for too little to make a link full.
 void smooth(Duration& mean, Duration sample) {
@@ -39,14 +41,14 @@ uint32_t LinkCredit::mark(Time now) {
   return ++last_number_;
 }
 
-// A queue grows and shrinks with every frame, and the delay of a path does not. But a sender that
-// keeps its window full makes a steady queue of its own.
+// A queue grows and shrinks with every frame, and the delay of a path does not.
 bool LinkCredit::is_steady(Duration round_trip, Time now) {
   auto& [least, most, since, answers] = plateau_;
   least = std::min(least, round_trip);
   most = std::max(most, round_trip);
-  if (was_blocked_ || most - least > least / kSteadyPart) plateau_ = {round_trip, round_trip, now};
-  return ++answers >= kSteadyAnswers && now - since >= (kSteadyAnswers - 1) * least;
+  if (most - least > least / kSteadyPart) plateau_ = {round_trip, round_trip, now};
+  return ++answers >= kSteadyAnswers && now - since >= (kSteadyAnswers - 1) * least &&
+         (!was_blocked_ || now - since >= kSteadyWhileBlocked);
 }
 
 // Returns how much longer it was than the path takes when it is empty.
@@ -54,8 +56,10 @@ Duration LinkCredit::note_round_trip(Duration round_trip, Time now) {
   const bool is_slow =
       round_trip > 2 * least_round_trip_.value_or(round_trip) + 4 * kTargetQueueing;
   slow_answers_ = is_slow && window_ == kLeastWindowBytes ? slow_answers_ + 1 : 0;
-  if (is_steady(round_trip, now) && is_slow) least_round_trip_ = plateau_.least;
-  if (slow_answers_ >= kSlowAnswers) {
+  const bool seems_longer = is_steady(round_trip, now) && is_slow;
+  if (seems_longer) least_round_trip_ = plateau_.least;
+  // A sender that keeps its window full makes a steady queue of its own, which draining shows up.
+  if (slow_answers_ >= kSlowAnswers || (seems_longer && was_blocked_)) {
     least_round_trip_ = round_trip;
     if (!marks_.empty()) drain_to_ = marks_.back().sent;
   }

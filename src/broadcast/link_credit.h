@@ -27,7 +27,9 @@ class LinkCredit {
   // The delay may be that of the answers, in a queue at this node. A smaller window would then
   // leave the link idle.
   static constexpr size_t kLeastWindowBytes = 32 * KiB;
-  static constexpr size_t kFirstWindowBytes = 64 * KiB;
+  // If a link turns slow, the spares can fill this at once, and the sentinels' news waits behind
+  // it.
+  static constexpr size_t kFirstWindowBytes = 48 * KiB;
   // It holds 10 ms of the highest rate that one controller can send.
   static constexpr size_t kMostWindowBytes = 2 * MiB;
 
