@@ -499,6 +499,11 @@ void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
 const Tally& Node::tally(Source source) const { return parts_->find(source)->own_trees().tally(); }
 
+bool Node::has_slow_links() const {
+  const Context& context = parts_->context;
+  return context.is_congested() && context.now >= context.storm_until;
+}
+
 Links& Node::links() { return parts_->context.links; }
 
 const RoundTrips& Node::round_trips() const { return parts_->context.round_trips; }

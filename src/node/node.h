@@ -82,6 +82,8 @@ class Node final : public LinkListener {
   Time step(Time now);
   // Whether the node writes nearly all its links in each turn anyway.
   void set_busy(bool is_busy);
+  // Whether its links are full, at a rate below that of a storm.
+  bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
   const RoundTrips& round_trips() const;
