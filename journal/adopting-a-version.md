@@ -1,0 +1,58 @@
+# Adopting a version while the node runs
+
+Policy was read once, at the start, and old entries were judged by today's config. So a new topic took a restart of every node, a retired one needed its last seq
+in every config, and `get` had five rules for guessing that a config was old. Five classes each checked an entry in their own way.
+[The design](../docs/live-changes.md) is described elsewhere. Of the options below, only those with figures or a failed test were built.
+
+## How the parts learn of a version
+
+- **Build a new `Assembly` on the open log.** That is a restart in all but name: every acceptor abstains and every controller recovers at the same moment.
+- **Have every part read `ManifestHistory`.** Each entry would pay for a lookup, and keys would have to be parsed behind it anyway.
+- **Fold each version into `Settings`, in place.** This was chosen. A controller keeps only what has changed: the versions at which each topic's right changed, and a range of
+  versions for each key. An entry of the newest version costs one more comparison.
+
+## Which version an entry names
+
+The first draft named the newest, and every controller sealed an empty entry at each change. But a node saves a version before it adopts it, behind whatever chore is running.
+So one slow disk would have held up all 40 streams for a change that concerned one. An entry now names the last version that changed its own controller's topics, keys or limits.
+This broke the sentinels' first rule for spotting a pushed change, which read the parent's version from the entry: the second change of every test never came into force. The message's key now holds that number.
+
+Version 1 takes no bytes, so older entries keep their digests. Any other takes four.
+
+## Neighbours that adopt at different times
+
+A window, a bid and a `Lead` are sent once on a connection. A neighbour that lacks the source drops them, and would then be lost to that stream for good.
+
+- **Close the link.** That disturbs every other stream on it.
+- **A reset frame for each source, with an answer.** A liar could reset without end, and get each connection's allowances anew.
+- **Each end names its version, and neither speaks of a stream before both have it.** This was chosen. It needs no answer, and a link only ever opens further.
+
+## What removal means
+
+Letting a removed controller drain would need a last entry, which a dead controller never seals. Dropping its stream would lose acknowledged messages for a node that was away.
+So its neighbours treat it as dead, which the consensus already handles, and the stream stays. The cost is its share of memory until a renumbering.
+
+## What went wrong on the way
+
+- A node that lacked a version never decided the entry after it had got that version. The tally offers a majority only once, until another vote comes. Under traffic one always does, so only a test with a single message showed it.
+- A reimaged node starts on the first manifest, so it did not know that it had lost promises to controllers that were added later. The mark of a lost disk now exists on every node, and lasts until a quorum confirms the node's version.
+  Marking it for ever would have let three old reimages block a new controller.
+- For the same reason a new cursor of `apply` would have run a later controller's old orders again, and a subscriber's place in that stream would have been ignored.
+- A controller without its table repeats its last stamp. Under a new version that hid a drop in between, so such a stamp now names the version that it is from.
+- A start refused a lowered `max_state_keys`, and too many controllers for its memory. With live changes, either would have let a whole cluster run on and then not start.
+
+The first was found by a test, and the others by reading.
+
+## What it costs
+
+Instructions under callgrind, for `toruscast-lab replay bench/calm.toml --duration-s 0.4`, with the cluster's start. It is one run each, since the simulator is deterministic.
+The two builds also differ by a few unrelated commits, so small differences mean little.
+
+| millions of instructions | before the manifest | with it |
+|---|--:|--:|
+| `Node::step` | 27,183 | 27,246 |
+| `Router::receive` | 10,429 | 10,438 |
+| `Assembly::step`, which includes `Node::step` | 28,876 | 29,367 |
+
+Judging entries is 78 million of that. Of the last row's rise, 362 million are the idle service that certifies changes.
+The bytes on the wire are 1.607 times the payload in both, and the simulated p50 and p99 are 5.7 and 6.3 ms in both.
