@@ -151,13 +151,15 @@ Time Backfill::ask(Port port, Time now) {
 
 // As for a skip, silence is no evidence: it takes more neighbours' word than the fault budget.
 // An entry that is not settled may be held only by a majority of the controller's neighbours, and
-// liars may spoil some of their trees. So for that it takes the word of one of the others.
+// liars may spoil some of their trees. So for that it takes the word of one of the others,
+// or else that of the sentinels, since the others may all lead through dead nodes.
 // Returns when to look again.
 Time Backfill::consider_giving_up(Time now) {
   const size_t may_have = std::ranges::count(neighbours_, false, &Neighbour::lacks_wanted);
   const bool is_settled = wanted() <= context_.quorum->settled_anywhere(source_);
+  const bool is_trimmed = wanted() <= context_.quorum->trimmed_elsewhere(source_);
   // planted: unsettled-holes-are-given-up
-  const size_t spoilt = is_settled ? 0 : context_.settings.fault_budget;
+  const size_t spoilt = is_trimmed || is_settled ? 0 : context_.settings.fault_budget;
   if (may_have >= context_.settings.shape.majority()) {
     out_of_reach_since_.reset();
     return Time::max();

@@ -66,6 +66,8 @@ class Quorum {
   virtual Index held_by_quorum(Source) const = 0;
   // The entries up to here have been settled, whether or not this node's log can show it.
   virtual Index settled_anywhere(Source) const = 0;
+  // An honest sentinel other than the controller no longer keeps the entries up to here.
+  virtual Index trimmed_elsewhere(Source) const = 0;
   // More sentinels than may lie have come this far, so an honest node has logged such an entry.
   virtual Index logged_elsewhere(Source) const = 0;
   // The same of those whose newest word, as far as this node can date it, is from before this time.

@@ -89,6 +89,8 @@ bool Issuer::refresh(Position& position, Time now) {
       position.held = std::min(position.held, hole.from - 1);
     }
   }
+  const Index gone = store_.floor(source) - 1;
+  if (gone > quorum_.settled(source) || gone < position.trimmed) position.trimmed = gone;
   return position != before;
 }
 

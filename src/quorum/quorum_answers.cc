@@ -163,6 +163,20 @@ Index QuorumService::settled_anywhere(Source source) const {
                 : Index();
 }
 
+// The controller's word is left out, since it logs and may trim entries that no other node has
+// decided.
+Index QuorumService::trimmed_elsewhere(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  const Controller* controller = settings_.controller(source);
+  if (!stream || !controller) return {};
+  std::array<Index, kMaxSentinels> indexes{};
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (settings_.sentinels[sentinel].node != controller->node)
+      indexes[sentinel] = (*stream)->tracker.newest(static_cast<SentinelId>(sentinel)).trimmed;
+  }
+  return reached_by(settings_.fault_budget + 1, indexes);
+}
+
 Index QuorumService::logged_elsewhere(Source source) const {
   return claimed_by(settings_.fault_budget + 1, source,
                     [](const Position& position) { return position.last.index; });

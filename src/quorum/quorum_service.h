@@ -79,6 +79,7 @@ class QuorumService final : public Service, public Quorum {
   bool is_vouched_for_since(Source source, Time time) const override;
   Index held_by_quorum(Source source) const override;
   Index settled_anywhere(Source source) const override;
+  Index trimmed_elsewhere(Source source) const override;
   Index logged_elsewhere(Source source) const override;
   Index logged_elsewhere_before(Source source, Time time) const override;
   Index logged_beyond_plane(Source source) const override;

@@ -38,8 +38,11 @@ ManifestId id_of(const Settings& settings, ManifestVersion version) {
 }
 
 void position_fields(auto&& io, Position& position) {
+  uint64_t packed = position.trimmed.value << 1 | position.in_doubt;
   io(position.source, Varint{position.last.index.value}, position.last.digest,
-     Varint{position.held.value}, position.in_doubt);
+     Varint{position.held.value}, Varint{packed});
+  position.trimmed = Index(packed >> 1);
+  position.in_doubt = packed & 1;
 }
 
 Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId sentinel) {
@@ -55,7 +58,8 @@ size_t most_statement_bytes(size_t positions) {
   constexpr Version kLast{UINT64_MAX, 0, UINT64_MAX};
   static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
   static const size_t kPositionBytes =
-      encode_statement({kLast, UINT64_MAX, {}, {}, {{{}, {kMost}, kMost}}}).size() - kHeadBytes;
+      encode_statement({kLast, UINT64_MAX, {}, {}, {{{}, {kMost}, kMost, true, kMost}}}).size() -
+      kHeadBytes;
   constexpr size_t kVoteBytes = sizeof(Digest) + sizeof(uint32_t) + kMaxCountersignatureBytes;
   return kHeadBytes + kVoteBytes + positions * kPositionBytes;
 }

@@ -21,6 +21,8 @@ struct Position {
   Index held;
   // It has lost its disk, or the end of this stream, and may once have stated more than `last`.
   bool in_doubt = false;
+  // The last entry that it stopped keeping before it knew that entry to be settled, or 0.
+  Index trimmed{};
   bool operator==(const Position&) const = default;
 };
 

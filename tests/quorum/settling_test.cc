@@ -48,6 +48,26 @@ TEST_F(Settling, TakesElevenSentinelsAndNotTen) {
   EXPECT_EQ(reader.service->settled_seq(kSource), Seq(2));
 }
 
+TEST_F(Settling, ThatAnUnsettledEntryIsTrimmedTakesThreeSentinelsBesidesItsController) {
+  const auto drop_second = [&](Node& node) {
+    node.log->skip_to(kSource, Index(3));
+    node.append(entry_after(second));
+    node.commit();
+    run_for(2s);
+  };
+  Node& controller = nodes.front();
+  ASSERT_EQ(std::ranges::count(sentinels, &controller), 1);
+  drop_second(controller);
+  size_t dropped = 0;
+  for (Node* node : sentinels) {
+    if (node == &controller) continue;
+    EXPECT_EQ(reader.service->trimmed_elsewhere(kSource), Index());
+    drop_second(*node);
+    if (++dropped == 3) break;
+  }
+  EXPECT_EQ(reader.service->trimmed_elsewhere(kSource), Index(2));
+}
+
 TEST_F(Settling, AnEntryThatNobodyWaitsForSettlesWithTheNextHeartbeat) {
   log_everywhere(entry_after(first, "", /*is_awaited=*/false));
   run_for(100ms);

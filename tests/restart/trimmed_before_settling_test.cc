@@ -36,5 +36,14 @@ TEST_F(TrimmedBeforeSettling, ANeighbourPassesTheGapWhileTheControllerRecovers) 
   EXPECT_TRUE(world.run_until([&] { return nodes_not_at(Seq(201)).empty(); }, 3 * kCatchUpBound));
 }
 
+// The two that come back are beside the dead node, and the quorum needs one of them.
+TEST_F(TrimmedBeforeSettling, TheRestartSettlesAlthoughADeadNeighbourMightHaveTheEntries) {
+  EXPECT_TRUE(world.run_until([&] { return controller().status().state == State::kReady; },
+                              3 * kCatchUpBound));
+  world.run_for(kCatchUpBound);
+  for (const NodeId node : {kNeighbour, kOther})
+    EXPECT_EQ(world.machine(node).status().state, State::kReady) << node.value;
+}
+
 }  // namespace
 }  // namespace toruscast::lab

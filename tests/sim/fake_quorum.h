@@ -38,6 +38,7 @@ class FakeQuorum final : public Quorum {
     return settled_.value_or(logged_elsewhere(source));
   }
   Index settled_anywhere(Source source) const override { return held_by_quorum(source); }
+  Index trimmed_elsewhere(Source) const override { return {}; }
   Index logged_elsewhere(Source source) const override { return std::max(end_, settled(source)); }
   Index logged_elsewhere_before(Source source, Time time) const override {
     return time > now_ ? logged_elsewhere(source) : Index();
