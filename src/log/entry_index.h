@@ -14,7 +14,7 @@ namespace toruscast {
 class EntryIndex {
  public:
   static constexpr size_t kMaxRunEntries = 256;
-  static constexpr size_t kMaxUnpagedSlots = 2 * kMaxRunEntries;
+  static constexpr size_t kMaxUnpagedSlots = 3 * kMaxRunEntries / 2;
   // One for each neighbour that catches up, and two for subscribers.
   static constexpr size_t kMaxLoadedPages = 8;
   static constexpr size_t kSlotBytes = 8;
