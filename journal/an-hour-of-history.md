@@ -22,7 +22,7 @@ Two options were not built. Reading old runs back from the segments' summaries n
 Segments four times as large make fewer runs, but a start scans four times as much, and the smallest disk is four times as large.
 
 A run takes 8 bytes, and one in 257 is kept whole. Whether a run fits is tested by decoding it again, so a number that is too large simply begins a new block. Nothing changed on disk.
-Each source also keeps 512 slots that are in no page, where it kept 1,024, which takes 0.16 MiB off the bound. A limit of 12 million entries was 19 KB over 64 MiB with a log of 120 GiB, so it is 11.2 million, or 62 minutes.
+Each source also keeps 384 slots that are in no page, where it kept 1,024, which takes 0.2 MiB off the bound. The table was measured with 512. A limit of 12 million entries was 19 KB over 64 MiB with a log of 120 GiB, so it is 11.2 million, or 62 minutes.
 
 ## The default
 
