@@ -19,7 +19,7 @@ def inventory(cluster):
 
 
 def host_of(cluster, node):
-    return "cn" * tomllib.loads(inventory(cluster).read_text())["hosts"].startswith("cn") + str(node.id)
+    return "cn" * tomllib.loads(inventory(cluster).read_text()).get("hosts", "").startswith("cn") + str(node.id)
 
 
 def record_of(cluster, node):
