@@ -69,7 +69,9 @@ class Adversary {
       apply_manifest(sentinel.settings, history, history.version(), site_.verifiers());
       site_.add_secrets(sentinel.settings, *parent_);
       if (each >= kHonest) continue;
-      sentinel.logged = logged.emplace_back(random_.between(1, 4));
+      sentinel.logged = logged.emplace_back(random_.between(1, backs_the_last_ ? 40
+                                                               : hides_locks_  ? 2
+                                                                               : 4));
       sentinel.store.emplace(history, sentinel.disk, site_.verifiers());
       sentinel.start();
     }
@@ -82,7 +84,7 @@ class Adversary {
     for (int tick = 0; tick < 150 && !testing::Test::HasFailure(); ++tick) {
       for (SentinelId each = 0; each < kHonest; ++each) {
         Participant& sentinel = sentinels_[each];
-        if (random_.one_in(25)) ++sentinel.logged;
+        if (hides_locks_ ? tick % 30 == 29 : random_.one_in(25)) ++sentinel.logged;
         if (random_.one_in(60)) sentinel.start();
         for (SentinelId other = 0; tick % 8 == each % 8 && other < kSentinels; ++other)
           sentinel.hears[other] = other != each && random_.below(100) < percent_heard;
@@ -122,7 +124,7 @@ class Adversary {
     for (SentinelId each = 0; each < kHonest; ++each) {
       Participant& sentinel = sentinels_[each];
       for (SentinelId other = 0; other < (with_liars ? kSentinels : kHonest); ++other) {
-        if (!sentinel.hears[other]) continue;
+        if (!sentinel.hears[other] || (with_liars && is_hidden(other, each))) continue;
         const Bytes frame = other < kHonest ? sentinels_[other].last_frame : lie(other, sentinel);
         if (const auto said = decode_as<SignedFenceBallot>(frame))
           sentinel.agreement->receive(Port(0), *said);
@@ -132,29 +134,61 @@ class Adversary {
         INVARIANT(write_checked_file(sentinel.disk, FenceVoter::kFileName, *file));
         sentinel.agreement->note_saved();
       }
+      if (const FenceProposal& made = sentinel.last_ballot.proposal; made.round > 0)
+        proposals_[{made.round, made.ends[0].last.index}][each] = made.signatures[0];
       if (!sentinel.last_ballot.vote.empty()) count_vote(each, sentinel.last_ballot.lock);
     }
+  }
+
+  // Each sentinel hears just a quorum, of which the liars are two. They propose what no other does.
+  bool is_hidden(SentinelId other, SentinelId reader) const {
+    return hides_locks_ && other < kHonest &&
+           size_t(other + kHonest - reader) % kHonest >= kHonestInAQuorum;
   }
 
   Bytes lie(SentinelId liar, const Participant& victim) {
     FenceBallot ballot = victim.last_ballot;
     ballot.version = parent_->version;
     ballot.serial = ++lies_;
+    if (backs_the_last_) {
+      const Index lowest =
+          std::ranges::min_element(sentinels_.begin(), sentinels_.begin() + kHonest, {},
+                                   &Participant::logged)
+              ->logged;
+      ballot.reports = {{lowest, end_at(lowest)}};
+    }
     if (random_.one_in(4)) ballot.reports = {{Index(), kInvented}};
     if (random_.one_in(20))
       ballot.lock = {ballot.proposal.round + 1, {kInvented}, ballot.lock.signatures};
-    const Digest step =
-        fence_step_after(*parent_, ballot.proposal.ends, ballot.proposal.round).id();
-    Bytes proposal;
-    Writer{proposal}(std::string_view("toruscast fence proposal"), step);
+    if (hides_locks_) ballot.proposal.ends = {kInvented};
+    ballot.proposal.signatures = {sign_proposal(liar, ballot.proposal)};
+    if (now_ > reveal_at_) reveal_next_lock(ballot.lock, victim.last_ballot.lock.round);
     Participant& self = sentinels_[liar];
-    const Bytes signature =
-        self.settings.node_signer->sign(vote_text(*parent_, liar, sha256(proposal)));
-    ballot.proposal.signatures = {{liar, std::string(as_text(signature))}};
     FenceGossip gossip(self.settings, self);
     gossip.publish(liar, ballot);
     gossip.step(PortSet(1), now_);
     return self.last_frame;
+  }
+
+  Vote sign_proposal(SentinelId liar, const FenceProposal& proposal) const {
+    Bytes text;
+    Writer{text}(std::string_view("toruscast fence proposal"),
+                 fence_step_after(*parent_, proposal.ends, proposal.round).id());
+    const Bytes signature =
+        sentinels_[liar].settings.node_signer->sign(vote_text(*parent_, liar, sha256(text)));
+    return {liar, std::string(as_text(signature))};
+  }
+
+  // The liars have heard every proposal, and so may hold locks that no honest sentinel has seen.
+  void reveal_next_lock(FenceProposal& lock, uint64_t after) const {
+    for (const auto& [step, signatures] : proposals_) {
+      if (step.first <= after || signatures.size() < kHonestInAQuorum) continue;
+      lock = {step.first, {end_at(step.second)}};
+      for (const auto& [sentinel, signature] : signatures) lock.signatures.push_back(signature);
+      for (SentinelId liar = kHonest; liar < kSentinels; ++liar)
+        lock.signatures.push_back(sign_proposal(liar, lock));
+      return;
+    }
   }
 
   // The liars keep every vote, and can add their own at any time.
@@ -169,11 +203,16 @@ class Adversary {
   }
 
   Random random_;
+  // The logs are far apart, and the liars back the sentinel that is furthest behind.
+  const bool backs_the_last_ = random_.one_in(5);
+  const bool hides_locks_ = random_.one_in(3);
   Settings common_ = common_settings();
   SimSite site_{"c", common_};
   ManifestPtr parent_;
   std::deque<Participant> sentinels_;
   Time now_ = Time() + 1h;
+  const Time reveal_at_ = now_ + 20s;
+  std::map<std::pair<uint64_t, Index>, std::map<SentinelId, Vote>> proposals_;
   Index settled_;
   uint64_t lies_ = 0;
   std::map<std::pair<uint64_t, Index>, std::bitset<kSentinels>> votes_;  // by round and fence

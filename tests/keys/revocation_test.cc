@@ -137,10 +137,11 @@ TEST_P(LiveRevocation, AnAccomplicesLateCertificateIsDeliveredEverywhereOrNowher
   expect_a_clean_start();
 }
 
-// The neighbours stop voting after 1,500 ms, and the sentinels begin after 2,200.
+// The neighbours stop voting after 1,500 ms. The sentinels report after 2,200, and agree after
+// 2,600, since they wait for the one that has been revoked.
 INSTANTIATE_TEST_SUITE_P(AtEachStage, LiveRevocation,
-                         testing::Values(0, 700, 1499, 1500, 1501, 2199, 2201, 2203, 2205, 2207,
-                                         2210, 2215, 2600));
+                         testing::Values(0, 700, 1490, 1495, 1500, 2195, 2400, 2590, 2593, 2596,
+                                         2599, 2602, 2605));
 
 }  // namespace
 }  // namespace toruscast::lab
