@@ -19,3 +19,17 @@ A sentinel signed one receipt for each large value. If more than five sentinels 
 Receipts are now exchanged only between nodes of one version, and made again after a change.
 
 A daemon used to refuse to start with a signing key that its config did not list. It cannot any more: a reimaged host starts on the first manifest, with only its newest key. It starts, seals nothing, and says what it lacks.
+
+## Measured
+
+48 daemons shared four cores of a machine whose load average was near 120. Two controllers each sent about 50 messages a second, and three nodes had subscribers. There were three runs of each, so these show only the order of magnitude.
+
+| change | `config push` | longest gap between two deliveries |
+|---|---|---|
+| none | | 127 to 234 ms |
+| a controller's neighbour's key | 0.60 to 0.74 s | 209 to 520 ms |
+| a controller's node key | 0.39 to 0.70 s | 176 to 359 ms |
+| a signing key | 0.54 to 0.73 s | 362 to 472 ms |
+| all 48 node keys | 0.82 to 1.17 s | 829 to 1,004 ms |
+
+In the simulator, where work takes no time, tests hold that gap to 30 ms for both keys of a controller, and to 150 ms for all 64 node keys.

@@ -27,6 +27,7 @@ EntryPtr forge(const Act& act, const ClusterId& cluster, const Controller& contr
     header.incarnation = previous->header().incarnation;
     header.first_seq = previous->header().next_seq();
     header.previous = previous->digest();
+    header.manifest = previous->header().manifest;
   }
   const auto key = act.stolen_keys.find(controller.source);
   if (key == act.stolen_keys.end())
