@@ -131,6 +131,21 @@ void Storm::clear_up() {
         (changes_.has_rival_drafts() ? 4 : 1) * kCatchUpBound);
     calm({});
   }
+  // The waits above go by seqs, and the entry that names a new version of the manifest may have
+  // none.
+  const auto lacks_last_entry = [this] {
+    for (const Source source : world_.sources()) {
+      const EntryPtr last = world_.ledger().last_entry(source);
+      if (!last || last->header().manifest == kFirstManifest) continue;
+      for (const NodeId node : world_.nodes()) {
+        const Machine& machine = world_.machine(node);
+        if (!machine.running() || machine.store().durable_next(source) <= last->index())
+          return fmt::format("n{} lacks entry {} of source {}", node, last->index(), source);
+      }
+    }
+    return std::string();
+  };
+  if (!lacks_last_entry().empty()) expect_within("an empty entry", lacks_last_entry, kCatchUpBound);
   world_.ledger().mark_everywhere();
   budget_.renew();
 }

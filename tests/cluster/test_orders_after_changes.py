@@ -7,8 +7,9 @@ from pathlib import Path
 
 from faults import start, stop, wipe
 from harness import PATIENCE_S, json_lines, succeed
+from rekeying import KeysTest
 from test_renumbering import RenumberingTest
-from test_site import INVENTORY, SiteTest
+from test_site import INVENTORY
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -18,7 +19,7 @@ def apply(node, topic, cursor, count):
     return node.try_command("apply", "--topic", topic, "--cursor", cursor, "--count", count, "--", "cat")
 
 
-class Revocation(SiteTest):
+class Revocation(KeysTest):
     INVENTORY = INVENTORY + '[[controller]]\nhost = "cn4"\ntopics = ["jobs"]\n'
 
     def test_the_seqs_that_a_successor_leaves_out_stop_no_topic(self):
@@ -40,7 +41,7 @@ class Revocation(SiteTest):
         assert_both_topics_get(b"before")
         controller.stop()
         wipe(controller)
-        self.key("fence", "cn0", node.command("last-entry", "--source", 0).decode().strip())
+        self.install_revocation(node.command("last-entry", "--source", 0).decode().strip())
         stop(rest, signal.SIGTERM)
         for each in self.nodes:
             self.push(each)
