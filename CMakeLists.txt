@@ -24,8 +24,8 @@ toruscast_folder(state     toruscast_log toruscast_consensus)
 toruscast_folder(results   toruscast_log toruscast_broadcast)
 toruscast_folder(blobs     toruscast_broadcast)
 toruscast_folder(reconfig  toruscast_log toruscast_quorum)
-toruscast_folder(assembly  toruscast_reconfig toruscast_rollcall toruscast_state toruscast_results
-                           toruscast_blobs)
+toruscast_folder(standby   toruscast_node toruscast_quorum toruscast_state toruscast_blobs)
+toruscast_folder(assembly  toruscast_reconfig toruscast_rollcall toruscast_results toruscast_standby)
 toruscast_folder(net       toruscast_torus toruscast_ports OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_broadcast toruscast_log toruscast_net)
 toruscast_folder(site      toruscast_config)
@@ -39,6 +39,7 @@ toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall to
 file(GLOB rollout_sources CONFIGURE_DEPENDS src/rollout/*.cc)
 target_sources(toruscast_client PRIVATE ${rollout_sources})
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/targets.cc)
+target_sources(toruscast_standby PRIVATE src/rollout/record.cc)
 
 if(IPSEC_MB AND IPSEC_MB_HAS_VAES)
   target_link_libraries(toruscast_net PUBLIC ${IPSEC_MB})

@@ -21,6 +21,7 @@ toml::table table_of(const ControllerPolicy& policy) {
                     {"max_entries_per_s", int64_t(policy.rate.entries_per_s)},
                     {"guaranteed_bytes_per_s", int64_t(policy.rate.guaranteed_bytes_per_s)}};
   if (!policy.state_topics.empty()) table.insert("state_topics", list(policy.state_topics));
+  if (!policy.standby_topics.empty()) table.insert("standby_topics", list(policy.standby_topics));
   return table;
 }
 

@@ -130,8 +130,9 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
   std::vector<StoredMessage> parts;  // of one offer
   for (const StoredMessage& got : entry.messages()) {
-    if (Bytes scratch; got.topic == kManifestTopic &&
-                       manifest_audit_.note_published(decompress(got.data, scratch))) {
+    if (Bytes scratch;
+        got.topic == left_out_ || (got.topic == kManifestTopic &&
+                                   manifest_audit_.note_published(decompress(got.data, scratch)))) {
       ++seq;
       continue;
     }

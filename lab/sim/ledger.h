@@ -87,6 +87,8 @@ class SimLedger {
   void clean(Source source);
   // A node has adopted the fence that the sentinels have set before this generation.
   void fenced(Source source, Generation generation, const EntryId& last);
+  // For a test that has clients of its own on this topic, and audits its messages itself.
+  void leave_out(std::string topic) { left_out_ = std::move(topic); }
   // For a test that goes past the budget, where acceptors may vote for rival entries.
   void allow_rival_votes() { rival_votes_allowed_ = true; }
   // For a test in which a compromised controller makes nodes skip entries that none has decided.
@@ -149,6 +151,7 @@ class SimLedger {
   StretchCounts stretches_;
   bool rival_votes_allowed_ = false;
   bool skips_past_the_end_allowed_ = false;
+  std::string left_out_;
   std::string violation_;
 };
 

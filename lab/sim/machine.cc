@@ -23,6 +23,8 @@ Machine::~Machine() = default;
 
 Status Machine::status() const { return process_->node().status(clock_.now()); }
 
+bool Machine::is_paused() const { return process_->paused; }
+
 const RoundTrips& Machine::round_trips() const { return process_->node().round_trips(); }
 
 const Store& Machine::store() const { return process_->log; }
@@ -33,6 +35,11 @@ rollcall::Clerk& Machine::clerk() {
 }
 
 const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
+
+Assembly& Machine::assembly() {
+  wake();
+  return *process_->assembly;
+}
 
 quorum::QuorumService& Machine::quorum() {
   wake();

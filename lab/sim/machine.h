@@ -34,10 +34,12 @@ class Machine final : public Host {
   bool running() const { return process_ != nullptr; }
   // These are for a node that is running.
   Status status() const;
+  bool is_paused() const;
   const RoundTrips& round_trips() const;
   const Store& store() const;
   const state::Keeper& keeper() const;
   // The node takes a step afterwards.
+  Assembly& assembly();
   quorum::QuorumService& quorum();
   reconfig::ManifestService& manifests();
   ManifestVersion manifest_version() const { return settings_.manifest; }

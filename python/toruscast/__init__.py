@@ -18,6 +18,7 @@ from ._reconnecting import ReconnectingPublisher, ReconnectingSubscriber
 from ._reporter import Reporter, forget_applier
 from ._results import ResultGroup, Results, applied
 from ._rollouts import RolloutResult, Version, history, rollback, rollout
+from ._standby import Takeover, take_over
 from ._state import Snapshot, get, get_many, get_prefix, list_keys
 from ._subscriber import Gap, Subscriber
 
@@ -28,4 +29,5 @@ __all__ = [
     "get", "get_many", "get_prefix", "list_keys", "Snapshot",
     "applied", "Results", "ResultGroup", "Reporter", "forget_applier",
     "rollout", "rollback", "history", "RolloutResult", "Version",
+    "take_over", "Takeover",
 ]

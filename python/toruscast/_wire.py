@@ -35,6 +35,7 @@ class Request:
     OPEN_VALUE = 48
     VALUE = 49
     READ_KEYS = 56
+    TAKE_OVER = 88
 
 
 class Reply:
@@ -52,6 +53,7 @@ class Reply:
     VALUE_OPENED = 48
     VALUE_PROGRESS = 49
     KEYS_READ = 56
+    TOOK_OVER = 88
 
 
 def to_bytes(data: Data) -> bytes:

@@ -137,6 +137,7 @@ void Assembly::start(Store& store, Links& links, Time now) {
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);
   router_->add(*result_service_, Router::Order::kBeforeProtocol);
+  owners_ = std::make_unique<standby::Owners>(settings_, *keeper_, store, *quorum_);
   equip_controller();
 }
 
@@ -148,6 +149,10 @@ void Assembly::equip_controller() {
   settle_window_ =
       std::make_unique<SettleWindow>(*own, *log_, *quorum_, *node_, *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
+  standby::ControllerParts parts{settings_, *own, *node_, *keeper_, *quorum_, *owners_};
+  if (large_values_)
+    parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
+  standby_ = std::make_unique<standby::StandbyService>(parts);
 }
 
 // Each part comes after those that it reads.
@@ -169,9 +174,11 @@ void Assembly::adopt(Settings next, Time now) {
   quorum_->adopt(now);
   node_->adopt(settings_, now);
   if (steps_down) {
+    standby_.reset();
     settle_window_.reset();
     notary_.reset();
   }
+  if (standby_) standby_->adopt();
   clerk_->adopt();
   clerk_->set_history_bytes(log_->least_history_bytes());
   result_service_->adopt();
@@ -219,6 +226,7 @@ Time Assembly::step(Time now) {
   }
   Time wake = router_->step(now);
   if (large_values_) wake = std::min(wake, large_values_->step(now));
+  if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (chore_ == Chore::kNone && !log_->is_making_room()) {
     wake = std::min(wake, std::max(result_file_->due_at(), now));

@@ -13,6 +13,7 @@
 #include "results/logged_results.h"
 #include "results/service.h"
 #include "rollcall/clerk.h"
+#include "standby/standby_service.h"
 #include "state/courier.h"
 #include "state/notary.h"
 
@@ -72,6 +73,9 @@ class Assembly {
   rollcall::Clerk& clerk() const { return *clerk_; }
   state::Keeper& keeper() const { return *keeper_; }
   LargeValues& large_values() const { return *large_values_; }
+  standby::Owners& owners() const { return *owners_; }
+  // Null unless this node is a controller.
+  standby::StandbyService* standby() const { return standby_.get(); }
   results::ResultStore& result_store() { return result_store_; }
   const results::ResultStore& result_store() const { return result_store_; }
   const results::ResultFile& result_file() const { return *result_file_; }
@@ -106,6 +110,8 @@ class Assembly {
   std::unique_ptr<SettleWindow> settle_window_;  // on a controller
   std::unique_ptr<state::Courier> courier_;
   std::unique_ptr<LargeValues> large_values_;  // may be null
+  std::unique_ptr<standby::Owners> owners_;
+  std::unique_ptr<standby::StandbyService> standby_;  // on a controller
   results::ResultStore result_store_;
   std::unique_ptr<results::ResultFile> result_file_;
   std::unique_ptr<results::LoggedResults> logged_results_;

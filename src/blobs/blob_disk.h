@@ -37,6 +37,8 @@ class BlobDisk {
 
   // Checks a chunk of an unfinished blob, and writes it if it is authentic.
   virtual void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) = 0;
+  // Fills the files of an unfinished blob with the bytes of a complete one, and checks those.
+  virtual void copy(const BlobId& from, const BlobId& to, Done<Write> done) = 0;
   // The chunk, unchecked, or no bytes if it cannot be read.
   virtual void read(const BlobId& id, ChunkNumber chunk, Done<Bytes> done) = 0;
 };

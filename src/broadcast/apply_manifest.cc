@@ -53,11 +53,19 @@ void follow_signing_key(Controller& controller, const ControllerRecord& record,
       {.verifier = make_verifier(wanted), .public_key = wanted, .first_version = version});
 }
 
-void follow_topics(Controller& controller, const ControllerRecord& record,
-                   ManifestVersion version) {
+void follow_topics(Controller& controller, const ControllerRecord& record, ManifestVersion version,
+                   const StandbyGroups& groups) {
   static const ControllerPolicy kNoRights;
   const ControllerPolicy& policy = controller.is_removed() ? kNoRights : record.policy;
-  controller.set_topics(version, policy.topics, policy.state_topics);
+  std::vector<std::string> all = policy.topics, kept = policy.state_topics, frozen;
+  std::ranges::copy(policy.standby_topics, std::back_inserter(kept));
+  for (const auto& [topic, group] : groups) {
+    if (!group.members.contains(controller.source) || std::ranges::count(kept, topic) > 0) continue;
+    std::erase(all, topic);
+    // planted: a-removed-owner-takes-its-keys-along
+    frozen.push_back(topic);
+  }
+  controller.set_topics(version, all, kept, frozen);
 }
 
 void follow_node_key(Controller& controller, const ControllerRecord& record, const Manifest* parent,
@@ -150,6 +158,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   settings.most_state_value_bytes_ever =
       std::max(settings.most_state_value_bytes_ever, settings.max_state_value_bytes);
   follow_sentinels(settings, parent, manifest, make_verifier);
+  follow_standby_groups(settings.standby_groups, parent, manifest);
 
   // Only a renumbering drops a controller, and no node runs then.
   std::erase_if(settings.controllers,
@@ -162,7 +171,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
     }
     if (has_new_limits) controller.terms_since = version;
     follow_policy(controller, *record, settings.epoch);
-    follow_topics(controller, *record, version);
+    follow_topics(controller, *record, version, settings.standby_groups);
     follow_fences(controller, *record, version, make_verifier);
     follow_signing_key(controller, *record, version, make_verifier);
     follow_node_key(controller, *record, parent, manifest, make_verifier);

@@ -19,13 +19,16 @@ std::span<const TopicChange> changes_after(const Controller& controller, Manifes
 }  // namespace
 
 void Controller::set_topics(ManifestVersion version, const std::vector<std::string>& all,
-                            const std::vector<std::string>& kept) {
-  if (std::ranges::equal(topics, all) && state_topics == kept) return;
+                            const std::vector<std::string>& kept,
+                            const std::vector<std::string>& frozen) {
+  if (std::ranges::equal(topics, all) && state_topics == kept && frozen_topics == frozen) return;
   std::map<std::string, TopicChange> changes;
   for (const std::string& topic : topics) changes[topic].before = TopicRight::kOrdered;
   for (const std::string& topic : state_topics) changes[topic].before = TopicRight::kState;
+  for (const std::string& topic : frozen_topics) changes[topic].before = TopicRight::kFrozen;
   for (const std::string& topic : all) changes[topic].after = TopicRight::kOrdered;
   for (const std::string& topic : kept) changes[topic].after = TopicRight::kState;
+  for (const std::string& topic : frozen) changes[topic].after = TopicRight::kFrozen;
   for (auto& [topic, change] : changes) {
     if (change.before == change.after || version == first_version) continue;
     change.version = terms_since = topics_changed_at = version;
@@ -33,17 +36,20 @@ void Controller::set_topics(ManifestVersion version, const std::vector<std::stri
   }
   topics = all;
   state_topics = kept;
+  frozen_topics = frozen;
 }
 
 bool Controller::may_publish(std::string_view topic) const { return topics.contains(topic); }
 
 bool Controller::could_publish(std::string_view topic, ManifestVersion version) const {
   const auto later = changes_after(*this, version, topic);
-  return later.empty() ? may_publish(topic) : later.front().before != TopicRight::kNone;
+  if (later.empty()) return may_publish(topic);
+  return later.front().before == TopicRight::kOrdered || later.front().before == TopicRight::kState;
 }
 
 TopicRight Controller::right(std::string_view topic) const {
-  if (!may_publish(topic)) return TopicRight::kNone;
+  if (!may_publish(topic))
+    return std::ranges::count(frozen_topics, topic) > 0 ? TopicRight::kFrozen : TopicRight::kNone;
   return std::ranges::count(state_topics, topic) > 0 ? TopicRight::kState : TopicRight::kOrdered;
 }
 
@@ -61,7 +67,8 @@ bool Controller::ever_had(std::string_view topic, ManifestVersion until) const {
 // Before the manifest a stream could keep a topic that `state_topics` did not list.
 bool Controller::has_dropped_state(std::string_view topic, ManifestVersion since) const {
   return std::ranges::any_of(changes_after(*this, since, topic), [](const TopicChange& change) {
-    return change.before == TopicRight::kState || change.after == TopicRight::kNone;
+    return (change.before >= TopicRight::kState && change.after < TopicRight::kState) ||
+           change.after == TopicRight::kNone;
   });
 }
 

@@ -31,7 +31,8 @@ struct ControllerKey {
   ManifestVersion last_version{std::numeric_limits<uint32_t>::max()};
 };
 
-enum class TopicRight : uint8_t { kNone, kOrdered, kState };
+// With kFrozen it may not publish the topic, but keeps the keys for a standby to take over.
+enum class TopicRight : uint8_t { kNone, kOrdered, kState, kFrozen };
 
 struct TopicChange {
   ManifestVersion version;
@@ -70,7 +71,9 @@ struct Controller {
   Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
   ControllerState state = ControllerState::kRunning;
   ManifestVersion first_version = kFirstManifest;  // which added it
-  std::vector<std::string> state_topics{};         // in the newest version
+  // In the newest version. The first include those that it stands by for.
+  std::vector<std::string> state_topics{};
+  std::vector<std::string> frozen_topics{};
   // Since it was added, each by rising version.
   std::map<std::string, std::vector<TopicChange>, std::less<>> topic_changes{};
   ManifestVersion topics_changed_at;               // the last of those versions, or 0
@@ -85,7 +88,8 @@ struct Controller {
 
   // Gives it the topics of a version, and records how they differ from those before.
   void set_topics(ManifestVersion version, const std::vector<std::string>& all,
-                  const std::vector<std::string>& kept);
+                  const std::vector<std::string>& kept,
+                  const std::vector<std::string>& frozen = {});
 
   bool is_running() const { return state == ControllerState::kRunning; }
   bool is_removed() const { return state == ControllerState::kRemoved; }

@@ -9,6 +9,7 @@
 
 #include "base/beat.h"
 #include "broadcast/controller.h"
+#include "broadcast/standby_group.h"
 #include "manifest/manifest.h"
 #include "torus/shape.h"
 #include "wire/erasure_coder.h"
@@ -74,6 +75,7 @@ struct Settings {
   // A controller obeys those two. Every node keeps what any version so far has allowed.
   size_t most_state_keys_ever = 0;
   uint64_t most_state_value_bytes_ever = 0;
+  StandbyGroups standby_groups{};
 
   // Becomes `next`, whose controllers begin with these. Each of those keeps its address.
   void adopt(Settings next);

@@ -185,7 +185,8 @@ ApplyPlan::Loss ApplyPlan::loss_in_gap(const StreamDescription& stream, Seq firs
 }
 
 bool ApplyPlan::takes_state(const StreamDescription& stream, const std::string& topic) const {
-  return role(stream, topic).kind == kState && !is_excluded(stream.source);
+  return role(stream, topic).kind == kState && !is_excluded(stream.source) &&
+         (!owner(topic) || owner(topic)->source == stream.source);
 }
 
 // A node learns from a stream which topics are state. One with an empty or old disk does not know.

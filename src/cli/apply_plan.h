@@ -40,6 +40,8 @@ class ApplyPlan {
   };
   Loss loss_in_gap(const StreamDescription& stream, Seq first, Seq last) const;
 
+  // Null unless the topic has standbys. Only its owner's keys are then taken.
+  const TopicOwner* owner(const std::string& topic) const { return description_.owner_of(topic); }
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;

@@ -139,6 +139,11 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
   if (const std::string withheld = node.withheld_state(); !withheld.empty()) {
     judgement.worsen(kWarning, withheld);
   }
+  for (const Json& owner : status.value("owners", Json::array())) {
+    if (owner.at("source").is_null())
+      judgement.worsen(kWarning,
+                       text(owner, "topic") + " has no owner: " + text(owner, "obstacle"));
+  }
   if (const std::string problem = text(status.at("large_values"), "problem"); !problem.empty()) {
     judgement.worsen(kWarning, problem);
   }

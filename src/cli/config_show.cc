@@ -55,6 +55,7 @@ OrderedJson describe(const ControllerRecord& record) {
           {"state", state_name(record.state)},
           {"topics", policy.topics},
           {"state_topics", policy.state_topics},
+          {"standby_topics", policy.standby_topics},
           {"max_bytes_per_s", policy.rate.bytes_per_s},
           {"max_entries_per_s", policy.rate.entries_per_s},
           {"guaranteed_bytes_per_s", policy.rate.guaranteed_bytes_per_s},

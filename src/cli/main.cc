@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/rollout.h"
 #include "cli/site_commands.h"
+#include "cli/take_over.h"
 
 namespace toruscast::cli {
 namespace {
@@ -495,6 +496,17 @@ void define_forget_ids(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_take_over(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("take-over", "Make this controller a state topic's owner");
+  auto& options = commands.bind(command, take_over);
+  add_socket(command, options.socket);
+  command->add_option("topic", options.topic, "A topic that has standbys")->required();
+  add_timeout(command, options.timeout_s, "Then stop waiting. A takeover that has begun goes on");
+  command->add_flag("--accept-risk", options.accept_risk,
+                    "Take older keys if the last owner's are lost, or it was revoked");
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
 void define_force_quorum(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
       "force-quorum", "Let this node go on while too few sentinels are left for a quorum");
@@ -597,7 +609,7 @@ int dispatch(int argc, char** argv) {
         define_monitoring,     define_skip_gap,  define_forget_ids, define_force_quorum,
         define_force_recovery, define_end_epoch, define_last_entry, define_good_state,
         define_init,           define_config,    define_key,        define_log,
-        define_trees}) {
+        define_trees,          define_take_over}) {
     define(app, commands);
   }
   try {

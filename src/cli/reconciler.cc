@@ -36,6 +36,7 @@ void Reconciler::refresh(std::optional<Source> only) {
       forget(source);
   }
   unready_.clear();
+  if (awaits_owner()) return;
   bool all_listed = true;
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
@@ -54,6 +55,40 @@ void Reconciler::refresh(std::optional<Source> only) {
     for (const Digest& slot : std::exchange(overwritten_[source], {})) note_change(slot);
   }
   knows_every_source_ |= all_listed;
+}
+
+bool Reconciler::awaits_owner() {
+  const TopicOwner* owner = plan_.owner(topic_);
+  if (!owner) return false;
+  if (!owner->obstacle.empty()) {
+    report_waiting(owner->obstacle);
+  } else if (options_.source.value_or(owner->source.value) != owner->source.value) {
+    report_waiting(fmt::format("source {} owns it; run `apply` without --source", owner->source));
+  } else {
+    trials_.note_owner(topic_, owner->source);
+    return false;
+  }
+  knows_every_source_ = false;
+  return true;
+}
+
+// The owner also answers for the keys of the earlier owners.
+const HeldKeys::Key* Reconciler::find_held(const Digest& slot, Source source) const {
+  const auto found = held_.by_slot().find(slot);
+  if (found == held_.by_slot().end()) return nullptr;
+  const HeldKeys::Key& held = found->second;
+  if (held.source == source) return &held;
+  if (!plan_.owner(topic_) || !plan_.knows(held.source)) return nullptr;
+  const TopicRole& its = plan_.role(plan_.stream(held.source), topic_);
+  return its.kind == TopicRole::kState && its.kept_from == held.value.kept_from ? &held : nullptr;
+}
+
+// What lets the node infer a deletion that it no longer knows of.
+HeldValue Reconciler::held_value(const Digest& slot, Source source) const {
+  const HeldKeys::Key* held = find_held(slot, source);
+  if (!held || held->source == source) return held ? held->value : HeldValue();
+  if (plan_.owner(topic_)->may_lack_keys) return {};
+  return {Seq(), plan_.role(plan_.stream(source), topic_).kept_from};
 }
 
 void Reconciler::note_order(Source source, std::string_view key) {
@@ -102,7 +137,7 @@ void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Se
   std::set<Digest> present;
   for (const auto& [seq, slot] : all) present.insert(slot);
   for (const auto& [slot, held] : held_.by_slot()) {
-    if (held.source != source || held.topic != topic_ || present.contains(slot)) continue;
+    if (held.topic != topic_ || present.contains(slot) || !find_held(slot, source)) continue;
     keys_[slot].newest.try_emplace(source);
     note_change(slot);
   }
@@ -172,7 +207,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   std::vector<Delivery> values = fetch_unexpired(slot, deletions);
   std::optional<Delivery> of_held_value;
   for (Delivery& deletion : deletions) {
-    const bool is_held = held_.find(slot, Source(deletion.source)) != nullptr;
+    const bool is_held = find_held(slot, Source(deletion.source)) != nullptr;
     // The program has nothing to undo, or gets a rival's value in its place.
     if (!is_held || !values.empty()) reporter_.finished(deletion, 0);
     if (is_held) {
@@ -263,9 +298,9 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
       throw client::Error(
           fmt::format("this node is not ready on source {}; see its status", source));
     }
-    const HeldKeys::Key* held = held_.find(slot, source);
+    const HeldKeys::Key* held = find_held(slot, source);
     std::optional<Delivery> value =
-        client::get_slot(options_.socket, topic_, source, slot, held ? held->value : HeldValue());
+        client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source));
     if (!value) {
       newest.erase(source);  // the source has dropped its state since it was listed
       continue;

@@ -54,6 +54,10 @@ class Reconciler {
     Duration backoff{};  // after the last failure, or zero if the key has changed since
   };
 
+  bool awaits_owner();
+  // Null unless the program has a value of the key that this source may have deleted.
+  const HeldKeys::Key* find_held(const Digest& slot, Source source) const;
+  HeldValue held_value(const Digest& slot, Source source) const;
   void list_changes(Source source);
   void list_rivals(Source of);
   void note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all);

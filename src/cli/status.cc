@@ -148,6 +148,16 @@ void print_sources(const NodeStatus& node) {
   }
 }
 
+void print_owners(const NodeStatus& node) {
+  const Json owners = node.json.value("owners", Json::array());
+  if (!owners.empty()) fmt::print("\n{:<12} owner\n", "topic");
+  for (const Json& owner : owners) {
+    fmt::print("{:<12} {}\n", text(owner, "topic"),
+               owner.at("source").is_null() ? "NONE: " + text(owner, "obstacle")
+                                            : "source " + text(owner, "source"));
+  }
+}
+
 void print_appliers(const NodeStatus& node) {
   constexpr std::string_view kRow = "{:<12} {:>9} {:>7} {:>8}  {:<8}  {}\n";
   if (node.json.at("appliers").empty()) return;
@@ -175,6 +185,7 @@ Result<> status(const StatusOptions& options) {
   print_back_pressure(node);
   print_links(node);
   print_sources(node);
+  print_owners(node);
   print_appliers(node);
   return {};
 }

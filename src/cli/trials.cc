@@ -89,6 +89,16 @@ std::optional<Digest> Trials::note_record(const Delivery& record,
   return needs_turn ? std::optional(slot) : std::nullopt;
 }
 
+void Trials::note_owner(const std::string& topic, Source owner) {
+  for (auto& [slot, key] : keys_) {
+    rollout::Offer offer = key.participant.offer();
+    if (key.name.topic != topic || offer.source == owner || !offer.trial.is_open()) continue;
+    offer.trial.phase = rollout::Trial::kWithdrawn;
+    key.participant.on_record(std::move(offer), now());
+  }
+  tidy_up();
+}
+
 std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Delivery> value,
                                        const std::map<Source, Seq>& newest) {
   const auto found = keys_.find(slot);

@@ -26,6 +26,8 @@ class Trials {
   // Returns the key's slot if it needs a turn, to try a value.
   std::optional<Digest> note_record(const client::Delivery& record,
                                     const rollout::ListingDates& dates);
+  // For a topic that has standbys. The trials of its earlier owners are over.
+  void note_owner(const std::string& topic, Source owner);
   // What to hand over at the key's turn. `value` is what the node has for it, and `newest` the seq
   // of each source's last message with that key.
   std::optional<client::Delivery> choose(const Digest& slot, std::optional<client::Delivery> value,

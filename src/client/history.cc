@@ -47,9 +47,13 @@ void read_log(const VersionedKey& key, Seq after, Seq last,
 void search_log(const VersionedKey& key, Seq after, Seq last,
                 const std::function<void(Unopened)>& visit,
                 const std::function<bool()>& is_enough) {
-  for (const StreamDescription& stream : describe_topics(key.socket, {key.topic}).streams) {
+  const reply::Streams description = describe_topics(key.socket, {key.topic});
+  for (const StreamDescription& stream : description.streams) {
     if (stream.source == key.source) last = std::min(last, stream.delivered);
   }
+  // Other owners have come between the values of its earlier terms and the present ones.
+  if (const TopicOwner* owner = description.owner_of(key.topic))
+    after = std::max(after, owner->copied_after);
   for (uint64_t window = kFirstWindowSeqs; after < last && !is_enough(); window *= 8) {
     const Seq first(last.value - std::min(window, last.value - after.value));
     read_log(key, first, last, visit);
@@ -60,8 +64,13 @@ void search_log(const VersionedKey& key, Seq after, Seq last,
 VersionedKey open_key(const std::string& socket, const std::string& topic, const std::string& key,
                       std::optional<uint32_t> source) {
   if (source) return {socket, topic, key, Source(*source)};
+  const reply::Streams description = describe_topics(socket, {topic});
+  if (const TopicOwner* owner = description.owner_of(topic)) {
+    if (!owner->obstacle.empty()) throw Error(owner->obstacle);
+    return {socket, topic, key, owner->source};
+  }
   std::vector<Source> keepers, found;
-  for (const StreamDescription& stream : describe_topics(socket, {topic}).streams) {
+  for (const StreamDescription& stream : description.streams) {
     if (stream.roles.at(0).kind != TopicRole::kState) continue;
     keepers.push_back(stream.source);
     const VersionedKey its(socket, topic, key, stream.source);

@@ -193,7 +193,7 @@ std::optional<reply::FoundEntry> find_entry(const std::string& socket,
 
 reply::Streams describe_topics(const std::string& socket, const std::vector<std::string>& topics) {
   Connection connection(socket);
-  const request::DescribeTopics request{{topics.begin(), topics.end()}};
+  const request::DescribeTopics request{{topics.begin(), topics.end()}, /*wants_owners=*/{true}};
   return expect<reply::Streams>(connection, connection.ask(request, kStatusTimeout));
 }
 

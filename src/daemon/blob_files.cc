@@ -264,6 +264,19 @@ BlobFiles::Upload BlobFiles::fill(const BlobId& id, const Input& input) const {
   return {taken, *ref};
 }
 
+blobs::BlobDisk::Write BlobFiles::copy(const BlobId& from, const BlobId& to) const {
+  const Fd original = open_file(path(from), O_RDONLY);
+  if (!original && errno != ENOENT) return {.error = describe_errno("open")};
+  uint64_t offset = 0;
+  bool is_readable = true;
+  const Upload filled = fill(to, [&](std::span<uint8_t> into) {
+    is_readable = read_at(original, std::exchange(offset, offset + into.size()), into);
+    return is_readable ? into.size() : 0;
+  });
+  if (is_readable && !filled.ref) return {.error = filled.ref.error()};
+  return {.is_authentic = is_readable && *filled.ref == from.ref};
+}
+
 BlobFiles::Opened BlobFiles::open_verified(const BlobId& id) const {
   Fd file = open_file(path(id), O_RDONLY);
   if (!file && errno != ENOENT) return {.error = describe_errno("open")};

@@ -40,6 +40,7 @@ class BlobFiles {
   void save_floor(Source source, Seq earlier, Seq floor) const;
   blobs::BlobDisk::Write write(const blobs::BlobId& id, blobs::ChunkNumber chunk,
                                ByteSpan bytes) const;
+  blobs::BlobDisk::Write copy(const blobs::BlobId& from, const blobs::BlobId& to) const;
   Bytes read(const blobs::BlobId& id, blobs::ChunkNumber chunk) const;
 
   // Fills the files that allocate() has made with a new value.

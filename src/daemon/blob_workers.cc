@@ -184,6 +184,11 @@ void BlobWorkers::write(const BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
       std::move(done));
 }
 
+void BlobWorkers::copy(const BlobId& from, const BlobId& to, Done<Write> done) {
+  run<Write>(
+      *uploads_, [=](const BlobFiles& files) { return files.copy(from, to); }, std::move(done));
+}
+
 void BlobWorkers::read(const BlobId& id, blobs::ChunkNumber chunk, Done<Bytes> done) {
   run<Bytes>(
       *chunks_, [=](const BlobFiles& files) { return files.read(id, chunk); }, std::move(done));

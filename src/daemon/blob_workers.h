@@ -26,6 +26,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   void save_floor(Source source, Seq floor) override;
   void write(const blobs::BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
              Done<Write> done) override;
+  void copy(const blobs::BlobId& from, const blobs::BlobId& to, Done<Write> done) override;
   void read(const blobs::BlobId& id, blobs::ChunkNumber chunk, Done<Bytes> done) override;
 
   // These two are for a client. The outcome appears in the result, and dropping that ends the work.

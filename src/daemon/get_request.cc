@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMaxValueAge = kHeartbeatInterval + 250ms;
 
 state::Question to_question(const Request& request) {
+  if (const auto* list = std::get_if<request::ListKeys>(&request)) {
+    return {.topic = list->topic, .source = list->source};
+  }
   if (const auto* get = std::get_if<request::GetSlot>(&request)) {
     return {get->topic, get->slot, get->source};
   }
@@ -17,6 +20,11 @@ state::Question to_question(const Request& request) {
   return {get.topic, state::slot_of(get.topic, get.key),
           get.names_source ? std::optional(get.source) : std::nullopt,
           /*wants_certain_absence=*/!get.wants_row.value};
+}
+
+std::string_view topic_of(const Request& request) {
+  const auto* get = std::get_if<request::Get>(&request);
+  return get ? get->topic : to_question(request).topic;
 }
 
 // A client that goes by slots cannot know which of them are reserved.
@@ -61,10 +69,43 @@ bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
   if (!wait_) wait_ = std::make_unique<Wait>(Wait{.asked_at = now});
   wait_->needs_step = false;
   const auto* list = std::get_if<request::ListKeys>(&request);
-  const bool is_answered =
-      list ? list_keys(*list, core, socket, now) : get(request, room_bytes, core, socket, now);
+  const Result<bool> has_owner = find_owner(request, core, now);
+  if (has_owner && !*has_owner) return false;
+  const bool is_answered = !has_owner ? finish(socket, reply::Refused{has_owner.error()})
+                           : list     ? list_keys(*list, core, socket, now)
+                                      : get(request, room_bytes, core, socket, now);
   if (is_answered) wait_.reset();
   return is_answered;
+}
+
+Result<bool> GetRequests::find_owner(const Request& request, Core& core, Time now) {
+  standby::Owners& owners = core.assembly().owners();
+  const std::string_view topic = topic_of(request);
+  std::optional<standby::LoggedRecord> owner;
+  if (owners.has_group(topic)) {
+    const Result<standby::LoggedRecord> found = owners.owner(topic);
+    // `apply` has other work meanwhile, and asks again by itself.
+    const bool may_wait = std::holds_alternative<request::Get>(request);
+    if (!found && may_wait && now < wait_->asked_at + kGetPatience) return false;
+    TRY(found);
+    state::Question question = to_question(request);
+    TRY(address_to(*found, question));
+    owner = *found;
+  }
+  // An answer that was waiting may be one that the new owner has not taken over.
+  if (owner != wait_->owner)
+    *wait_ = {.asked_at = wait_->asked_at, .owner = owner, .topic = std::string(topic)};
+  return true;
+}
+
+state::Question GetRequests::question_of(const Request& request) const {
+  state::Question question = to_question(request);
+  if (wait_->owner) std::ignore = address_to(*wait_->owner, question);
+  return question;
+}
+
+Duration GetRequests::age_of_owner(Core& core, Time now) const {
+  return wait_->owner ? core.assembly().owners().age(wait_->topic, now) : Duration();
 }
 
 // For an answer that is too old. Returns true if it has refused the request instead.
@@ -92,7 +133,8 @@ bool GetRequests::list_keys(const request::ListKeys& request, Core& core, Client
   auto keys = state::list_keys({request.topic, request.source, request.after, kKeysInReply}, status,
                                core.settings(), core.keeper());
   if (!keys) return refuse(keys.error(), status, core, socket, now);
-  if (status.of(request.source).age > kMaxValueAge) return renew(core, socket, now);
+  if (std::max(status.of(request.source).age, age_of_owner(core, now)) > kMaxValueAge)
+    return renew(core, socket, now);
   if (!request.wants_deletions.value) return finish(socket, reply::Keys{std::move(*keys)});
   const state::Table& table = core.keeper().table(request.source);
   return finish(socket, reply::Keys{with_deletions(std::move(*keys), table, request.topic,
@@ -100,27 +142,35 @@ bool GetRequests::list_keys(const request::ListKeys& request, Core& core, Client
                                     {table.tombstones().forgotten_seq()}});
 }
 
-bool GetRequests::is_awaited(Core& core) const {
-  return !is_settled_here(wait_->source, wait_->index, core);
+bool GetRequests::is_awaited(Core& core, Time now) const {
+  const Wait& wait = *wait_;
+  return !is_settled_here(wait.source, wait.index, core) ||
+         (wait.owner &&
+          !core.assembly().owners().is_final(wait.topic, *wait.owner, wait.index, now));
 }
 
 // A deletion is no more to be seen before it has settled than a value is.
-bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket) {
-  const state::Question question = to_question(request);
+bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket, Time now) {
+  const state::Question question = question_of(request);
   for (const auto& [source, table] : core.keeper().tables()) {
     if (question.source.value_or(source) != source || !table.topics().contains(question.topic) ||
         std::ranges::count(core.settings().controllers, source, &Controller::source) == 0)
       continue;
     wait_->source = source;
     wait_->index = state::absent_since(table, question.slot);
-    if (is_awaited(core)) return false;
+    wait_->index = std::max(wait_->index, wait_->owner ? wait_->owner->index : Index());
+    if (is_awaited(core, now)) return false;
   }
   const auto* get = std::get_if<request::GetSlot>(&request);
   if (!get || !get->wants_deletion.is_set()) return finish(socket, reply::Done{});
   const auto deletion = state::find_deletion(
       *std::ranges::find(core.settings().controllers, get->source, &Controller::source),
       core.keeper().table(get->source), get->topic, get->slot, get->wants_deletion.value.second);
-  return finish(socket, deletion && !is_reserved_key(deletion->key)
+  // A takeover also deletes the keys that it could not copy, and no program must undo those.
+  const bool is_uncopied = deletion && wait_->owner && wait_->owner->may_lack_keys &&
+                           wait_->owner->copied_after < deletion->seq &&
+                           deletion->seq < wait_->owner->seq;
+  return finish(socket, deletion && !is_reserved_key(deletion->key) && !is_uncopied
                             ? Reply(to_delivery(get->source, *deletion))
                             : reply::Done{});
 }
@@ -128,23 +178,24 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket)
 bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
                       Time now) {
   Wait& wait = *wait_;
-  if (is_awaited(core)) {
+  if (wait.index > Index() && is_awaited(core, now)) {
     if (!core.node().disk_lags(now) && now < wait.asked_at + kGetPatience) return false;
     return finish(socket,
                   reply::Refused{"that key's newest message is not yet on the disks of this "
                                  "node and of a quorum of the sentinels; see its status"});
   }
   if (wait.value.empty()) {
-    const state::Question question = to_question(request);
+    const state::Question question = question_of(request);
     const Status status = core.node().status(now);
     auto found = look_up(question, status, core.settings(), core.keeper());
     if (!found) return refuse(found.error(), status, core, socket, now);
     // A key is denied only on statements that were made after the question. So no denial follows
     // an acknowledgement, however closely.
     const bool is_denial = !*found && question.wants_certain_absence;
-    const Duration age = state::age_of_answer(question, status, core.settings());
+    const Duration age =
+        std::max(state::age_of_answer(question, status, core.settings()), age_of_owner(core, now));
     if (age > (is_denial ? now - wait.asked_at : kMaxValueAge)) return renew(core, socket, now);
-    if (!*found) return deny(request, core, socket);
+    if (!*found) return deny(request, core, socket, now);
     wait.source = (*found)->source;
     wait.fresh_as_of = now - age;
     wait.value = std::move((*found)->value);
@@ -152,7 +203,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
   const state::Value value = *state::decode_value(wait.value);
   if (is_hidden(value.message.key, request)) return finish(socket, reply::Done{});
   wait.index = value.index;
-  if (is_awaited(core)) {
+  if (is_awaited(core, now)) {
     if (memory_bytes() > room_bytes) wait.value = Bytes();
     return false;
   }

@@ -35,6 +35,8 @@ class GetRequests {
     Time asked_at;
     bool has_challenged = false;
     bool needs_step = false;
+    std::optional<standby::LoggedRecord> owner;  // if the topic has standbys
+    std::string topic;                           // likewise
 
     // The answer that waits to be settled and on disk. Its value is kept if there is room, or a
     // busy key might never have an answer.
@@ -44,13 +46,18 @@ class GetRequests {
     Bytes value;
   };
 
+  // False while it waits for a takeover to end.
+  Result<bool> find_owner(const Request& request, Core& core, Time now);
   bool list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now);
   bool get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket, Time now);
-  bool deny(const Request& request, Core& core, ClientSocket& socket);
+  bool deny(const Request& request, Core& core, ClientSocket& socket, Time now);
   bool renew(Core& core, ClientSocket& socket, Time now);
   bool refuse(std::string_view reason, const Status& status, Core& core, ClientSocket& socket,
               Time now);
-  bool is_awaited(Core& core) const;
+  bool is_awaited(Core& core, Time now) const;
+  state::Question question_of(const Request& request) const;
+  // How long ago the node was certain of the topic's owner.
+  Duration age_of_owner(Core& core, Time now) const;
 
   std::unique_ptr<Wait> wait_;  // of the request in hand
 };

@@ -30,6 +30,9 @@ Right needed_for(const request::ForceRecovery&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecoveryOf&) { return Right::kOperate; }
 Right needed_for(const request::ForceQuorum&) { return Right::kOperate; }
 Right needed_for(const request::PushChange&) { return Right::kOperate; }
+Right needed_for(const request::TakeOver& request) {
+  return request.accepts_risk ? Right::kOperate : Right::kPublish;
+}
 Right needed_for(const request::ReadManifest&) { return Right::kRead; }
 Right needed_for(const request::AwaitSettled&) { return Right::kRead; }
 Right needed_for(const request::LimitWait&) { return Right::kRead; }
@@ -120,7 +123,10 @@ Result<> ClientRights::check(const Request& request) const {
     }
     return {};
   }
-  const std::string_view topic = std::get<request::Publish>(request).message.topic;
+  const auto* takeover = std::get_if<request::TakeOver>(&request);
+  if (takeover && operates) return {};
+  const std::string_view topic =
+      takeover ? takeover->topic : std::get<request::Publish>(request).message.topic;
   if (topic == kManifestTopic) return fail("that topic is kept for `toruscast config push`");
   if (publishes_any_topic || std::ranges::count(topics, topic) > 0) return {};
   return refuse(user, "publish this topic here", "publish = " + list_of(topic));

@@ -193,7 +193,11 @@ Session::Progress Session::skip_input(Time now) {
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
   message.transaction = request.transaction.value;
-  if (request.value_bytes.is_set()) {
+  standby::StandbyService* standby = core_.assembly().standby();
+  const std::optional<Refusal> not_owner = standby ? standby->check_publish(message) : std::nullopt;
+  if (not_owner && not_owner->kind == Refusal::kInvalid)
+    return turn_down(message, not_owner->reason);
+  if (request.value_bytes.is_set() && !not_owner) {
     const Result<ByteSpan> blob = spread_value(request, turn);
     if (!blob) return turn_down(message, blob.error());
     if (blob->empty()) return Progress::kWaiting;
@@ -205,7 +209,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.targets = *targets;
   }
   const Time now = turn.now;
-  auto seq = core_.node().publish(message);
+  auto seq = not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message);
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
     const Seq first = seq.error().first_seq;
@@ -218,7 +222,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     } else if (found == FirstTry::kDifferent) {
       return answer(reply::Refused{describe_reused_id(first)});
     } else {
-      std::optional<Reply> reply = answer_to({first.value, must_settle(message.topic)}, now);
+      std::optional<Reply> reply = answer_to(to_unanswered(first, message.topic), now);
       if (!reply) return Progress::kWaiting;
       if (auto* done = std::get_if<reply::Acknowledged>(&*reply))
         done->warning = {seq.error().reason};
@@ -230,9 +234,8 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     if (*seq > core_.node().acknowledgeable())
       core_.admission_times().note(
           *seq, now, [] { return std::chrono::system_clock::now().time_since_epoch() / 1ns; });
-    const bool awaited = must_settle(message.topic);
-    if (awaited) core_.node().mark_awaited();
-    unanswered_.push_back({.seq = seq->value, .must_settle = awaited});
+    unanswered_.push_back(to_unanswered(*seq, message.topic));
+    if (unanswered_.back().must_settle) core_.node().mark_awaited();
     has_published_ = true;
     socket_.make_urgent();
     hold_until_.reset();

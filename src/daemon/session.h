@@ -10,6 +10,7 @@
 #include "daemon/snapshot_request.h"
 #include "daemon/subscription.h"
 #include "daemon/value_request.h"
+#include "standby/takeover_request.h"
 
 namespace toruscast {
 
@@ -77,12 +78,14 @@ class Session {
  private:
   // A publish that has been admitted.
   struct Unanswered {
-    uint64_t seq : 63;
+    uint64_t seq : 48;
     bool must_settle : 1;
+    uint64_t ticket : 15;  // from the StandbyService
   };
 
   bool must_settle(std::string_view topic) const;
-  bool is_done(Unanswered publish) const;
+  Unanswered to_unanswered(Seq seq, std::string_view topic) const;
+  standby::Verdict is_done(Unanswered publish, Time now) const;
   std::optional<Reply> answer_to(Unanswered publish, Time now) const;
   bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
   // The answers to earlier publishes come first.
@@ -133,6 +136,7 @@ class Session {
   Progress handle(const request::OpenValue& request, Turn turn);
   Progress handle(const request::PushChange& request, Turn turn);
   Progress handle(const request::ReadManifest& request, Turn turn);
+  Progress handle(const request::TakeOver& request, Turn turn);
 
   // Queues the reply, and returns kTaken.
   Progress answer(const Reply& reply);
@@ -174,6 +178,7 @@ class Session {
   std::unique_ptr<ResultsRequest> results_;
   std::unique_ptr<ApplierConnection> applier_;
   std::unique_ptr<ValueRequest> value_;
+  std::unique_ptr<standby::TakeoverRequest> takeover_;
 };
 
 }  // namespace toruscast

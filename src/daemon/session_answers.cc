@@ -28,9 +28,17 @@ bool Session::must_settle(std::string_view topic) const {
   return awaits_settled_ || core_.assembly().is_own_state_topic(topic);
 }
 
-bool Session::is_done(Unanswered publish) const {
+Session::Unanswered Session::to_unanswered(Seq seq, std::string_view topic) const {
+  return {seq.value, must_settle(topic), core_.assembly().standby()->ticket_for(topic)};
+}
+
+standby::Verdict Session::is_done(Unanswered publish, Time now) const {
   const Source own = *core_.node().own_source();
   const Seq seq(publish.seq);
+  if (publish.must_settle) {
+    const auto is_final = core_.assembly().standby()->may_acknowledge(publish.ticket, seq, now);
+    if (!is_final.value_or(false)) return is_final;
+  }
   return seq <= core_.node().acknowledgeable() &&
          (!publish.must_settle || seq <= core_.assembly().quorum().settled_seq(own));
 }
@@ -38,7 +46,9 @@ bool Session::is_done(Unanswered publish) const {
 // Nothing while it has to wait.
 std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
   const Source own = *core_.node().own_source();
-  if (is_done(publish)) return reply::Acknowledged{own, Seq(publish.seq)};
+  const standby::Verdict done = is_done(publish, now);
+  if (!done) return reply::Unknown{done.error()};
+  if (*done) return reply::Acknowledged{own, Seq(publish.seq)};
   if (core_.node().is_forked_controller()) return reply::Unknown{kForked};
   if (Seq(publish.seq) > core_.node().acknowledgeable()) return std::nullopt;
   const quorum::QuorumService& quorum = core_.assembly().quorum();
@@ -81,8 +91,9 @@ void Session::settle_publishes(std::string_view reason) {
   roll_ = {};  // nor do the rounds
   for (const Unanswered publish : std::exchange(unanswered_, {})) {
     const Source own = *core_.node().own_source();
-    socket_.queue(is_done(publish) ? Reply(reply::Acknowledged{own, Seq(publish.seq)})
-                                   : reply::Unknown{reason});
+    socket_.queue(is_done(publish, core_.time_for_answer()).value_or(false)
+                      ? Reply(reply::Acknowledged{own, Seq(publish.seq)})
+                      : reply::Unknown{reason});
   }
 }
 

@@ -1,6 +1,7 @@
 // The handlers of the requests that `toruscast apply` has to itself.
 #include "daemon/disguised_state.h"
 #include "daemon/session.h"
+#include "daemon/topic_owner.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 
@@ -83,6 +84,10 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     stream.is_ready = true;
     stream.roles.assign(request.topics.size(),
                         {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
+  }
+  for (const std::string_view topic : request.topics) {
+    if (request.wants_owners.value && core_.assembly().owners().has_group(topic))
+      reply.owners.value.push_back(describe_owner(topic, core_));
   }
   reply.configured_topics.assign(configured.begin(), configured.end());
   return answer(reply);

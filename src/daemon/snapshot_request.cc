@@ -54,9 +54,11 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, Clien
   } else if (phase_ == Phase::kConfirming) {
     const auto source = request.names_source ? std::optional(request.source) : std::nullopt;
     done = confirm({.topic = request.topic, .source = source}, core, now);
+  } else if (!has_same_owner(request.topic, core)) {
+    done = fail("a takeover of the topic has begun while its keys were being read; ask again");
   }
-  if (phase_ == Phase::kSending) done = send(request, core, socket, now);
-  if (phase_ == Phase::kSettling) done = is_settled(core);
+  if (done && phase_ == Phase::kSending) done = send(request, core, socket, now);
+  if (done && phase_ == Phase::kSettling) done = is_settled(request.topic, core, now);
   if (done && !*done && now >= moved_at_.value_or(now) + kGetPatience) {
     done = fail("{}; see its status", phase_ == Phase::kSending
                                           ? "this node's disk has not read a value in time"
@@ -69,11 +71,21 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, Clien
 }
 
 // The answer denies every key that it lacks, so it takes statements from after the question.
-Result<bool> SnapshotRequest::confirm(const state::Question& question, Core& core, Time now) {
+Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time now) {
+  standby::Owners& owners = core.assembly().owners();
+  owner_.reset();
+  if (owners.has_group(question.topic)) {
+    const Result<standby::LoggedRecord> owner = owners.owner(question.topic);
+    if (!owner && now < asked_at_ + kGetPatience) return false;
+    TRY(owner);
+    TRY(address_to(owner_.emplace(*owner), question));
+  }
+  const Duration owners_age = owner_ ? owners.age(question.topic, now) : Duration();
   const Status status = core.node().status(now);
   auto found = state::find_whole_topic(question, status, core.settings(), core.keeper());
   if (!found && (now >= asked_at_ + kGetPatience || !has_just_grown_stale(status))) TRY(found);
-  if (!found || state::age_of_answer(question, status, core.settings()) > now - asked_at_) {
+  if (!found || std::max(state::age_of_answer(question, status, core.settings()), owners_age) >
+                    now - asked_at_) {
     needs_step_ = !std::exchange(has_challenged_, true);
     if (needs_step_) core.assembly().quorum().challenge();
     return false;
@@ -183,7 +195,16 @@ bool SnapshotRequest::is_in_force_anywhere(const state::Slot& slot, const Core& 
   });
 }
 
-bool SnapshotRequest::is_settled(Core& core) const {
+bool SnapshotRequest::has_same_owner(std::string_view topic, Core& core) const {
+  standby::Owners& owners = core.assembly().owners();
+  if (!owners.has_group(topic)) return !owner_;
+  const Result<standby::LoggedRecord> owner = owners.owner(topic);
+  return owner && *owner == owner_;
+}
+
+bool SnapshotRequest::is_settled(std::string_view topic, Core& core, Time now) const {
+  if (owner_ && !core.assembly().owners().is_final(topic, *owner_, scans_.front().ended_at, now))
+    return false;
   return std::ranges::all_of(
       scans_, [&](const Scan& scan) { return is_settled_here(scan.source, scan.ended_at, core); });
 }

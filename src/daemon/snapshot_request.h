@@ -34,9 +34,10 @@ class SnapshotRequest {
   };
 
   // Each of these returns whether its phase is over.
-  Result<bool> confirm(const state::Question& question, Core& core, Time now);
+  Result<bool> confirm(state::Question question, Core& core, Time now);
   Result<bool> send(const request::ReadKeys& request, Core& core, ClientSocket& socket, Time now);
-  bool is_settled(Core& core) const;
+  bool is_settled(std::string_view topic, Core& core, Time now) const;
+  bool has_same_owner(std::string_view topic, Core& core) const;
 
   Result<bool> send_page(const request::ReadKeys& request, Scan& scan, Core& core,
                          ClientSocket& socket, Time now);
@@ -50,6 +51,7 @@ class SnapshotRequest {
   bool has_challenged_ = false;
   bool needs_step_ = false;
   bool waits_for_disk_ = false;
+  std::optional<standby::LoggedRecord> owner_;  // if the topic has standbys
   std::vector<Scan> scans_;
   std::string warning_;
 };

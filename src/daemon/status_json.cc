@@ -5,6 +5,7 @@
 #include "daemon/disguised_state.h"
 #include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
+#include "daemon/topic_owner.h"
 #include "state/revocation.h"
 #include "wire/release.h"
 
@@ -167,6 +168,17 @@ Json describe_state(const Core& core) {
   return kept;
 }
 
+Json describe_owners(const Core& core) {
+  Json owners = Json::array();
+  for (const auto& [topic, group] : core.settings().standby_groups) {
+    const TopicOwner owner = describe_owner(topic, core);
+    owners.push_back({{"topic", topic},
+                      {"source", owner.obstacle.empty() ? Json(owner.source.value) : Json()},
+                      {"obstacle", owner.obstacle}});
+  }
+  return owners;
+}
+
 Json describe_appliers(const results::ResultStore& store, Time now) {
   Json appliers = Json::array();
   for (const results::ApplierStatus& each : store.status(now)) {
@@ -254,6 +266,7 @@ std::string status_json(const Core& core, Time now) {
                        {"quorum", describe_quorum(core.assembly().quorum().status(now))},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
+                       {"owners", describe_owners(core)},
                        {"large_values", describe_large_values(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},
                        {"lacks_a_source", status.lacked_manifest.has_value()},

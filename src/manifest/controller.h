@@ -28,6 +28,8 @@ struct ControllerPolicy {
   Seq resume_after;
   Seq earlier_epoch_end;  // the seq of its receipt for the epoch before, or 0 if it has none
   Seq cancelled_end;      // up to this seq, the end of an epoch is a message like any other
+  // More of `topics`: those that it keeps as state once it has taken them over.
+  std::vector<std::string> standby_topics{};
 
   bool operator==(const ControllerPolicy&) const = default;
 };

@@ -54,7 +54,25 @@ void describe(Description& out, const SitePolicy& before, const SitePolicy& afte
   out.compare("max_state_value_bytes", before.max_state_value_bytes, after.max_state_value_bytes);
 }
 
-void describe(Description& out, const ControllerPolicy& before, const ControllerPolicy& after) {
+// Of a controller's topics, those whose keys go if it stops keeping them. The keys of a topic with
+// standbys stay for as long as any controller lists it.
+std::vector<std::string> topics_at_stake(const ControllerPolicy& old, const Manifest& parent,
+                                         const ManifestChange& change) {
+  Manifest after{.controllers = parent.controllers};
+  for (const Source source : change.removed) after.put({{source}});
+  for (const ControllerPolicy& policy : change.controllers) after.put({policy});
+  std::vector<std::string> topics = old.state_topics;
+  std::ranges::copy(old.standby_topics, std::back_inserter(topics));
+  std::erase_if(topics, [&](const std::string& topic) {
+    if (parent.standbys_of(topic).empty())
+      return !after.standbys_of(topic).empty() && parent.keepers_of(topic).size() == 1;
+    return !after.standbys_of(topic).empty() || !after.keepers_of(topic).empty();
+  });
+  return topics;
+}
+
+void describe(Description& out, const ControllerPolicy& before, const ControllerPolicy& after,
+              const std::vector<std::string>& at_stake) {
   for (const auto& topic : only_in(after.topics, before.topics)) out.say("add the topic {}", topic);
   for (const auto& topic : only_in(after.state_topics, before.state_topics)) {
     out.say("keep state for the topic {}", topic);
@@ -62,7 +80,13 @@ void describe(Description& out, const ControllerPolicy& before, const Controller
   for (const auto& topic : only_in(before.topics, after.topics)) {
     out.say("retire the topic {}", topic);
   }
-  for (const auto& topic : only_in(before.state_topics, after.state_topics)) {
+  for (const auto& topic : only_in(after.standby_topics, before.standby_topics)) {
+    out.say("stand by for the topic {}", topic);
+  }
+  for (const auto& topic : only_in(before.standby_topics, after.standby_topics)) {
+    out.say("no longer stand by for the topic {}", topic);
+  }
+  for (const auto& topic : only_in(at_stake, after.state_topics)) {
     out.say("DELETE the state of the topic {} on every node", topic);
   }
   out.compare("max_bytes_per_s", before.rate.bytes_per_s, after.rate.bytes_per_s);
@@ -151,8 +175,9 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
   }
   for (const Source source : change.removed) {
     const ControllerRecord* old = turn_to(source);
-    out.say("REMOVE the controller{}",
-            old && !old->policy.state_topics.empty() ? ", and its state with it" : "");
+    out.say("REMOVE the controller{}", old && !topics_at_stake(old->policy, parent, change).empty()
+                                           ? ", and its state with it"
+                                           : "");
   }
   for (const ControllerPolicy& policy : change.controllers) {
     const ControllerRecord* old = parent.controller(policy.source);
@@ -160,7 +185,8 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
     out.turn_to(policy);
     if (is_new) out.say("add the controller");
     if (old) out.compare("node", old->policy.node, policy.node);
-    describe(out, is_new ? ControllerPolicy() : old->policy, policy);
+    const ControllerPolicy before = is_new ? ControllerPolicy() : old->policy;
+    describe(out, before, policy, topics_at_stake(before, parent, change));
   }
   for (const GoodState& good : change.good_state) {
     turn_to(good.source);

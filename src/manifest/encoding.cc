@@ -36,6 +36,7 @@ static void tagged_fields(auto& io, ControllerPolicy& policy) {
   io(10, policy.resume_after);
   io(11, policy.earlier_epoch_end);
   io(12, policy.cancelled_end);
+  io(13, policy.standby_topics);
 }
 
 static void tagged_fields(auto& io, EntryId& id) {

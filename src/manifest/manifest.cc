@@ -69,7 +69,39 @@ Result<> check_topics(const ControllerPolicy& policy) {
     return fail("`state_topics` must be at most {} of its topics", kMaxStateTopics);
   }
   if (has_duplicates(policy.state_topics)) return fail("`state_topics` lists a topic twice");
+  std::vector<std::string> kept = policy.state_topics;
+  std::ranges::copy(policy.standby_topics, std::back_inserter(kept));
+  if (kept.size() > kMaxStateTopics || !std::ranges::all_of(kept, is_its_own) ||
+      has_duplicates(kept)) {
+    return fail("`state_topics` and `standby_topics` together must be at most {} of its topics",
+                kMaxStateTopics);
+  }
   return {};
+}
+
+std::vector<Source> listing(const Manifest& manifest, std::string_view topic,
+                            std::vector<std::string> ControllerPolicy::*list) {
+  std::vector<Source> sources;
+  for (const auto& record : manifest.controllers) {
+    if (record->state != ControllerState::kRemoved &&
+        std::ranges::count(record->policy.*list, topic) > 0) {
+      sources.push_back(record->policy.source);
+    }
+  }
+  return sources;
+}
+
+Result<> check_standbys(const Manifest& manifest, std::string_view topic) {
+  const size_t standbys = manifest.standbys_of(topic).size();
+  const size_t keepers = std::min<size_t>(manifest.keepers_of(topic).size(), 1);
+  if (standbys == 0 ||
+      listing(manifest, topic, &ControllerPolicy::topics).size() <= standbys + keepers) {
+    return {};
+  }
+  return fail(
+      "the topic {} has a standby, and so one owner at a time. List it in one controller's "
+      "`state_topics`, and for every other in `standby_topics` or not at all",
+      topic);
 }
 
 Result<> check_signing_key(const std::string& public_key) {
@@ -134,6 +166,14 @@ const ControllerRecord* Manifest::running_on(NodeId node) const {
   return found == controllers.end() ? nullptr : found->get();
 }
 
+std::vector<Source> Manifest::keepers_of(std::string_view topic) const {
+  return listing(*this, topic, &ControllerPolicy::state_topics);
+}
+
+std::vector<Source> Manifest::standbys_of(std::string_view topic) const {
+  return listing(*this, topic, &ControllerPolicy::standby_topics);
+}
+
 void Manifest::put(ControllerRecord record) {
   const Source source = record.policy.source;
   auto place = std::ranges::lower_bound(controllers, source, {}, source_of);
@@ -177,6 +217,8 @@ Result<> check_manifest(const Manifest& manifest) {
     if (const Result<> good = check_controller(*record); !good) {
       return fail("controller {}: {}", node, good.error());
     }
+    for (const std::string& topic : record->policy.standby_topics)
+      TRY(check_standbys(manifest, topic));
   }
   return {};
 }

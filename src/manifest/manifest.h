@@ -54,6 +54,10 @@ struct Manifest {
 
   const ControllerRecord* controller(Source source) const;  // null if there is none
   const ControllerRecord* running_on(NodeId node) const;    // likewise
+  // Of the controllers that are not removed, those with the topic in `state_topics`, and those with
+  // it in `standby_topics`.
+  std::vector<Source> keepers_of(std::string_view topic) const;
+  std::vector<Source> standbys_of(std::string_view topic) const;
   // Adds the record, or replaces that of the same source.
   void put(ControllerRecord record);
   // Whether a controller is stopping. The only possible successor is then the one that fences it.

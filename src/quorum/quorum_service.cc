@@ -254,8 +254,11 @@ Time QuorumService::update_streams(Time now) {
     const Controller* controller = settings_.controller(source);
     // planted: a-stopping-stream-settles
     const bool is_stopping = controller && controller->state == ControllerState::kStopping;
+    // A version that this node lacks may have added a standby, which may have taken over.
+    // planted: a-later-version-settles
+    const SentinelSet counted = current_ & has_manifest_.newest;
     return (*streams_.find(source))
-        ->tracker.update(store_, quorum(), is_stopping ? SentinelSet() : current_);
+        ->tracker.update(store_, quorum(), is_stopping ? SentinelSet() : counted);
   });
   for (auto each = waits_.begin(); each != waits_.end();) {
     const Stream& stream = **streams_.find(each->first);

@@ -11,6 +11,8 @@
 
 namespace toruscast::quorum {
 
+struct Uncontested;
+
 struct SentinelStatus {
   NodeId node;
   std::optional<Duration> age;  // of its newest word that this node can date
@@ -85,6 +87,9 @@ class QuorumService final : public Service, public Quorum {
   Index logged_beyond_plane(Source source) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
+
+  // Brings it up to date with the newest statements. The settings have all its streams.
+  void advance(Uncontested& progress, Time now);
 
   // When a quorum of the sentinels were last known to be running, whatever they held. It is the
   // time of the start until they have been heard.

@@ -26,6 +26,12 @@ T reached_by(size_t count, std::array<T, kMaxSentinels> values) {
 // sentinel on another chain, or one that names an entry which never comes, is just one voice less.
 class StreamTracker {
  public:
+  struct Mark {
+    Index index;
+    Seq seq;  // the last up to that entry
+    auto operator<=>(const Mark&) const = default;
+  };
+
   StreamTracker(Source source, size_t sentinels);
 
   // The sentinel has made a new statement. Its previous one was still its newest at
@@ -44,6 +50,13 @@ class StreamTracker {
   // The most that a quorum have claimed to hold at one time, whether or not this log has it.
   Index claimed() const { return claimed_; }
   const Position& newest(SentinelId sentinel) const { return tracks_[sentinel].newest; }
+  // How much of this node's log the sentinel is known to hold.
+  Mark held(SentinelId sentinel) const { return tracks_[sentinel].held; }
+  // Whether the log has the position's last entry.
+  bool has(Store& store, const Position& position) {
+    Track ignored;
+    return compare(store, ignored, position) == Verdict::kConfirmed;
+  }
   SentinelSet dissenters() const { return dissenters_; }
   // For each sentinel, a time at which it had stated nothing that the log lacks. `newest_as_of`
   // says until when each newest statement stood. A position that is in doubt counts only if
@@ -52,11 +65,6 @@ class StreamTracker {
                               bool trusting) const;
 
  private:
-  struct Mark {
-    Index index;
-    Seq seq;  // the last up to that entry
-    auto operator<=>(const Mark&) const = default;
-  };
   struct Track {
     Position newest;
     // On a node that lags, the newest position is always ahead of the log. So one earlier position

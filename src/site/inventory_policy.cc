@@ -51,8 +51,15 @@ void read_rate(Section& section, SourceRate& rate) {
 }
 
 void read_topics(Section& section, ControllerPolicy& policy) {
-  if (section.has("topics") || !section.has("retired_topics"))
+  if (section.has("topics") || !(section.has("retired_topics") || section.has("standby_topics")))
     policy.topics = section.texts("topics");
+  if (section.has("standby_topics")) {
+    for (const std::string& topic : section.texts("standby_topics")) {
+      for (auto* list : {&policy.standby_topics, &policy.topics}) {
+        if (std::ranges::count(*list, topic) == 0) list->push_back(topic);
+      }
+    }
+  }
   for (const std::string& topic : policy.topics) {
     if (topic == kEndOfEpochTopic || topic == kManifestTopic)
       section.reject("topics", fmt::format("has {}, which is reserved", topic));
@@ -67,6 +74,7 @@ void read_topics(Section& section, ControllerPolicy& policy) {
       return section.reject("state_topics",
                             fmt::format("must be at most {} of its topics", kMaxStateTopics));
     }
+    std::erase(policy.standby_topics, topic);  // It may take the topic back anyway.
     policy.state_topics.push_back(std::move(topic));
   }
 }

@@ -7,6 +7,9 @@
 namespace toruscast::state {
 namespace {
 
+constexpr std::string_view kIncompleteCopy =
+    "the topic's owner may lack keys from before the topic was state, or of a revoked controller";
+
 bool has_retired(const Table& table, std::string_view topic) {
   const auto dropped = table.dropped_topics().find(topic);
   return dropped != table.dropped_topics().end() && dropped->second == kRetired;
@@ -14,7 +17,7 @@ bool has_retired(const Table& table, std::string_view topic) {
 
 // A retirement from before the manifest may be long over if it has no last seq, and the topic back.
 bool may_go_on_with(const Controller& controller, std::string_view topic) {
-  return controller.may_publish(topic) ||
+  return controller.right(topic) != TopicRight::kNone ||
          (!controller.is_removed() && controller.had_before_manifest(topic, Seq(UINT64_MAX)));
 }
 
@@ -130,6 +133,8 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
     return fail("{}", explain_withholding(controller_of(settings, *holder), what));
   }
   if (sources.revoked) return refuse_unusable(*sources.revoked);
+  if (question.copy_may_lack_keys == true)
+    return fail("this node has no such key, but {}. Publish it again", kIncompleteCopy);
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
     if (since <= controller_of(settings, source).fence()) {
@@ -138,7 +143,7 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
           "it. Publish it again on a clean controller",
           source);
     }
-    if (since <= Index(1)) continue;
+    if (since <= Index(1) || question.copy_may_lack_keys.has_value()) continue;
     return fail(
         "that key has not been published since source {} began to keep the topic, at entry {}. An "
         "earlier "
@@ -192,6 +197,8 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   TRY(all);
   if (all->revoked) return refuse_unusable(*all->revoked);
   WholeTopic whole{all->ready};
+  if (question.copy_may_lack_keys == true) whole.warning = kIncompleteCopy;
+  if (question.copy_may_lack_keys.has_value()) return whole;
   for (const Source source : all->ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
     if (since <= Index(1)) continue;

@@ -13,6 +13,9 @@ struct Question {
   // Whether an empty answer is taken to mean that the key was never published, and not just that
   // the table has no row for it.
   bool wants_certain_absence = false;
+  // Set if the source's keys are a copy of an earlier owner's. It then does not matter since when
+  // the source itself has kept the topic.
+  std::optional<bool> copy_may_lack_keys{};
 };
 
 struct Found {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/entry.h"
+#include "wire/standby_requests.h"
 
 namespace toruscast {
 
@@ -50,7 +51,8 @@ namespace request {
 struct DescribeTopics {
   static constexpr uint8_t kType = 15;
   std::vector<std::string_view> topics;
-  auto fields() { return std::tie(topics); }
+  Extension<1, bool> wants_owners{};
+  auto fields() { return std::tie(topics, wants_owners); }
 };
 // Tells the node that a cursor with this name is in use. Answered by CursorRegistered.
 struct RegisterCursor {
@@ -69,7 +71,14 @@ struct Streams {
   static constexpr uint8_t kType = 15;
   std::vector<StreamDescription> streams;
   std::vector<std::string> configured_topics;  // of all controllers, to suggest in place of a typo
-  auto fields() { return std::tie(streams, configured_topics); }
+  Extension<1, std::vector<TopicOwner>> owners{};  // of the request's topics that have standbys
+
+  // Null unless the topic has standbys.
+  const TopicOwner* owner_of(std::string_view topic) const {
+    const auto found = std::ranges::find(owners.value, topic, &TopicOwner::topic);
+    return found == owners.value.end() ? nullptr : &*found;
+  }
+  auto fields() { return std::tie(streams, configured_topics, owners); }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;

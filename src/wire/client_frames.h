@@ -177,7 +177,7 @@ using Request =
                  request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
                  request::KeepAlive, request::ForgetApplier, request::AskResults,
                  request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
-                 request::PushChange, request::ReadManifest>;
+                 request::PushChange, request::ReadManifest, request::TakeOver>;
 
 namespace reply {
 
@@ -280,12 +280,12 @@ struct FoundEntry {
 
 }  // namespace reply
 
-using Reply =
-    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
-                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys, reply::Following,
-                 reply::Gap, reply::Streams, reply::CursorRegistered, reply::Progress,
-                 reply::FoundEntry, reply::Saved, reply::Results, reply::ValueOpened,
-                 reply::ValueProgress, reply::KeysRead, reply::ChangeProgress, reply::ManifestFile>;
+using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
+                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
+                           reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
+                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results,
+                           reply::ValueOpened, reply::ValueProgress, reply::KeysRead,
+                           reply::ChangeProgress, reply::ManifestFile, reply::TookOver>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

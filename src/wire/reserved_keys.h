@@ -1,4 +1,5 @@
-// The keys of a state topic in which rollouts keep their own data. See docs/rollouts.md.
+// The keys of a state topic in which rollouts and standby controllers keep their own data. See
+// docs/rollouts.md and docs/standby.md.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +12,8 @@ namespace toruscast {
 constexpr std::string_view kReservedKeyPrefix{"\0rollout\0", 9};
 constexpr size_t kReservedKeyOverheadBytes = kReservedKeyPrefix.size() + 1;
 constexpr char kRecordTag = '#';
+// It holds a controller's standby::TermRecord, and no client is ever given it.
+constexpr std::string_view kTermKey{"\0rollout\0@", 10};
 
 // A program that took such a key for one of its own would install a value that is still on trial.
 // So the daemon gives them only to a client that asks for them.

@@ -65,6 +65,12 @@ class MemoryDisk final : public BlobDisk {
       done({});
     });
   }
+  void copy(const BlobId& from, const BlobId& to, Done<Write> done) override {
+    jobs.emplace_back([=, this] {
+      (files.at(to) = files.at(from)).is_committed = false;
+      done({sha256(files.at(to).data) == from.ref.sha256});
+    });
+  }
   void commit(const BlobId& id, Done<Result<>> done) override {
     jobs.emplace_back([=, this] {
       INVARIANT(sha256(files.at(id).data) == id.ref.sha256);

@@ -442,6 +442,42 @@ BUGS = {
          "if (offset > written_ || length > unwritten()) return false; "
          "if (offset == 0) return (written_ += length) > 0;"),
     ],
+    "a-contested-entry-counts": [
+        ("return tracker_of(position.source).has(store_, position);", "return true;"),
+    ],
+    "a-copy-does-not-wait-for-its-claim": [
+        (WHOLE, ""),
+    ],
+    "an-earlier-terms-publish-is-acknowledged": [
+        ("owner && seq <= owner->copied_after", "false"),
+    ],
+    "an-early-publish-ignores-the-new-standby": [
+        (WHOLE, "continue;"),
+    ],
+    "a-later-version-settles": [
+        ("current_ & has_manifest_.newest", "current_"),
+    ],
+    "an-unproven-table-has-no-claim": [
+        (WHOLE, ""),
+    ],
+    "half-a-copy-passes-for-whole": [
+        (WHOLE, ""),
+    ],
+    "a-copy-misses-late-deletions": [
+        ("before == table.at()", "before"),
+    ],
+    "a-takeover-keeps-its-old-keys": [
+        (WHOLE, ""),
+    ],
+    "a-removed-owner-takes-its-keys-along": [
+        (WHOLE, ""),
+    ],
+    "a-successor-forgets-its-term": [
+        ("is_certain ?", "true ?"),
+    ],
+    "an-owner-sleeps-through-a-revocation": [
+        (WHOLE, ""),
+    ],
 }
 
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
@@ -554,6 +590,18 @@ SCRIPTED = {
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
     "no-cap-on-a-neighbours-debt": ("sim_test", "Flood.ANeighbourThat*"),
     "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.AParentThatHolds*"),
+    "a-contested-entry-counts": ("standby_test", "Standby.AnOwnerThatLacks*"),
+    "a-copy-does-not-wait-for-its-claim": ("standby_test", "Standby.AStandbyThatLacks*"),
+    "an-earlier-terms-publish-is-acknowledged": ("standby_test", "Standby.APublishOfAnEarlier*"),
+    "an-early-publish-ignores-the-new-standby": ("standby_test", "LateStandby.Deposes*"),
+    "a-later-version-settles": ("standby_test", "LateStandby.Deposes*"),
+    "an-unproven-table-has-no-claim": ("standby_test", "StandbyWithShortLogs.*"),
+    "half-a-copy-passes-for-whole": ("standby_test", "Standby.HalfACopy*"),
+    "a-copy-misses-late-deletions": ("standby_test", "Standby.ALateTransaction*"),
+    "a-takeover-keeps-its-old-keys": ("standby_test", "Standby.APublishOfAnEarlier*"),
+    "a-removed-owner-takes-its-keys-along": ("standby_test", "Standby.AnOwnerThatLeaves*"),
+    "a-successor-forgets-its-term": ("standby_test", "Standby.OldValuesComeBack*"),
+    "an-owner-sleeps-through-a-revocation": ("standby_test", "Standby.TheOwnerGoesOn*"),
 }
 
 # These run in CI. Each but the first has once been in the system.

@@ -1,0 +1,52 @@
+#include "standby/blob_copy.h"
+
+namespace toruscast::standby {
+namespace {
+
+constexpr Duration kRetryAfter = 1s;
+
+}  // namespace
+
+using blobs::Outgoing;
+
+Result<bool> BlobCopy::advance(Time now) {
+  if (now < retry_at_) return tl::unexpected(error_);
+  Result<bool> is_safe = try_to_advance(now);
+  if (is_safe) return is_safe;
+  outgoing_.reset();
+  written_.reset();
+  error_ = is_safe.error();
+  retry_at_ = now + kRetryAfter;
+  return is_safe;
+}
+
+Result<bool> BlobCopy::try_to_advance(Time now) {
+  const blobs::Blob* blob = parts_.store ? parts_.store->find(original_) : nullptr;
+  const bool is_here = blob && blob->phase == blobs::Blob::kStored;
+  if (!outgoing_) {
+    if (!is_here) {
+      return fail("this node lacks a large value of source {}; see `toruscast check`",
+                  original_.source);
+    }
+    outgoing_ = parts_.outbox->begin(original_.ref.size, slot_, /*must_settle=*/true, now);
+  }
+  if (outgoing_->phase == Outgoing::kUploading && !written_) {
+    written_ = std::make_shared<std::optional<blobs::BlobDisk::Write>>();
+    parts_.disk->copy(original_, outgoing_->id,
+                      [written = written_](auto outcome) { *written = std::move(outcome); });
+  }
+  if (outgoing_->phase == Outgoing::kUploading && *written_) {
+    const blobs::BlobDisk::Write& outcome = **written_;
+    if (!outcome.error.empty()) return fail("a large value cannot be copied: {}", outcome.error);
+    if (!outcome.is_authentic) {
+      if (is_here) parts_.store->discard(original_);
+      return fail("a large value of source {} is damaged here, and is being fetched again",
+                  original_.source);
+    }
+    parts_.outbox->finish_upload(outgoing_, original_.ref);
+  }
+  if (outgoing_->phase == Outgoing::kFailed) return tl::unexpected(outgoing_->error);
+  return outgoing_->phase == Outgoing::kSafe;
+}
+
+}  // namespace toruscast::standby

@@ -1,0 +1,85 @@
+// Who owns each topic that has standbys, as far as this node's tables show. See docs/standby.md.
+#pragma once
+
+#include "quorum/quorum_service.h"
+#include "quorum/uncontested.h"
+#include "standby/term_record.h"
+#include "state/lookup.h"
+
+namespace toruscast::standby {
+
+// A member's record, and the place of its message. That is 0 if it has yet to write one.
+struct LoggedRecord : TermRecord {
+  Index index;
+  Seq seq;
+
+  Source source() const { return claimed.source; }
+  bool operator==(const LoggedRecord&) const = default;
+};
+
+// The records of a group's members, summed up.
+struct Ownership {
+  Term newest;                         // the highest that any has claimed
+  std::optional<LoggedRecord> holder;  // of the whole keys of the highest term
+  // The highest term that is known to have begun, because a member is copying its keys.
+  std::optional<Term> being_copied;
+  // If a revocation has made a member's record worthless: a term above all that it can have begun.
+  std::optional<Term> revoked;
+
+  // Null from a claim until its term has begun.
+  const LoggedRecord* owner() const {
+    return holder && holder->held == newest ? &*holder : nullptr;
+  }
+  // For the operator, if there is no owner().
+  std::string explain() const;
+};
+
+class Owners {
+ public:
+  // All of these must outlive it.
+  Owners(const Settings& settings, state::Keeper& keeper, Store& store,
+         quorum::QuorumService& quorum)
+      : settings_(settings), keeper_(keeper), store_(store), quorum_(quorum) {}
+
+  // The other methods are only for such a topic.
+  bool has_group(std::string_view topic) const { return settings_.standby_groups.contains(topic); }
+
+  // These fail while the node lacks part of a member's table.
+  Result<Ownership> ownership(std::string_view topic);
+  // Nothing if a revocation has made it worthless.
+  Result<std::optional<LoggedRecord>> record_of(std::string_view topic, Source member);
+  // It also fails while the topic has no owner.
+  Result<LoggedRecord> owner(std::string_view topic);
+
+  // How far a member's stream is uncontested by the other members. If ownership() then shows no
+  // claim above that member's own, every later term begins with all that it has written up to here.
+  quorum::StreamTracker::Mark uncontested(std::string_view topic, Source member, Time now);
+  // Whether no takeover can lose what the owner has written up to that entry. `owner` is what
+  // owner() has given since the last step.
+  bool is_final(std::string_view topic, const LoggedRecord& owner, Index index, Time now);
+  // How long ago this node certainly had every settled claim.
+  Duration age(std::string_view topic, Time now) const;
+
+ private:
+  struct Cache {
+    state::Slot slot{};
+    std::map<Source, std::pair<Digest, LoggedRecord>> records;  // with the hashes of their rows
+    std::map<Source, quorum::Uncontested> uncontested;
+  };
+
+  const StandbyGroup& group_of(std::string_view topic) const {
+    return settings_.standby_groups.find(topic)->second;
+  }
+  Cache& cache_of(std::string_view topic);
+
+  const Settings& settings_;
+  state::Keeper& keeper_;
+  Store& store_;
+  quorum::QuorumService& quorum_;
+  std::map<std::string, Cache, std::less<>> caches_;  // by topic
+};
+
+// Makes it a question to the owner's table alone. It fails if the question names another source.
+Result<> address_to(const LoggedRecord& owner, state::Question& question);
+
+}  // namespace toruscast::standby

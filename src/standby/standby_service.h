@@ -1,0 +1,57 @@
+// A controller's end of the topics that have standbys. It has no sockets, files, threads or clock.
+#pragma once
+
+#include "standby/takeover.h"
+
+namespace toruscast::standby {
+
+// Whether a publish may be acknowledged. An error means that it never will be, and says why its
+// outcome is unknown.
+using Verdict = tl::expected<bool, std::string_view>;
+
+class StandbyService {
+ public:
+  explicit StandbyService(const ControllerParts& parts) : parts_(parts) { adopt(); }
+
+  // The settings have changed in place.
+  void adopt();
+  // Returns when to call it again.
+  Time step(Time now);
+
+  const ControllerParts& parts() const { return parts_; }
+  // Null unless the topic has standbys, and this controller may own it.
+  Takeover* takeover(std::string_view topic);
+
+  // Ask this before each publish of a client.
+  std::optional<Refusal> check_publish(const MessageView& message);
+
+  // Stands for the topic of a publish that has just been admitted, in 15 bits.
+  using Ticket = uint16_t;
+  Ticket ticket_for(std::string_view topic) const;
+  // It comes on top of the other conditions for an acknowledgement.
+  Verdict may_acknowledge(Ticket ticket, Seq seq, Time now);
+
+ private:
+  // One group that this controller has been in during this run.
+  struct Membership {
+    std::string topic;
+    ManifestVersion formed_at;
+    std::unique_ptr<Takeover> takeover;  // null while it has no right to the topic
+    // The publishes between these two seqs are in every later term.
+    Seq final_after;
+    Seq final_until;
+    // Since when a settled publish has waited, while the stream was uncontested up to that seq.
+    std::optional<std::pair<Seq, Time>> stalled;
+  };
+
+  // Null if the group has ended.
+  const StandbyGroup* group_of(const Membership& membership) const;
+  // Its place in `memberships_`, or their number.
+  size_t find(std::string_view topic) const;
+  Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
+
+  const ControllerParts parts_;
+  std::vector<Membership> memberships_;  // It only grows, so tickets stay good.
+};
+
+}  // namespace toruscast::standby

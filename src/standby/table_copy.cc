@@ -1,0 +1,186 @@
+#include "standby/table_copy.h"
+
+#include "state/lookup.h"
+#include "state/revocation.h"
+#include "wire/reserved_keys.h"
+#include "wire/transaction.h"
+
+namespace toruscast::standby {
+namespace {
+
+// So many values are read from the disk at once.
+constexpr size_t kReadAhead = 32;
+constexpr size_t kBytesInStep = 256 * KiB;
+
+}  // namespace
+
+TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
+                     Publish publish, BlobParts blobs)
+    : topic_(std::move(topic)),
+      term_slot_(state::slot_of(topic_, kTermKey)),
+      own_(own),
+      donor_(donor),
+      keeper_(keeper),
+      publish_(std::move(publish)),
+      blobs_(blobs) {
+  for (const auto& [seq, slot] : keeper.table(own).changed_after(topic_, Seq(), SIZE_MAX)) {
+    // planted: a-takeover-keeps-its-old-keys
+    if (slot != term_slot_) stale_.insert(slot);
+  }
+}
+
+const state::Row* TableCopy::donors_row(const state::Slot& slot) const {
+  if (!donor_ || slot == term_slot_) return nullptr;
+  const state::Rows& rows = keeper_.table(donor_->source).rows();
+  const auto row = rows.find(slot);
+  return row == rows.end() || state::is_withheld(*donor_, row->second) ? nullptr : &row->second;
+}
+
+Result<TableCopy::Progress> TableCopy::step(Time now) {
+  for (bytes_in_step_ = 0; bytes_in_step_ < kBytesInStep; bytes_in_step_ += kLeastMessageBytes) {
+    // Deletions go first, so that a table at its limit has room for the rest.
+    if (!has_all_values_) find_deleted_keys();
+    Result<bool> has_moved = true;
+    if (!to_delete_.empty()) {
+      has_moved = delete_next();
+    } else if (!has_all_values_) {
+      const Result<bool> has_read_all = read_ahead(now);
+      has_moved = queue_.empty() ? has_read_all : publish_next(now);
+      has_all_values_ = queue_.empty() && has_read_all.value_or(false);
+    } else if (!records_.empty()) {
+      has_moved = publish_next_record();
+    } else {
+      return Progress::kDone;
+    }
+    TRY(has_moved);
+    if (!*has_moved) return Progress::kWaiting;
+  }
+  return Progress::kMoving;
+}
+
+void TableCopy::find_deleted_keys() {
+  static const state::Table kEmpty;
+  const state::Table& table = donor_ ? keeper_.table(donor_->source) : kEmpty;
+  const std::optional<Index> before = std::exchange(checked_at_, table.at());
+  // planted: a-copy-misses-late-deletions
+  if (before == table.at()) return;
+  const auto check = [this](const state::Slot& slot) {
+    if (donors_row(slot)) return;
+    if (stale_.contains(slot) || copied_.contains(slot)) to_delete_.push_back(slot);
+  };
+  if (before >= table.tombstones().forgotten_index()) {
+    for (const auto& [seq, gone] : table.tombstones().by_seq() | std::views::reverse) {
+      if (gone.index <= before) break;
+      check(gone.slot);
+      records_.erase(gone.slot);
+    }
+    return;
+  }
+  to_delete_.clear();
+  std::ranges::for_each(stale_, check);
+  std::ranges::for_each(copied_ | std::views::keys, check);
+  std::erase_if(records_, [this](const auto& each) { return !donors_row(each.first); });
+}
+
+Result<std::optional<Seq>> TableCopy::try_publish(const MessageView& message) {
+  const auto seq = publish_(message);
+  if (!seq && seq.error().kind != Refusal::kBusy) return tl::unexpected(seq.error().reason);
+  bytes_in_step_ += message.data.size();
+  return seq ? std::optional(*seq) : std::nullopt;
+}
+
+Result<bool> TableCopy::delete_next() {
+  const state::Slot slot = to_delete_.back();
+  std::optional<std::string> key;
+  if (const auto copied = copied_.find(slot); copied != copied_.end()) {
+    key = copied->second.key;
+  } else if (stale_.contains(slot) && !(key = keeper_.table(own_).rows().at(slot).key)) {
+    if (!keeper_.is_at_hand(own_, slot)) return false;
+    const Result<Bytes> value = state::read_value(own_, topic_, slot, keeper_);
+    TRY(value);
+    key = state::decode_value(*value)->message.key;
+  }
+  if (key) {
+    const Bytes deletion = Transaction{{{.is_deletion = true, .key = *key}}}.encode();
+    const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+    TRY(seq);
+    if (!*seq) return false;
+  }
+  stale_.erase(slot);
+  copied_.erase(slot);
+  to_delete_.pop_back();
+  return true;
+}
+
+// True if the donor has no row left to read.
+Result<bool> TableCopy::read_ahead(Time now) {
+  if (!donor_) return true;
+  // The blobs spread side by side, and their errors are told when they reach the front.
+  size_t blobs = 0;
+  for (Queued& each : queue_) {
+    if (each.blob && ++blobs <= kMaxOffers) std::ignore = each.blob->advance(now);
+  }
+  if (queue_.size() > kReadAhead / 2) return false;
+
+  const Source source = donor_->source;
+  const auto page =
+      state::changed_in_force(*donor_, keeper_.table(source), topic_, read_until_, kReadAhead);
+  bool waits_for_disk = false;
+  for (const auto& [seq, slot] : page) {
+    waits_for_disk |= !keeper_.is_at_hand(source, slot);
+    if (waits_for_disk) continue;
+    Result<Bytes> value = state::read_value(source, topic_, slot, keeper_);
+    TRY(value);
+    const auto ref = BlobRef::decode(state::decode_value(*value)->message.blob);
+    Queued& queued = queue_.emplace_back(Queued{slot, seq, std::move(*value)});
+    if (ref) queued.blob.emplace(blobs_, blobs::BlobId{source, *ref}, slot);
+    read_until_ = seq;
+  }
+  return !waits_for_disk && page.size() < kReadAhead;
+}
+
+Result<bool> TableCopy::publish_next(Time now) {
+  Queued& next = queue_.front();
+  if (const state::Row* row = donors_row(next.slot); !row || row->seq != next.seq) {
+    queue_.pop_front();
+    return true;
+  }
+  if (next.blob) {
+    const Result<bool> is_safe = next.blob->advance(now);
+    if (!is_safe.value_or(false)) return is_safe;
+  }
+  Bytes scratch;
+  const MessageView old = decompress(state::decode_value(next.value)->message, scratch);
+  if (auto record =
+          is_record_key(old.key) ? rollout::Record::decode(as_text(old.data)) : std::nullopt) {
+    records_[next.slot] = {std::string(users_key(old.key)), std::move(*record)};
+  } else {
+    const auto seq = try_publish({.topic = topic_,
+                                  .key = old.key,
+                                  .expires_unix_ms = old.expires_unix_ms,
+                                  .data = old.data,
+                                  .blob = old.blob});
+    TRY(seq);
+    if (!*seq) return false;
+    const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
+    copied_[next.slot] = {std::string(old.key), {next.seq, **seq, was_kept}};
+    stale_.erase(next.slot);
+  }
+  queue_.pop_front();
+  return true;
+}
+
+Result<bool> TableCopy::publish_next_record() {
+  const auto& [key, record] = records_.begin()->second;
+  const auto find = [this](std::string_view any_key) {
+    const auto found = copied_.find(state::slot_of(topic_, any_key));
+    return found == copied_.end() ? CopiedKey() : found->second.seqs;
+  };
+  const std::string data = carry_over(record, key, find).encode();
+  const auto seq = try_publish({.topic = topic_, .key = record_key(key), .data = as_bytes(data)});
+  TRY(seq);
+  if (*seq) records_.erase(records_.begin());
+  return seq->has_value();
+}
+
+}  // namespace toruscast::standby

@@ -1,0 +1,72 @@
+// Makes this controller's keys of a topic the same as another's, by publishing them again.
+#pragma once
+
+#include <deque>
+
+#include "consensus/refusal.h"
+#include "standby/blob_copy.h"
+#include "standby/rollout_record.h"
+#include "state/keeper.h"
+
+namespace toruscast::standby {
+
+using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
+
+// The donor may not know yet that it is deposed, and go on writing. So the rows are copied in the
+// order of their seqs, and one that changes is copied again. At the end the copy is the donor's
+// table as it is at one moment, and so has no part of a transaction without the rest.
+class TableCopy {
+ public:
+  // Without a donor it only deletes. The keeper has all that `own` has published on the topic.
+  TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
+            Publish publish, BlobParts blobs);
+
+  enum class Progress { kMoving, kWaiting, kDone };
+  // It does about a millisecond's work. An error says what it waits for: it goes on trying.
+  Result<Progress> step(Time now);
+
+ private:
+  struct Copied {
+    std::string key;
+    CopiedKey seqs;
+  };
+  // A value that has been read, and waits for its turn to be published.
+  struct Queued {
+    state::Slot slot;
+    Seq seq;
+    Bytes value;
+    std::optional<BlobCopy> blob;
+  };
+
+  // Null unless the donor has a value in force for it.
+  const state::Row* donors_row(const state::Slot& slot) const;
+  // Each of these does one piece of the work, and returns false if it has to wait.
+  Result<bool> delete_next();
+  Result<bool> read_ahead(Time now);
+  Result<bool> publish_next(Time now);
+  Result<bool> publish_next_record();
+  // Nothing if the controller has no room just now.
+  Result<std::optional<Seq>> try_publish(const MessageView& message);
+  void find_deleted_keys();
+
+  const std::string topic_;
+  const state::Slot term_slot_;
+  const Source own_;
+  const Controller* const donor_;
+  state::Keeper& keeper_;
+  const Publish publish_;
+  const BlobParts blobs_;
+
+  std::vector<state::Slot> to_delete_;
+  std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted
+  std::map<state::Slot, Copied> copied_;
+  std::deque<Queued> queue_;
+  Seq read_until_;
+  std::optional<Index> checked_at_;  // the donor's newest entry at the last search for deleted keys
+  // The rollouts' records come last, when the new seqs of all that they name are known.
+  std::map<state::Slot, std::pair<std::string, rollout::Record>> records_;
+  bool has_all_values_ = false;
+  size_t bytes_in_step_ = 0;
+};
+
+}  // namespace toruscast::standby

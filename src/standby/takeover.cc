@@ -1,0 +1,205 @@
+#include "standby/takeover.h"
+
+#include "state/revocation.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast::standby {
+namespace {
+
+// No event says when the disk has read a value, or when the controller's rate has room again.
+constexpr Duration kLookAgainAfter = 2ms;
+// Most other obstacles end with an event, which brings a step anyway.
+constexpr Duration kRetryAfter = 50ms;
+
+auto refuse(Refusal::Kind kind, std::string reason) {
+  return tl::unexpected(Refusal{kind, std::move(reason)});
+}
+
+size_t count_keys(const state::Table& table, std::string_view topic) {
+  return table.changed_after(topic, Seq(), SIZE_MAX).size() -
+         table.rows().count(state::slot_of(topic, kTermKey));
+}
+
+}  // namespace
+
+tl::expected<Seq, Refusal> Takeover::write(const TermRecord& record) {
+  const Bytes data = record.encode();
+  auto seq = parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data});
+  if (!seq) return seq;
+  parts_.node.mark_awaited();
+  return written_ = *seq;
+}
+
+Result<Ownership> Takeover::current_ownership() {
+  if (parts_.node.is_recovering()) return fail("this controller cannot publish; see its status");
+  if (parts_.keeper.table(parts_.own).last_seq() < written_)
+    return fail("this controller waits for its neighbours to take its entries; see its status");
+  return parts_.owners.ownership(topic_);
+}
+
+tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
+  const Result<Ownership> ownership = current_ownership();
+  if (!ownership) return refuse(Refusal::kNotReady, ownership.error());
+  const Term newest = ownership->newest;
+  if (ownership->owner() && newest.source == parts_.own) return newest;
+
+  const bool has_claimed = newest.source == parts_.own && newest.number > 0;
+  const Consent consent = accepts_risk ? Consent{true, true} : has_claimed ? consent_ : Consent();
+  // A claim stops the topic, so it is not made for a takeover that cannot end.
+  const Result<> is_possible =
+      check_donor(*ownership, consent).and_then([&] { return check_room(*ownership); });
+  if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
+  if (!has_claimed) return claim_above(*ownership, consent);
+  consent_ = consent;
+  return newest;
+}
+
+tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, Consent consent) {
+  const Term& newest = ownership.newest;
+  const ManifestVersion version = parts_.settings.manifest;
+  const Term term{version, newest.version < version ? 1 : newest.number + 1, parts_.own};
+  if (term < newest) {
+    return refuse(Refusal::kNotReady,
+                  fmt::format("source {} has claimed a term that this node's version of the "
+                              "manifest cannot outrank; if that lasts, revoke it",
+                              newest.source));
+  }
+  // The claim of a revoked controller's successor must not hide that its record was lost.
+  const Term revoked{parts_.settings.standby_groups.at(topic_).members.at(parts_.own).fenced_for, 0,
+                     parts_.own};
+  TermRecord record = parts_.owners.record_of(topic_, parts_.own)
+                          ->value_or(LoggedRecord{{term, TermRecord::kCopying, revoked}});
+  record.claimed = term;
+  return write(record).map([&](Seq) {
+    consent_ = consent;
+    donor_.reset();
+    return term;
+  });
+}
+
+Result<> Takeover::check_donor(const Ownership& ownership, Consent consent) const {
+  const std::optional<LoggedRecord>& holder = ownership.holder;
+  const std::optional<Term> held = holder ? std::optional(holder->held) : std::nullopt;
+  std::string doubt;
+  if (holder && ownership.revoked > held && !consent.revoked_terms) {
+    doubt = fmt::format("source {} was revoked, and may have owned the topic",
+                        ownership.revoked->source);
+  } else if (ownership.being_copied > held && !consent.lost_terms) {
+    doubt = fmt::format("source {} has owned the topic, and this node lacks the keys of that time",
+                        ownership.being_copied->source);
+  } else {
+    return {};
+  }
+  return fail("{}. Add --accept-risk to go on {}", doubt,
+              holder ? fmt::format("with those of source {}, which may be older", holder->source())
+                     : "without any keys");
+}
+
+Result<> Takeover::check_room(const Ownership& ownership) const {
+  const state::Table& own = parts_.keeper.table(parts_.own);
+  const size_t of_other_topics =
+      own.rows().size() - own.changed_after(topic_, Seq(), SIZE_MAX).size();
+  const size_t keys =
+      of_other_topics + 1 +
+      (ownership.holder ? count_keys(parts_.keeper.table(ownership.holder->source()), topic_) : 0);
+  if (keys <= parts_.settings.max_state_keys) return {};
+  return fail(
+      "this controller would keep {} keys, with one for its term, and `max_state_keys` is {}; "
+      "raise that limit in the manifest",
+      keys, parts_.settings.max_state_keys);
+}
+
+// Once a member is fenced, its record no longer shows that it had not taken the topic over. So the
+// owner claims a term above the revocation while that record still stands.
+bool Takeover::must_renew(const Ownership& ownership, Time now) const {
+  const auto is_revoked_since = [&](const auto& member) {
+    return member.second.revoked_at > ownership.newest.version;
+  };
+  return ownership.owner() && ownership.newest.source == parts_.own &&
+         std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_revoked_since) &&
+         parts_.owners.age(topic_, now) <= kFreshFor;
+}
+
+Time Takeover::step(Time now) {
+  const Result<Ownership> ownership = current_ownership();
+  if (!ownership) {
+    obstacle_ = ownership.error();
+    return Time::max();
+  }
+  // planted: an-owner-sleeps-through-a-revocation
+  if (must_renew(*ownership, now))
+    return claim_above(*ownership, {.revoked_terms = true}) ? now : now + kRetryAfter;
+  const Term& newest = ownership->newest;
+  if (ownership->owner() || newest.source != parts_.own || newest.number == 0) {
+    donor_.reset();
+    copy_.reset();
+    obstacle_.clear();
+    return Time::max();
+  }
+  const Result<bool> has_more = advance(*ownership, now);
+  obstacle_ = has_more ? "the keys are being copied" : has_more.error();
+  if (!has_more) return now + kRetryAfter;
+  return *has_more ? now : now + kLookAgainAfter;
+}
+
+Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
+  const LoggedRecord own = **parts_.owners.record_of(topic_, parts_.own);
+  // planted: a-copy-does-not-wait-for-its-claim
+  if (!donor_ && parts_.owners.uncontested(topic_, parts_.own, now).index < own.index)
+    return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
+  TRY(check_donor(ownership, consent_));
+  if (!ownership.holder || ownership.holder->source() != parts_.own)
+    return copy_keys(ownership, now);
+  TermRecord begun = own;
+  begun.held = own.claimed;
+  begun.may_lack_keys |= consent_.lost_terms && !check_donor(ownership, {});
+  const auto seq = write(begun);
+  if (!seq) return tl::unexpected(seq.error().reason);
+  return true;
+}
+
+Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
+  const std::optional<LoggedRecord>& holder = ownership.holder;
+  const Term& term = ownership.newest;
+  const Controller* controller = holder ? parts_.settings.controller(holder->source()) : nullptr;
+  if (controller && controller->state == ControllerState::kStopping)
+    return fail("source {} is being revoked, and has no fence yet", controller->source);
+  const Donor donor =
+      holder ? Donor{holder->held, controller->generation(), state::good_state_until(*controller)}
+             : Donor();
+  // Its table may still hold rows that the manifest has dropped.
+  if (controller &&
+      !state::keeps_topic(*controller, parts_.keeper.table(controller->source), topic_)) {
+    controller = nullptr;
+  }
+
+  if (donor != donor_) {
+    TermRecord copying = **parts_.owners.record_of(topic_, parts_.own);
+    // planted: half-a-copy-passes-for-whole
+    if (holder) copying = {term, TermRecord::kCopying, std::max(copying.held, holder->held)};
+    if (const auto seq = write(copying); !seq) return tl::unexpected(seq.error().reason);
+    donor_ = donor;
+    copy_.reset();
+    return true;
+  }
+  // Only now does its own table have all that an earlier try has published.
+  if (!copy_) {
+    copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
+                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs);
+  }
+  const Result<TableCopy::Progress> progress = copy_->step(now);
+  TRY(progress);
+  if (*progress != TableCopy::Progress::kDone) return *progress == TableCopy::Progress::kMoving;
+
+  const bool is_fenced =
+      controller &&
+      parts_.keeper.table(controller->source).topics().find(topic_)->second <= controller->fence();
+  const bool may_lack_keys = holder
+                                 ? holder->may_lack_keys || is_fenced || !check_donor(ownership, {})
+                                 : ownership.revoked || ownership.being_copied;
+  const auto seq = write({term, TermRecord::kWhole, term, written_, may_lack_keys});
+  if (!seq) return tl::unexpected(seq.error().reason);
+  return true;
+}
+
+}  // namespace toruscast::standby

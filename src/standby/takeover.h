@@ -1,0 +1,76 @@
+// One controller's part in one topic that has standbys. See docs/standby.md.
+#pragma once
+
+#include "node/node.h"
+#include "standby/owners.h"
+#include "standby/table_copy.h"
+
+namespace toruscast::standby {
+
+// What a takeover works with. All of it must outlive the takeover.
+struct ControllerParts {
+  const Settings& settings;
+  Source own;
+  Node& node;
+  state::Keeper& keeper;
+  quorum::QuorumService& quorum;
+  Owners& owners;
+  BlobParts blobs;
+};
+
+// A takeover is three records in the controller's own table:
+//
+//   1. It claims a term above all that it knows of, and waits until that entry is uncontested.
+//   2. It notes that its rows are being replaced, and copies those of the highest term.
+//   3. It notes that it holds the keys, which begins its term.
+//
+// Only the first waits for an operator. The rest follows from the tables, so it goes on after a
+// restart, and ends by itself when another controller has claimed a higher term.
+class Takeover {
+ public:
+  Takeover(const ControllerParts& parts, std::string topic)
+      : parts_(parts), topic_(std::move(topic)) {}
+
+  // Returns its term, which is a new one unless its own is already the highest. After a refusal
+  // that is not kInvalid, ask again. With `accepts_risk` it takes the newest keys that it can find,
+  // even if a later term may have replaced them.
+  tl::expected<Term, Refusal> claim(bool accepts_risk);
+  // Returns when to call it again.
+  Time step(Time now);
+  // What the last step has waited for.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  // What it may pass over when it chooses the keys to begin with.
+  struct Consent {
+    bool revoked_terms = false;
+    bool lost_terms = false;
+  };
+  // The copy starts again if any of this changes.
+  struct Donor {
+    std::optional<Term> term;
+    Generation generation;
+    Seq good_state_until;
+    bool operator==(const Donor&) const = default;
+  };
+
+  Result<Ownership> current_ownership();
+  tl::expected<Term, Refusal> claim_above(const Ownership& ownership, Consent consent);
+  Result<> check_donor(const Ownership& ownership, Consent consent) const;
+  Result<> check_room(const Ownership& ownership) const;
+  bool must_renew(const Ownership& ownership, Time now) const;
+  // Returns whether there is more to do at once.
+  Result<bool> advance(const Ownership& ownership, Time now);
+  Result<bool> copy_keys(const Ownership& ownership, Time now);
+  tl::expected<Seq, Refusal> write(const TermRecord& record);
+
+  const ControllerParts parts_;
+  const std::string topic_;
+  Seq written_;  // the last record's seq
+  Consent consent_;
+  std::optional<Donor> donor_;  // once it has noted that its rows are being replaced
+  std::optional<TableCopy> copy_;
+  std::string obstacle_;
+};
+
+}  // namespace toruscast::standby

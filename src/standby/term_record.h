@@ -1,0 +1,63 @@
+// What a controller says about its part in a topic that has standbys. See docs/standby.md.
+//
+// The record is the value of a reserved key of that topic, in the controller's own table. So it
+// outlives retention and comes back after a reimage as all state does.
+#pragma once
+
+#include <optional>
+
+#include "wire/codec.h"
+
+namespace toruscast::standby {
+
+// One controller's turn as a topic's owner, like a ballot in Paxos. No two controllers share one.
+struct Term {
+  // The manifest's version at the claim. A revocation thus outranks any number that an attacker has
+  // used up.
+  ManifestVersion version;
+  uint64_t number = 0;
+  Source source;
+
+  // No controller claims such a term. It stands for any that a revoked controller may have had.
+  bool is_revocation() const { return number == 0 && version > ManifestVersion(); }
+  auto operator<=>(const Term&) const = default;
+  auto fields() { return std::tie(version, number, source); }
+};
+
+struct TermRecord {
+  // What the controller's other rows of the topic are.
+  enum Keys : uint8_t {
+    kNone,
+    kCopying,  // They are worthless, and the term `held` has begun.
+    kWhole,    // They are those of the term `held`, which is its own.
+  };
+
+  Term claimed;  // the highest that it has claimed
+  uint8_t keys = kNone;
+  Term held;
+  // With kWhole: its messages on the topic up to this seq are from before it took these keys over.
+  Seq copied_after;
+  // A key that it lacks may yet have been published: before the topic was state, or by a controller
+  // that has been revoked.
+  bool may_lack_keys = false;
+
+  bool operator==(const TermRecord&) const = default;
+  auto fields() { return std::tie(claimed, keys, held, copied_after, may_lack_keys); }
+
+  Bytes encode() const {
+    Bytes bytes;
+    Writer{bytes}(*this);
+    return bytes;
+  }
+  // Any bytes at all are safe.
+  static std::optional<TermRecord> decode(ByteSpan bytes) {
+    TermRecord record;
+    Reader in(bytes);
+    in(record);
+    const bool is_sound =
+        in.done_but_for_extensions() && record.keys <= kWhole && record.held <= record.claimed;
+    return is_sound ? std::optional(record) : std::nullopt;
+  }
+};
+
+}  // namespace toruscast::standby

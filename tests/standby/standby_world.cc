@@ -1,0 +1,235 @@
+#include "tests/standby/standby_world.h"
+
+#include "state/revocation.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr Duration kClientsTurn = 1ms;
+
+Result<Keys> keys_of(Assembly& assembly, Source source) {
+  Keys keys;
+  for (const auto& [seq, slot] :
+       state::changed_in_force(*assembly.settings().controller(source),
+                               assembly.keeper().table(source), kShared, Seq(), SIZE_MAX)) {
+    const std::optional<std::string>& key = assembly.keeper().table(source).rows().at(slot).key;
+    if (key && key->starts_with("ballast")) continue;
+    const Result<Bytes> value = state::read_value(source, kShared, slot, assembly.keeper());
+    TRY(value);
+    Bytes scratch;
+    const MessageView message = decompress(state::decode_value(*value)->message, scratch);
+    if (!is_reserved_key(message.key)) keys.emplace(message.key, as_text(message.data));
+  }
+  return keys;
+}
+
+}  // namespace
+
+WorldOptions StandbyWorld::on(std::string_view shape, uint64_t seed) {
+  WorldOptions options{.shape = *Shape::parse(shape), .seed = seed};
+  const size_t nodes = options.shape.nodes();
+  for (size_t third = 0; third <= 3; ++third)
+    options.controllers.emplace_back((nodes - 1) * third / 3);
+  return options;
+}
+
+StandbyWorld::StandbyWorld(WorldOptions options)
+    : ChangingWorld(std::move(options)),
+      first(sources()[1]),
+      second(sources()[2]),
+      third(sources()[3]),
+      random_(this->options().seed) {
+  ledger().leave_out(kShared);
+  serve_clients();
+}
+
+bool StandbyWorld::add_topic() {
+  return becomes_ready() && change(first, [](ControllerPolicy& policy) {
+           policy.topics.push_back(kShared);
+           policy.state_topics = {kShared};
+         });
+}
+
+bool StandbyWorld::add_standby(Source source) {
+  return change(source, [](ControllerPolicy& policy) {
+    policy.topics.push_back(kShared);
+    policy.standby_topics = {kShared};
+  });
+}
+
+void StandbyWorld::start_clients() { has_clients_ = true; }
+
+Assembly* StandbyWorld::serving(NodeId node) {
+  return machine(node).running() && !machine(node).is_paused() ? &machine(node).assembly()
+                                                               : nullptr;
+}
+
+void StandbyWorld::serve_clients() {
+  clock().at(clock().now() + kClientsTurn, [this] { serve_clients(); });
+  for (auto& [source, request, outcome] : requests_) {
+    Assembly* assembly = outcome ? nullptr : serving(host(source));
+    if (!assembly || !assembly->standby()) continue;
+    const auto owner = request.poll(*assembly->standby(), clock().now());
+    if (!owner || *owner) outcome = owner.map([](const auto& record) { return *record; });
+  }
+  for (const Source source : {first, second, third}) {
+    collect_answers(source);
+    if (has_clients_ && is_writing && random_.one_in(12)) write(source);
+  }
+  for (const NodeId node : {host(first), host(second), host(third), NodeId(1)}) {
+    if (!has_clients_ || !(readings_.contains(node) || random_.one_in(12))) continue;
+    const std::optional<Reading> done = poll_read(node).value_or(std::nullopt);
+    const std::string broken = done ? audit.read(done->keys, done->as_of) : "";
+    if (!broken.empty()) ledger().violate("n{}: {}", node, broken);
+  }
+}
+
+bool StandbyWorld::admit(Source source, const MessageView& message,
+                         std::optional<VersionAudit::Version> version) {
+  Assembly* assembly = serving(host(source));
+  if (!assembly || !assembly->standby() || assembly->standby()->check_publish(message))
+    return false;
+  const auto seq = assembly->node().publish(message);
+  if (!seq) return false;
+  assembly->node().mark_awaited();
+  admitted_[source].push_back({version, *seq, assembly->standby()->ticket_for(kShared)});
+  return true;
+}
+
+bool StandbyWorld::write(Source source) {
+  Assembly* assembly = serving(host(source));
+  const std::deque<Admitted>& earlier = admitted_[source];
+  if (!assembly || earlier.size() >= 64) return false;
+  Admitted parent{0};
+  if (!earlier.empty() && earlier.back().version) {
+    parent = earlier.back();
+  } else if (const auto head = assembly->keeper().read(source, state::slot_of(kShared, "head"))) {
+    Bytes scratch;
+    const state::Value value = *state::decode_value(*head);
+    parent = {std::stoul(std::string(as_text(decompress(value.message.data, scratch)))), value.seq};
+  }
+  const VersionAudit::Version version = audit.next();
+  const std::string data = std::to_string(version);
+  const Bytes transaction = Transaction{
+      {{true, VersionAudit::deleted_key(version)},
+       {false, VersionAudit::put_key(version), as_bytes(data)},
+       {false, "head", as_bytes(data)}},
+      {{"head", parent.seq}}}.encode();
+  if (!admit(source, {.topic = kShared, .transaction = transaction}, version)) return false;
+  audit.add(*parent.version);
+  return true;
+}
+
+bool StandbyWorld::put(Source source, const std::string& key, const std::string& data) {
+  const size_t before = unknown_answers;
+  const MessageView message{.topic = kShared, .key = key, .data = as_bytes(data)};
+  bool is_admitted = false;
+  const auto is_answered = [&] {
+    is_admitted = is_admitted || admit(source, message, std::nullopt);
+    return is_admitted && admitted_[source].empty();
+  };
+  return run_until(is_answered, kPatience) && unknown_answers == before;
+}
+
+void StandbyWorld::collect_answers(Source source) {
+  std::deque<Admitted>& waiting = admitted_[source];
+  Assembly* assembly = waiting.empty() ? nullptr : serving(host(source));
+  if (assembly && !assembly->standby()) waiting.clear();
+  for (; assembly && !waiting.empty(); waiting.pop_front()) {
+    const auto& [version, seq, ticket] = waiting.front();
+    const standby::Verdict verdict =
+        assembly->standby()->may_acknowledge(ticket, seq, clock().now());
+    unknown_answers += !verdict;
+    if (!verdict) continue;
+    if (!*verdict || seq > assembly->node().acknowledgeable() ||
+        seq > assembly->quorum().settled_seq(source)) {
+      return;
+    }
+    const std::string broken = version ? audit.acknowledged(*version, clock().now()) : "";
+    if (!broken.empty()) ledger().violate("source {}: {}", source, broken);
+  }
+}
+
+Result<StandbyWorld::Reading> StandbyWorld::begin_read(NodeId node) {
+  Assembly& assembly = machine(node).assembly();
+  const Time now = clock().now();
+  const Result<standby::LoggedRecord> owner = assembly.owners().owner(kShared);
+  TRY(owner);
+  state::Question question{.topic = kShared};
+  TRY(address_to(*owner, question));
+  TRY(find_whole_topic(question, assembly.node().status(now), assembly.settings(),
+                       assembly.keeper()));
+  Result<Keys> keys = keys_of(assembly, owner->source());
+  TRY(keys);
+  return Reading{*owner, assembly.keeper().table(owner->source()).last_change(kShared),
+                 now - assembly.owners().age(kShared, now), std::move(*keys)};
+}
+
+Result<std::optional<StandbyWorld::Reading>> StandbyWorld::poll_read(NodeId node) {
+  Assembly* assembly = serving(node);
+  if (!assembly || !assembly->owners().has_group(kShared)) return fail("it has no such topic");
+  auto waiting = readings_.extract(node);
+  const bool goes_on = waiting && assembly->owners().owner(kShared) == waiting.mapped().owner;
+  Result<Reading> reading = goes_on ? std::move(waiting.mapped()) : begin_read(node);
+  TRY(reading);
+  if (assembly->owners().is_final(kShared, reading->owner, reading->index, clock().now()))
+    return *reading;
+  readings_[node] = std::move(*reading);
+  return std::nullopt;
+}
+
+Result<Keys> StandbyWorld::read(NodeId node) {
+  const Time asked_at = clock().now();
+  machine(node).quorum().challenge();
+  Result<Keys> keys = fail("it has no answer");
+  const auto is_answered = [&] {
+    const auto reading = poll_read(node);
+    if (!reading) keys = tl::unexpected(reading.error());
+    if (reading && *reading && (*reading)->as_of >= asked_at) keys = (*reading)->keys;
+    return keys.has_value();
+  };
+  run_until(is_answered, 10s);
+  return keys;
+}
+
+const StandbyWorld::Request& StandbyWorld::ask(Source source, bool accepts_risk) {
+  return requests_.emplace_back(Request{source, {kShared, accepts_risk, clock().now()}});
+}
+
+std::string StandbyWorld::take_over(Source source, bool accepts_risk) {
+  const Request& asked = ask(source, accepts_risk);
+  if (!run_until([&] { return asked.outcome.has_value(); }, kPatience))
+    return "it waits: " + asked.request.obstacle() + violation();
+  return *asked.outcome ? "" : asked.outcome->error();
+}
+
+bool StandbyWorld::is_in_service() {
+  const size_t acknowledgements = audit.acknowledgements + 3, reads = audit.reads + 8;
+  return run_until(
+      [&] { return audit.acknowledgements >= acknowledgements && audit.reads >= reads; },
+      kPatience);
+}
+
+bool StandbyWorld::becomes_ready() {
+  const auto is_ready = [this](NodeId node) {
+    return !machine(node).running() ||
+           machine(node).assembly().status(clock().now()).state == State::kReady;
+  };
+  return run_until([&] { return std::ranges::all_of(nodes(), is_ready); }, kPatience);
+}
+
+void StandbyWorld::kill(NodeId node) {
+  machine(node).lose_power();
+  admitted_.erase(Source(node.value));
+  readings_.erase(node);
+  for (Request& each : requests_) {
+    if (host(each.source) == node && !each.outcome) each.outcome = fail("its daemon has died");
+  }
+}
+
+void StandbyWorld::set_cut_off(NodeId node, bool is_cut) {
+  for (const Port port : ports()) network().set_cut(node, port, is_cut);
+}
+
+}  // namespace toruscast::lab
