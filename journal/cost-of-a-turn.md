@@ -43,7 +43,7 @@ for a short rest to catch two, and the end of a rest is itself a wake-up.
 Pings looked promising, since at 100 a second 1,150 of about 4,000 writes held only a ping or a pong. Fewer gained about 5%, and would make a node slower to learn that its links are slow.
 
 Huge pages for the heap changed nothing in three simultaneous pairs on a crowded host. Deciding before the copies are passed on made p50 up to 0.7 ms worse, or no different, so they are still passed on first.
-Phased turns were not tried again.
+Phased turns [came later](phased-turns.md), with another pacer.
 
 ## The pacer
 

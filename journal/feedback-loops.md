@@ -4,12 +4,12 @@
 
 | loop | what it steers | outcome |
 |---|---|---|
-| `Pacer` | rests, by CPU time, by the links' queues and by late wake-ups | Only the last is left. Following the queues [doubled the others' wait in a storm](storms.md), and gained no goodput there. |
+| `Pacer` | rests, by CPU time, by the links' queues and by late wake-ups | Only the last is left. Following the queues [doubled the others' wait in a storm](storms.md), and gained no goodput there. It has since got [one step for full links](storms.md#longer-turns-on-full-links) back, and lateness no longer moves its phase. |
 | `CommitPacer` | the time between commits | Deleted. |
 | `Committer` | the way to commit | Two ways are left, of four. |
 | `Sealer` | the thread that signs | Kept, and not tried again. |
 | `SendPool` | the threads that write | Kept: [162 MB/s against 129](flow-control.md#the-sending-threads). |
-| `LinkCredit` | the bytes under way on a link | Kept. With windows of 2 MiB and 127% offered, goodput fell from 86% to 61%, and the p99 from the acknowledgement rose from 390 to 1,154 ms. It had seemed useless because it was tried where cores, and not links, were the limit. |
+| `LinkCredit` | the bytes under way on a link | Kept. With windows of 2 MiB and 127% offered, goodput fell from 86% to 61%, and the p99 from the acknowledgement rose from 390 to 1,154 ms. It had seemed useless because it was tried where cores, and not links, were the limit. Its second estimate, of the wait with the rests in it, [has gone](phased-turns.md#a-node-that-is-short-of-cores). |
 | `LinkScheduler` | parity, by congestion | Kept: six shards could use only two thirds of a link. |
 | `RoundTrips` | the timeouts | Kept. Its figure for queueing no longer steers anything, and is only shown. |
 | `OverdueTimer` | the spare trees | Kept, and not tried again. |

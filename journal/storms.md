@@ -61,3 +61,33 @@ With the same real daemons, on that starved machine, two alternating pairs of `b
 | state | 5,934 and 5,685 | 8,083 and 8,938 |
 
 We did not establish why the quorum had lowered these rates.
+
+## Parity for the sources beside a storm
+
+These and the following are single runs of `bench/storms`' cases on real daemons, [made like these](phased-turns.md). Calm was about 8 / 29.
+
+On full links every source gave up its parity, so beside two faults the quiet ones waited for pulls and timeouts. But a pulled storm takes only what the others leave, so they can afford six shards.
+
+| the others' p50 / p99 in a storm | two runs | goodput with 127% offered, MB/s |
+|---|---|--:|
+| four shards when congested, as before | 46 / 102, 49 / 114 | 11.1 |
+| **six, while pulled sources have a quarter of the bytes** | 35 / 66, 38 / 81 | 10.4 |
+| and windows from 16 KiB | 28 / 63, 31 / 99 | 10.4 |
+| or one pull at a time | 28 / 64, 32 / 193 | 9.5 |
+
+To win that goodput back, a source that was itself behind within 5 s stays on four shards. Only [the final runs](../bench/RESULTS.md#the-data-path) have that rule.
+
+**Six shards always** would have deleted a state, and did as well in a storm. But with 72% offered and no storm, the simulated p99 rose from 75 to 1,231 ms.
+
+## Longer turns on full links
+
+CPU on full links had risen by up to 1.8 times when the pacer stopped following the queues. A hop there waits for milliseconds in a queue anyway. Fixed turns of 2.5 ms took the mean node from 0.20 and 0.23 core to 0.15 and 0.16 in a storm,
+with the others at 41 / 71 and 41 / 82. With 127% offered they took it from 0.26 to 0.20, for 2% of the goodput. So a congested node now doubles its interval, once.
+It does not while a source sends over 32 MB/s, since the windows then need short hops.
+
+## A storm beside faults is pulled whole
+
+Several runs of `capacity` had a wire ratio of 1.07 to 1.36, and 131 to 195 MB/s. We think that their controller never marked the stream, so the nodes took false shards, healed ones and pulls for the same bytes.
+A node that must pull a part of a storm now takes only its votes. In two pairs that gave ratios of 0.99 and 0.98 against 1.03 and 1.08, and no difference in rate: 175 and 186 MB/s against 189 and 178.
+
+**What limits the capacity** seems to be the controller's 4 MiB of unsettled entries, on a machine whose hops are slow for want of cores. In a traced run an entry took 17 ms from its admission to its majority, and 4 MiB at 190 MB/s last 22.
