@@ -12,7 +12,8 @@ constexpr Duration kLoadEnds = 2000ms;
 
 // Each node may receive 12.5 MB/s. Three sources send 4 MB/s in all, and then a fourth offers 20.
 // Returns how long the slowest of the three's messages took in the storm.
-Duration others_longest_wait(std::vector<NodeId> dead_nodes) {
+Duration others_longest_wait(std::vector<NodeId> dead_nodes,
+                             std::function<void(World&)> prepare = {}) {
   Replay load{.shape = *Shape::parse("4x4x3"),
               .controllers = {NodeId(0), NodeId(26), NodeId(47), NodeId(kStorming.value)},
               .hop = 500us,
@@ -20,7 +21,8 @@ Duration others_longest_wait(std::vector<NodeId> dead_nodes) {
               .load_ends = kLoadEnds,
               .bytes_per_s = 12'500'000,
               .dead_nodes = std::move(dead_nodes),
-              .cores = 1};
+              .cores = 1,
+              .prepare = std::move(prepare)};
   for (size_t i = 0; i * 2500us < kLoadEnds; ++i) {
     load.messages.push_back({i * 2500us, Source(load.controllers[i % 3].value), 10'000});
     if (i * 2500us >= kStormBegins) load.messages.push_back({i * 2500us, kStorming, 50'000});
@@ -43,6 +45,22 @@ TEST(BesideAStorm, TheOtherSourcesDoNotWaitBehindItsShards) {
 // The dead nodes are the first of two trees that carry data shards.
 TEST(BesideAStorm, DeadNodesDoNotCostEachEntryATimeout) {
   EXPECT_LT(others_longest_wait({NodeId(9), NodeId(12)}) / 1ms, 110);
+}
+
+// Without their parity, the others would pull a part of most entries beside these two.
+TEST(BesideAStorm, TheOtherSourcesKeepTheirParity) {
+  size_t pulls = 0;
+  others_longest_wait({NodeId(9), NodeId(12)}, [&](World& world) {
+    const Time from = world.clock().now() + kStormBegins + 300ms;
+    for (const NodeId node : world.nodes()) {
+      world.machine(node).intercept({.on_send = [&, from](Port, const Frame& frame) {
+        const Pull* pull = std::get_if<Pull>(&frame);
+        pulls += pull && pull->source != kStorming && world.clock().now() > from;
+        return true;
+      }});
+    }
+  });
+  EXPECT_EQ(pulls, 0u);
 }
 
 }  // namespace

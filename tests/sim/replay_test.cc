@@ -37,5 +37,17 @@ TEST(BusyNodes, AreSparedShardsThatWouldComeAfterTheirDecision) {
   EXPECT_LT(outcome.wire.by_kind[Frame(Copy{}).index()], 1.35 * outcome.delivered_bytes);
 }
 
+TEST(Storm, IsPulledWholeBesideBrokenTrees) {
+  Replay storm{.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0)},
+               .hop = 200us,
+               .sync = 100us,
+               .dead_nodes = {NodeId(1), NodeId(3)}};
+  for (int i = 0; i < 400; ++i) storm.messages.push_back({i * 1ms, Source(0), 64 * KiB});
+  const ReplayOutcome outcome = replay(storm).value();
+  EXPECT_EQ(outcome.missing, 0u);
+  EXPECT_GT(1.0 * outcome.wire.by_kind[Frame(Pulled{}).index()] / outcome.delivered_bytes, 0.4);
+}
+
 }  // namespace
 }  // namespace toruscast::lab
