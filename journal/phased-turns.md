@@ -90,3 +90,4 @@ Each change of timing moved tests that had passed narrowly. No bound was changed
 | a node whose links grow long | With its window full it never took the delay for the path's, and passed by luck. | A second of steady answers drains and times the link. The node ends 0.1 MB behind in place of 1.5. |
 | three parents that claim to be ahead | A pull that came before its entry was dropped, which cost a timeout. | It waits for the entry. |
 | nodes behind a cut of 10 KB/s | If the spares open early, they fill the first window, and the sentinels' news waits 7 s behind it. | The first window is 48 KiB in place of 64. That only shortens the wait, and a window that has grown still makes it longer. |
+| the same test's controller | It timed one unsettled entry at a time, and was `ready` for 5 s whenever that settled, however late. | It notes one each second. |

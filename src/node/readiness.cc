@@ -27,8 +27,7 @@ void Readiness::begin(size_t place, const Stream& stream) {
   lateness_[place] = {};
   if (&stream.controller() == context_.settings.running_controller()) {
     own_stream_ = &stream;
-    unsettled_ = {};
-    unsettled_since_.reset();
+    unsettled_.clear();
   }
   review_at_ = context_.now;
 }
@@ -253,20 +252,26 @@ void Readiness::judge_controller(Status& status, Proposer& proposer) const {
 
 void Readiness::note_own_progress(Time now) {
   const Index settled = context_.quorum->settled(own_stream_->source());
-  if (settled < unsettled_) return;
-  unsettled_ = own_stream_->next() - 1;
-  unsettled_since_ = settled < unsettled_ ? std::optional(now) : std::nullopt;
+  std::erase_if(unsettled_, [=](const Unsettled& each) { return each.index <= settled; });
+  const Index newest = own_stream_->next() - 1;
+  if (settled < newest &&
+      (unsettled_.empty() || now >= unsettled_.back().since + kSettlePatience / 5))
+    unsettled_.push_back({newest, now});
+  // Of those that are overdue, the oldest and the newest say all that is needed.
+  if (unsettled_.size() > 2 && now >= unsettled_[2].since + kSettlePatience)
+    unsettled_.erase(unsettled_.begin() + 1);
 }
 
 // Other nodes are ready without what is not settled, so only the controller can tell of that.
 void Readiness::judge_own_progress(Status& status, Time now) const {
-  if (!status.has_quorum || !unsettled_since_ || now < *unsettled_since_ + kSettlePatience) return;
+  const Duration waited = unsettled_.empty() ? Duration() : now - unsettled_.front().since;
+  if (!status.has_quorum || waited < kSettlePatience) return;
   const Source own = own_stream_->source();
   SourceStatus& source = *std::ranges::find(status.sources, own, &SourceStatus::source);
   source.stall = fmt::format(
       "what source {} has sent after seq {} has not reached a quorum of the sentinels in {} s; "
       "see `toruscast torus`",
-      own, context_.quorum->settled_seq(own), (now - *unsettled_since_) / 1s);
+      own, context_.quorum->settled_seq(own), waited / 1s);
   status.worsen(State::kCatchingUp, source.stall);
 }
 

@@ -79,10 +79,14 @@ class Readiness {
   std::vector<Lateness> lateness_;  // in the same order
   Time review_at_;
 
-  // On a controller: an entry of its own that is not settled, and when the log had it.
+  // On a controller: entries of its own that are not settled, and when the log had them. There is
+  // one for each second, so that a stream which settles ever later does not seem to start afresh.
   const Stream* own_stream_ = nullptr;
-  Index unsettled_;
-  std::optional<Time> unsettled_since_;
+  struct Unsettled {
+    Index index;
+    Time since;
+  };
+  std::vector<Unsettled> unsettled_;
 };
 
 }  // namespace toruscast
