@@ -266,6 +266,24 @@ class Lacking(ManifestTest):
         self.assertEqual(relays[0].status()["quorum"]["working"], 0)
         self.assert_fails(relays[0].try_command("get", "routes", "added"), "catching-up")
 
+    def test_nodes_that_lose_the_version_together_deny_no_key_while_the_one_that_has_it_is_off(self):
+        self.add_controller(self.nodes)
+        for node in self.nodes:
+            node.wait_delivered(26, 1)
+        old, asked = self.nodes[:26], self.at(0, 4, 13)
+        stop(self.nodes)
+        for node in old:
+            (node.data / "manifest-00000002").unlink()
+        wipe(self.nodes[13])
+        start(old)
+        for node in asked:
+            wait_status(node, lambda status: status["quorum"]["heard"] >= 23, "it hears the others")
+        for node in asked * 100:
+            self.assertNotIn(b'"found":false', node.try_command("get", "routes", "added", "--json").stdout)
+        start(self.at(26))
+        for node in asked:
+            wait_until(lambda: node.try_command("get", "routes", "added").stdout == b"new", "it has caught up")
+
     def test_a_node_of_another_release_is_named(self):
         node, program = self.nodes[13], self.dir / "toruscastd"
         release = node.status()["release"]

@@ -56,6 +56,31 @@ class Command(KeysTest):
         self.assert_fails(self.try_to_install(early, "--again"), "below an earlier one")
         self.assertEqual(self.files(), files)
 
+    def test_a_fence_is_moved_only_if_there_is_one_and_not_below_an_earlier_one(self):
+        early, late, later = (f"{index}:" + "ab" * 32 for index in (5, 7, 9))
+        self.assert_fails(self.try_to_install(early, "--move"), "--move goes with")
+        self.install_revocation(late)
+        self.install_revocation(later, "--again")
+        files = self.files()
+        self.assert_fails(self.try_to_install(early, "--successor", "--move"), "below an earlier one")
+        self.assertEqual(self.files(), files)
+
+    def test_the_next_run_finishes_an_install_that_was_interrupted(self):
+        obstacle = self.dir / "site/hosts/cn5/manifest"
+        for index, repeats in (5, True), (7, False):
+            fence = f"{index}:" + "ab" * 32
+            obstacle.unlink()
+            (obstacle / "in-the-way").mkdir(parents=True)
+            self.make_successor()
+            self.assertEqual(self.try_to_install(fence, "--successor", "--again").returncode, 1)
+            shutil.rmtree(obstacle)
+            done = self.try_to_install(fence, "--successor") if repeats else run("toruscast", "init", self.inventory)
+            self.assertEqual((done.returncode, done.stdout), (0, b"cn[0-8]\n"), done)
+            self.assertEqual(len({file.read_text() for file in self.dir.glob("site/hosts/*/manifest")}), 1)
+        self.boot(self.nodes[5:6])
+        self.assertEqual(manifests.manifest_version(self.nodes[5]), 5)
+        self.assertEqual(self.controller_in_manifest(self.nodes[5])["fenced_after_entries"], [5, 7])
+
 
 class Revocation(KeysTest):
     NODES = 27

@@ -121,6 +121,8 @@ class RevokedState(KeysTest):
         for entry, word in [(self.fence, 2), (self.fence, "3" + receipt[1:]), (later, receipt)]:
             self.assert_fails(self.try_to_install(entry, "--good-state-until", word), "may have stamped an older table")
         self.install_revocation(self.fence, "--good-state-until", receipt)
+        self.assert_fails(self.try_to_install(later, "--move"), "--move goes with")
+        self.assert_fails(self.try_to_install(later, "--move", "--good-state-until", receipt), "for that fence")
         self.restart_with_new_files(self.rest)
         self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
 
