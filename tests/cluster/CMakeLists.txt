@@ -91,6 +91,7 @@ endforeach()
 
 foreach(group Commands Apply Faults)
   toruscast_python_test(keys/${group} ${group})
+  toruscast_python_test(standby/${group} ${group})
 endforeach()
 
 # Every other test_NAME.py is the test cluster/NAME.
