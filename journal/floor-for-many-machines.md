@@ -48,4 +48,4 @@ best rest may depend on the machines, so it stays an option, with none by defaul
 machine sent 220 MB/s. They now end along the axis that is cut least. That gives 27 MB/s and a p99 of 14 ms there, and 140 MB/s on 64 machines at the peak.
 
 **On 64 machines it is still no floor.** It fell seconds behind at rates that the product held. We suspected its allocator, and then the congestion control, and
-[changing either did not help](../bench/SCALE.md). The sockets showed the cause: a few tunnels lost packets and had 4 MB waiting, and one tree has no way round them.
+[changing either did not help](earlier-runs-on-many-machines.md). The sockets showed the cause: a few tunnels lost packets and had 4 MB waiting, and one tree has no way round them.
