@@ -40,7 +40,7 @@ The suite `data-path`, for one, has its logs in memory and never overwrites. So 
 The first guess was that the machine was overloaded, but with the other tests stopped it was still 26 of 312. Minutes later the same daemons had none over the limit, so the
 machine's state does matter. In every run the share grew with the distance from the controller, and in alternating runs it fell to a third with `pace_us = 1`.
 The likely cause is that a MAC has one path and can wait for a turn at each hop, while an entry needs only the quickest four of six.
-The limit was left as it was. [The numbers](../docs/independent-check.md#macs-asynchronous-commits-and-the-paged-index) are with the results.
+The limit was left as it was. [The numbers](independent-check-runs.md#macs-asynchronous-commits-and-the-paged-index) are with the results.
 
 *A looser check was proposed, and its second reader refused it.* It allowed 5% over all nodes together, and half for each node and source. The reasons were that a late MAC costs
 only CPU, and that the share depends on scheduling. Both are true. But every record that passes the old check passes that one, so it is not as strict, and its total depends on scheduling too.

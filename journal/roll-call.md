@@ -53,7 +53,7 @@ gave medians from 10 to 166 ms while calling, and from 21 to 36 ms while not.
 ## A majority for confirmations
 
 At first three versions of a report confirmed that a node had a message. That is enough for two liars. But the independent check played three, and `publish --wait`
-[confirmed a paused node](../docs/independent-check.md#a-check-that-failed-with-three-liars). Past the budget the system should stall and not give a false answer, so a confirmation now takes four of the six.
+[confirmed a paused node](independent-check-runs.md#a-check-that-failed-with-three-liars). Past the budget the system should stall and not give a false answer, so a confirmation now takes four of the six.
 
 | option | |
 |---|---|
