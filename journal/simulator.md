@@ -135,3 +135,253 @@ fetches them back from its acceptors, by the hash chain.
 
 The planted bug of one disk backlog for all sources had stopped failing its test, since an acceptor now
 stages before it decides. A second test looks at nodes that only deliver.
+
+## What the seeds do, and past sweeps
+
+It leaves out TLS, sockets, threads and the client protocol, which the [lab](../docs/lab.md) tests on real
+processes. One seed in eight signs with RSA or Ed25519, under [fixed keys](../lab/sim/test_keys.h), and
+the others with a keyed checksum. The acceptors' MACs are always real. In one seed in eight the messages are also kept as state.
+No seed checks the state's own values. All times here are simulated.
+
+### Faults
+
+A seed is one or two storms, each followed by a calm.
+
+| on | |
+|---|---|
+| processes | pause; kill; power loss of a node, a controller's rack, a block or everything |
+| disks | torn and reordered unsynced writes; death in a commit or in recovery; failed sync; full; slow; wiped; rolled back; flipped bits; a lost file; retention of a few entries |
+| links | reset, with the ends noticing at different times; cut; partition; one-way delay; full queues |
+| boxes | a block, a ring or a plane is dead, paused, cut off or slow |
+| rogues | `lie`, `spray`, `mute` and `ask-spares`, with and without the controllers' keys: the same code as `toruscast-lab rogue` |
+| tricksters | false windows, ranges, promises, tips, fetches, progress, locks, disownings and gossip; false pulls, answers to pulls, claims of backlog and credit; MACs that convince only some readers; withheld and garbled frames; floods; votes for entries of dead incarnations, all of which they know |
+| spare trees | liars at a spare's root; one forgery or replayed entry in every family at once; copies into closed lanes and into families that do not exist; windows that flap and call any entry overdue; false heads |
+| mutations | a trickster [changes any one field](../lab/sim/mutator.h) of any frame, also inside an entry, a signature, a proof or a `Detour`, or spells a signature in another way |
+| ambush | a controller restarts up to eight times running. Each time its entries reach only a few neighbours, and those are cut off from its next recovery |
+
+After a calm, a controller itself may be the fault. That needs a fault budget of one or more, and is
+left out where retention is short or keys are stolen.
+
+- **It dies for good**, and one more node with it if the budget is two. Entries are under way, and some
+  of the two nodes' links are slow or hang, so that they die in mid-send.
+- **It is compromised**, in a storm or in clear weather, alone or with an accomplice that votes for and
+  attests anything. The attacker runs [schemes](../lab/sim/byzantine_schemes.cc) at random. It
+  equivocates, takes back what it has committed, withholds and replays certificates and releases,
+  replaces plain copies, claims false ranges, plants entries and numbers, floods, signs flawed entries and stretches,
+  and sends any frame with any field changed.
+- **Then it is revoked.** Another controller pushes [the revocation](../docs/revocation.md) while the attack goes on, or it is installed in a stop.
+  All the while the accomplice offers the attacker's entries and certificates. No node may have decided an entry past the sentinels' fence, so no node is left `forked`.
+
+About half of the seeds then **lose a box** for as long as the checks take, with as many liars elsewhere
+as the budget covers, often at the roots of spares. A node may restart or lose its disk meanwhile, and a
+storm may follow before the box returns. One seed in sixteen has a larger shape, up to 5x5x5.
+
+One seed in four ends with an **overload**. The cards, links or cores of two nodes, of a box or of all nodes can take from
+an eighth to nine tenths of the load, for 50 ms to 4 s, and in half of these seeds other faults strike meanwhile. Every safety check stays on, and
+once the limit is lifted all nodes must catch up within the usual bound. Seeds demand no goodput while the limit lasts.
+
+### The budget
+
+Any number of crashes, pauses, cuts and liars without a signed entry may cost time, never a right
+answer. So may any damage to disks that are not beside a controller, its own included. The rest is
+counted ([lab/sim/budget.h](../lab/sim/budget.h)), from one calm to the next. With six links:
+
+- For each controller, **at most two** in all of: its neighbours whose disk was wiped, rolled back or
+  damaged, and liars *anywhere* that replay entries it once signed. Two such liars far away do as
+  much harm as two neighbours: with the votes of two neighbours that later forget, they make four.
+- **With stolen keys, at most three** such nodes, and no controller restarts. `tests/sim/false_tip_test.cc`
+  plays restarts beside a thief. Three may stall a node; two may not.
+- **A compromised controller has at most one** such node beside it, and counts as one of the two for
+  every other controller. With an odd number of links, or a fault budget of one, it has none.
+
+### What is checked
+
+Always:
+
+- Whatever any node decides is what a client sent, in order, and the same as every other node ever
+  decided for that place. A publish id is sent once, also where retention is short.
+- A compromised controller may sign what no client sent, but nodes still agree on it. Past the fence
+  they decide only entries of the new generation.
+- An acceptor's vote is final: no other acceptor ever votes for a rival of
+  that entry, and no node decides one. This shows a fork before any liar has made use of it.
+- An honest controller never proposes one header under two signatures.
+- More than half of the trees of **one family** had carried it there, and in a spare family a copy from
+  the root is not counted. A node passes on only what it has decided, or what its parent in that family
+  and tree gave it. A witness beside each node counts for itself.
+- What a subscriber was shown is still there after a power cut, and reads back the same.
+- An acknowledgement names the message's true seq.
+- The tallies of all families together stay within their memory, and no node goes on sending to a full link.
+- No node counts a bad frame against an honest one, unless it has been a trickster itself or has asked
+  for every spare. Those may ask in a false window for what they then refuse.
+- No node skips while a majority of its trees could still supply its next entry from honest nodes' logs,
+  those of nodes that are down included. A hole, or a controller's skip in its own stream, gives up no entry that they could supply. With short retention a seed ends with a node that has to
+  skip, while some of its parents lie about what they keep and others stall.
+- No two nodes adopt different manifests of one version, nor one that the site has not signed or no controller has published. The sentinels never give so many votes that liars could complete two certificates.
+  No node is fresh without a version once its push has returned. Half of the seeds push changes, rival drafts and false certificates amid their faults, and `tests/reconfig` aims its faults at the vote.
+- No node skips unasked, or says `ready` while it lacks an entry that every node once had.
+
+In a calm, either with no faults or with as many lasting ones as the budget covers, every healthy
+node is ready and has everything **within 5 s**, and then has a new message **within 100 ms**. Links
+and disks take up to 2 ms. While faults last, a stream is exempt if its controller has yet to recover
+and lacks the five neighbours that this takes, or if it and a neighbour have both lost their disks.
+
+The same holds for the other sources while a compromised controller attacks, and for its own source
+once it has been replaced. Two more things must be so within 5 s:
+
+- When a controller has died for good, every healthy node has all that any node has decided or
+  acknowledged, and is ready.
+- When a compromised controller has fallen silent, the same. If a neighbour helped it, some nodes may
+  lack its last entries, and only the others must be ready.
+
+While a box is out, [a model of the rule](../lab/sim/box.h) names the nodes that can still decide each
+source. They must be ready and have everything within 5 s. After a silence of up to 3 s they must have a
+new message within 100 ms, or within 5 s if the box is only slow or there are other faults, since those may
+help with one entry and not with the next. Seeds with short retention check only safety here.
+
+### Past sweeps
+
+Before there were spare trees, at ab8d50c, seeds 0 to 99,999 broke no promise, in 8.0 million messages and about three hours of CPU.
+In them 30,301 controllers died for good, and 45,271 were compromised and replaced. 13 seeds ended stranded
+and 17 had a stream excused (see below), and 60 needed a locked liar reimaged. The slowest catch-up took
+4,814 ms, and the slowest new message 17 ms. The 5,671 pairs and the run at full size broke none
+either.
+
+With stricter checks, two of the seeds 200,000 to 239,999 then [failed](lying-controllers.md#smaller-choices).
+At e311f5e, which has the fix, none of them did.
+
+With spare trees, at 20ff07e, seeds 0 to 29,999 broke no promise, in 2.9 million messages. They took out 14,567
+boxes, and 8,594 of the seeds needed a spare, for 270,973 decisions. 5 ended stranded, 5 had a stream
+excused, and 21 needed a liar reimaged. The slowest catch-up took 3,851 ms. An earlier run had found
+[a node that never became ready](simulating-spare-trees.md).
+
+At 3e7cee7, seed 3025 was the only one of 12,000 to fail. A repaired liar's copy had waited in its lane, and later confirmed a compromised
+controller's. Such copies are now [retracted](mended-faults.md).
+
+### The limits, with their seeds
+
+- **Retention must outlast a difference between a controller's neighbours.** A controller that was
+  down for longer than retention comes back by itself if a majority of its neighbours have decided
+  its last entry. But it needs the entries on which they differ, and if the few that had those have
+  trimmed them, it stays `recovering` until the operator [seeds its neighbours](../docs/runbook.md#toruscastcontrollerrecovering).
+  The simulator checks safety up to there, and counts the run as *stranded*.
+  If it is stranded only while lasting faults are present, the run counts as *excused*.
+- **About one in a thousand of the seeds with a short retention misses a bound on time.** That was 1 of the 2,000 from 1000000400000 on, and none broke another promise. In those and in earlier sweeps we saw these kinds:
+  - A cornered node's wait comes on top of its parents' skips, and it is ready a few tenths of a second too late (1000000400145).
+  - Beside two faulty neighbours, a controller says for a moment that too few have answered it (1000000403955). The cause is not established.
+  - A client's backlog of large messages drains at the guaranteed rate, while nodes skip again and again (1000000200257). That seed passes, but failed under small changes of timing.
+
+  Changes of timing move these from seed to seed. `sim_known_issue` runs seed 1000000400875, in which a controller on a ring of five answers its client too late, and is expected to fail. Three of its five sentinels have lost their disks, which leaves too few to [end their doubt](../docs/quorum.md#a-sentinel-that-has-lost-its-disk).
+- **A message may wait over 100 ms just after an outage.** Seed 3430 did so at 7ed0818, and has not since. Its controller had probably been held back by a round of back-pressure that began during the outage.
+- **The storms do not reach [the backstop](../docs/back-pressure.md#what-is-promised).** Their logs keep either everything or less than 1 MiB. The worlds in `tests/sim/back_pressure_test.cc` do.
+- **To a node that is behind, a neighbour that has trimmed is a fault.** If that takes its faults past the budget, the node
+  [asks to leap](../docs/protocol.md#gaps-gap_policy) after 3.5 s. The simulator then allows it three times the usual bound, and does not excuse it.
+- **A neighbour that has restarted is a fault** until it has heard from four of the other five. Beside two lasting faults the stream need not move. If it waits after two neighbours have been down, lied
+  or lost their memory in that storm, or one where it needs all the others or the budget is one, the simulator forces it as an operator would, and counts the run.
+- **A promise that a compromised controller leaves with a few neighbours** can keep the others from catching up. This is [an open bug](bug-promise-that-few-have.md), which the simulator does not excuse.
+  At c5938a5 it stalled seeds 2071 and 4663, both with five links, and no other seed from 2001 to 12000 failed. Nodes now stay `ready` beside such a promise, and both seeds pass.
+- **Rival locks that a compromised controller leaves** keep restarted neighbours from catching up, [as they must](../docs/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). If that silences too many trees, the simulator does not ask that nodes are `ready`, but only that they have every message.
+  It asks no more where too many neighbours hold an entry that may have been acknowledged. Its summary counts the runs that stopped waiting on either excuse, and those that needed the first.
+- **A former liar can stay locked.** See [when a restart waits](../docs/fault-model.md#when-a-restart-waits). If a
+  lock can be neither released nor done without, and its node has lied or lost its memory in that storm, the
+  simulator seeds the node as an operator would, and counts the run.
+
+### The seeds and tests that caught each planted bug
+
+The seeds change with the code; these are for
+commit e6eea04. In [a later full run](changed-tests.md#planted-bugs-that-got-through) the highest were 1327, for `recovery-quorum-of-three`, and 1150, for `old-incarnation-vouched-for`.
+
+| bug | seed | shape | caught as |
+|---|---|---|---|
+| `majority-of-three` | 0 | 3x3x3 | no majority |
+| `copy-from-a-non-parent` | 0 | 3x3x3 | non-parent |
+| `a-spares-root-is-believed` | 0 | 3x3x3 | non-parent |
+| `families-share-a-tally` | 0 | 3x3x3 | no majority |
+| `undecided-copy-passed-on-in-another-family` | 0 | 3x3x3 | non-parent |
+| `no-signature-check` | 35 | 4 | two contents |
+| `no-replacement-of-copies` | 8 | 3x3 | stalled |
+| `no-relaying-of-undecided-copies` | 0 | 3x3x3 | stalled |
+| `no-bound-on-a-lane` | 1889 | 2x2 | memory |
+| `ready-before-catching-up` | 138 | 3x3x3 | falsely ready |
+| `a-liar-widens-a-gap` | 84 | 3x3x3 | gap too wide |
+| `delivery-before-the-sync` | 43 | 3x3x3 | not durable |
+| `relay-before-staging` | 0 | 3x3x3 | two votes |
+| `accepted-before-the-sync` | 24 | 3x3 | two votes |
+| `vote-before-the-certificate` | 0 | 3x3x3 | two votes |
+| `acknowledged-when-three-have-staged` | 2 | 3x2x2x3 | two votes |
+| `reused-seq` | 2 | 3x2x2x3 | stalled |
+| `recovery-quorum-of-three` | 436 | 2x3 | stalled |
+| `recovery-quorum-of-four` | 1150 | 3x4x4 | two votes |
+| `longest-chain-wins` | 59 | 4x4x4 | stalled |
+| `signature-without-its-leading-zero` | 99 | 2x2x3 | two signatures |
+| `controllers-copies-passed-on-unconfirmed` | 5 | 2x3 | two votes |
+| `controllers-copies-confirmed-by-one-tree` | 56 | 3x3x3 | two votes |
+| `controllers-range-believed` | 0 | 3x3x3 | stalled by a compromised controller |
+| `lock-dropped-without-a-release` | 14 | 3x3x3 | two votes |
+| `release-from-the-same-incarnation` | 102 | 3x3x3 | two votes |
+| `release-by-three` | 169 | 4x4x4 | two votes |
+| `no-termination` | 59 | 4x4x4 | lost without its controller |
+| `no-fence` | 4 | 8x5 | stalled |
+| `generation-not-checked` | 0 | 3x3x3 | stalled |
+| `restart-forgets-publish-ids` | 2 | 3x2x2x3 | sent twice |
+
+| bug | scripted test |
+|---|---|
+| `a-lost-disk-passes-on-the-controllers-copies` | `ReimagedAcceptor.DoesNotPassThemOnWhileItCatchesUpEither` |
+| `promises-of-different-times-add-up` | `StalePromise.OfAllSixDoNotCountUntilFiveAreConfirmed` |
+| `copies-outlast-their-link`, `a-retraction-is-not-passed-on` | `RepairedLiar.DoesNotHelpTheNextLiarToSplitTheNodes` |
+| `certificates-outlast-a-revocation` | `CompromisedController.LeavesNoCertificateToUseWhileItsNeighboursAreRolled` |
+| `old-incarnation-vouched-for` | `ManyRestarts.ThatDoNotFitAreEndedByARevocationAsTheStatusSays` |
+| `a-thiefs-tip-is-adopted` | `FalseTip.AMessageUnderAStolenSigningKeyIsNotAdopted` |
+| `inherited-locks-wait-for-a-statement` | `ThreeHoldersAndAPromise.GetTheirMessagesDeliveredIfTheyKeepRunning` |
+| `windows-reopened-without-a-limit` | `AttackOnARelay.ClosingAndOpeningWindowsWithoutEnd` |
+| `the-log-is-read-without-a-limit` | `AttackOnARelay.ReopenedWindowsDrawOnTheReadBudgetToo` |
+| `unknown-family-taken-for-a-spare` | `SpareForgery.AFamilyThatDoesNotExistDecidesNothing` |
+| `requests-for-spares-are-not-passed-up` | `Spares.ARequestClimbsItsOwnPathAndNoOther` |
+| `a-request-opens-every-lane` | `ScarceMemory.ALiarThatAsksForEverySpareIsServedAlongItsOwnPathsOnly` |
+| `spares-open-without-a-wait` | `Spares.CostNothingWhileNobodyWaits` |
+| `one-neighbour-stretches-every-timeout` | `ShardsBesideASlowController.ALiarHoldsNoOtherSourceFarBehind` |
+| `two-neighbours-stretch-every-timeout` | `RoundTrip.IsNotRaisedByTwoLiarsThatExaggerateAndAnswerLate` |
+| `a-pause-counts-as-a-round-trip` | `RoundTripAcrossAPause.RisesLittleAndNotForLong` |
+| `pulls-ignore-the-round-trip` | `PullsOverLongHops.AreSeldomRepeated` |
+| `entries-are-never-pulled` | `SpoiledShards.FromThreeTreesRaiseAnAlarm` |
+| `a-current-node-declines-parity` | `ShardsWithout.TwoNodesCostNoTimeNoPullsAndNoSpares` |
+| `a-pulled-entry-is-not-checked`, `a-pull-is-never-repeated` | `PullsBesideLiars.EveryMessageArrivesInTime` |
+| `liars-stretch-the-pull-timeout` | `Pulls.SuppliersThatGrowSlowerByDegreesDelayNobodyForLong` |
+| `two-liars-claim-a-backlog` | `LinkSchedulerTest.ANodeIsCongestedOnlyIfMoreLinksAreFullThanMayLie` |
+| `bare-votes-never-get-their-shards` | `Shards.FollowBareVotesOnceANodeAsksForThemAgain` |
+| `links-ignore-their-credit` | `LinkSchedulerTest.SendsOneWindowAndThenWaitsForCredit` |
+| `spares-ignore-the-round-trip` | `JitteryNetwork.OpensNoSparesForAQuietSource` |
+| `spares-close-although-they-help` | `Spares.AnOutageCostsABusySourceOneDelay` |
+| `some-macs-are-late` | `LoadedTorusWithMacs.EachNodeChecksUnderOneSignatureInTwenty` |
+| `idle-links-are-not-pinged` | `StalenessWhileIdle.CostsOnePingASecondAndIsNoticedOnceThreeLinksAreSilent` |
+| `three-trees-confirm-an-arrival` | `RollCall.ThreeLiarsCannotVouchForAPausedNode` |
+| `spares-never-close` | `Spares.CloseOnceTheOutageIsOver` |
+| `no-bound-on-the-spares` | `ScarceMemory.IsNotExceededWhenEveryLaneIsFlooded` |
+| `no-memory-for-the-spares` | `ScarceMemory.StillSurvivesAnOutage` |
+| `commit-to-a-vanished-segment` | `PosixDiskTest.NothingBecomesDurableOnceTheLogHasVanished` |
+| `recovery-stops-short-of-the-fence` | `CompromisedController.ItsSuccessorWaitsIfNoNeighbourHasTheEntryAtTheFence` |
+| `a-tip-inside-a-gap-is-ignored` | `RecoveryAfterAGap.AdoptsNoChainThatATipInsideTheGapOutranks` |
+| `one-disk-backlog-for-all-sources` | `Flood.TwoFloodersLeaveItThatShareAtNodesThatOnlyDeliver` |
+| `neighbours-enforce-no-rate` | `Flood.NeighboursHoldAFlooderToItsBytes` |
+| `neighbours-pay-only-for-what-they-stage` | `Flood.LeavingOutEachNeighbourInTurnGainsNothing` |
+| `no-cap-on-a-neighbours-debt` | `Flood.ANeighbourThatHasCaughtUpOnHistorySoonStagesAgain` |
+| `false-floor-passed-on-by-a-holder` | `Gap.AParentThatHoldsTheEntryDoesNotPassOnAFalseFloor` |
+| `damage-moves-the-window-back` | `OldDamageTest.WhatTheNeighboursHaveTrimmedBecomesAGapAndTheStreamGoesOn` |
+| `backfill-is-not-forwarded` | `BackfillOnARing.NeighboursThatAreBehindPassTheRequestUpTheirTrees` |
+| `backfill-takes-any-entry` | `BackfillTest.TakesOnlyTheBytesThatTheNextEntryNames` |
+| `trimmed-entries-never-proposed` | `RestartedController.ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHold` |
+| `retention-takes-publish-ids` | `Retry.AfterTheControllerAndEachNeighbourAreReimagedInTurn` |
+
+`SCRIPTED` has the rest.
+
+### How rates and costs are modelled
+
+| limit | how it is modelled |
+|---|---|
+| a link's rate | Each direction of a link is a first-in, first-out queue. |
+| a node's rate | All the links into a node then share one more such queue, as they would a network card. A frame pays 4 bytes for its length, and 88 for each write and for each 9,000 bytes. |
+| cores | A turn costs 30 µs, and each frame that it reads or sends 1 µs and 1.5 µs a KiB. It waits for one of its computer's cores, and frames wait in the socket meanwhile. |
+
+A node whose work has a cost also rests between turns when its pacer says so. The costs are round guesses, and the
+[journal](simulating-overload.md) compares the results with real daemons. No packet is lost, there is no congestion window,
+and a disk has no rate. A link has room while less than its socket buffer is under way.
