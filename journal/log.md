@@ -35,3 +35,116 @@ file, which is not measured. "Cold" drops only the guest's cache.
 **Do the tests bite?** Five syncs were removed, one at a time. The model test caught four. It missed
 the directory sync at the start of recovery, which takes a kill and then a power loss at two
 particular steps; `AnUnsyncedDirectoryEntryIsNeverTakenForAMissingSegment` was added for that.
+
+## The finer rules of the log, and their reasons
+
+[The manual](../docs/log-format.md) has the format and the main rules.
+
+**Earlier formats, and references.**
+
+The format is 15. Format 14 is read too: its messages have no [attributes](../docs/wire-format.md#attributes). So is format 13, in which also no checkpoint takes a skip back. So is format 12, which also has no message that [ends an epoch](../docs/renumbering.md), and no tag. So is format 11,
+which also has no record of type 10 and zeros for the epoch, and is taken to be of the config's. A start in another epoch, or with another node key, begins a new segment.
+The tag is four bytes of a digest of the node's public key. A [new key](../docs/keys.md) begins a new segment. A mark of a [complete disk](../docs/consensus.md), or a note of a certified entry, counts only in a segment that has the present tag.
+
+A controller's neighbour writes a reference in place of a decided record when the same bytes are
+staged in the same segment. The entry is then held only while both records are intact: damage to
+either leaves a hole. The reference comes second, so a torn write never keeps it alone.
+
+**The index.**
+
+Up to 256 consecutive entries of one source in one segment form a *run*. Memory holds about 9 bytes for each run, as its difference from the run before, and
+a slot of 8 bytes for each of a source's newest entries, of which there are at most 384. The slots of an older run go into an
+*index page*, which is an ordinary record of a later commit. So retention never takes a page before its entries.
+When a segment ends, all its remaining runs get pages in the next one's opening. A page is read back when one of its entries is
+wanted, and the eight pages of each source that were written or read last stay in memory.
+
+Pages and summaries hold nothing that the entries' own records do not. So a damaged one costs no entry: the segment is scanned
+instead. A scan uses a page only if it says exactly what the records do.
+
+**Going on to the next segment.**
+
+Every commit is one write for each 2 MiB, and one sync. All other work on files is a *chore*, which runs on another
+thread and which no commit waits for.
+
+1. At a random point between a half and three quarters of a segment, a chore *prepares* the next. It syncs two headers with an opening of
+   length 0 into a spare or a new file, names it, syncs the directory, and takes `.open` off the last.
+2. When the segment is full, the next commit writes the finished headers, the opening and its own
+   records to that file, as one group. If the file is not ready, the full segment grows meanwhile;
+   only past 1.5 GiB do commits wait.
+3. Once a later group is durable, a chore cuts the previous segment's file to the length that it used, and recycles or deletes what the opening trimmed.
+
+When a start begins a segment, nothing waits, so the opening is synced before the file is named, and `prepared` is 0.
+
+**Commits.**
+
+| when | how |
+|---|---|
+| commits usually take over 0.15 ms, and this one does not lengthen its file | through Linux's native asynchronous I/O. The loop submits it, and is woken when it has been synced |
+| otherwise | with a write that blocks |
+
+The thread that runs the loop makes these calls itself, and a second thread stands by. That one takes the loop over
+at once from a blocking write to a disk that is not quick, and within 6 ms from any call that hangs. So a node goes on relaying whatever its disk does.
+
+On such a disk a growing log lengthens its last file by 8 MiB at a time, up to `segment_bytes`, once it has committed 4 MiB since its start.
+If the kernel refuses asynchronous I/O, as when `fs.aio-max-nr` is used up, the node does without it.
+
+**A start.**
+
+An older segment is scanned after all if its summary is missing or damaged, if its file is too short, if a source's newest entry in it
+cannot be read, or if both checkpoints of the next segment are damaged. Other damage to it is found [later](../docs/log-format.md#damage-while-the-node-runs).
+If an entry is logged twice, the later copy counts. `toruscast log dump` always scans everything.
+
+A start then goes on writing in the last segment, so a node that keeps crashing does not leave a file each time. Its first group
+there is a checkpoint, or a seal if entries are staged. It begins a new segment
+if the last is damaged or of an earlier format, has remains of a torn write, or is well filled or old; if something is to be trimmed; if a checkpoint has to
+record that a promise may be lost, that staged entries were dropped, or that a skip [past a fence](../docs/consensus.md#revocation) was taken back; or if `spare_bytes` is set and the last segment is no spare.
+
+**Damage.**
+
+| damaged | repair |
+|---|---|
+| an entry | It becomes a [hole](../docs/protocol.md#holes-backfill), which is fetched from the neighbours and written to the last segment. |
+| a source's newest entry | It is written again from memory. |
+| anything in the last segment, which may be a promise or a staged entry | The next segment begins early, and its opening repeats those from memory. Nothing is marked `forgot`, unless the node stops before that. |
+| an index page | Its run is rebuilt from the segment's records, while the readers of those entries wait. |
+| both headers, or the whole file | All of the segment's entries become holes. |
+
+Once damage is found in a segment, a chore reads all of that segment at the disk's own speed, and lists what is intact. A block that
+cannot be read counts as damage. A file that exists and cannot be opened, as when descriptors have run out, does not.
+The damaged bytes stay where they are until retention takes their segment. A hole that is still open at a restart may be
+forgotten, and is then found again in the same way.
+
+**The scrub** finds damage that nobody reads. It is a chore that goes through the log from the newest segment to the oldest, and reads
+`scrub_bytes_per_s` once a second. At the default of 4 MiB, a pass over 40 GiB takes about three hours. A pass begins at most once a
+minute, and the first a minute after the start. The scrub drops what it has read from the page cache. A log that is written faster than it is
+scrubbed is only sampled, and its entries are soon trimmed anyway. `status` and the [metrics](../docs/monitoring.md) show the scrub's progress
+and what has been found.
+
+**Retention.**
+
+**Young entries are rewritten first.** A node that catches up writes a quiet source's newest entries before a busy source's old ones.
+So when a segment begins, the log looks at those that the next trim will take. An entry there may be younger than
+[the least retention time](../docs/rate-limits.md#the-least-retention-time) if its segment is, and if no more of its source has followed it than the source's rate
+allows in that time. Such entries are written again, in pieces of at most 512 KiB, and the node appends nothing else meanwhile. A copy's age counts
+from when it is written. A node that keeps up rewrites nothing, since its oldest segments are older than that. If a segment is due before its turn has come, as after a restart, it stays until
+the next one begins, and no spare is kept. At most two stay in this way, and none at a start on a full disk.
+
+**So are entries that are not [settled](../docs/quorum.md#retention),** the newest first, up to a share for each source. The shares add up to 5/16 of what the limit leaves beside four segments and 4.5 MiB, and none is over 64 MiB.
+The limit on age takes them all the same.
+
+**Age** is measured by the log's own clock, which is monotonic, so setting the system's clock has no effect on a running node.
+At a start, that clock goes on from when the last segment began, plus the time since then by the system's clock. That addition
+is never negative, and at most an eighth of `retain_age_s`. So a wrong clock drops entries early by at most that eighth,
+and a node that was down for long keeps its entries for longer than the limit.
+
+**A disk that is too small** for `retain_bytes` lowers that limit, so that one segment's worth stays free. With small segments that is up to 18 MiB instead, since large commits overrun them. The log measures the free
+space at a start, whenever it prepares a segment, and after state has been written to files. If those have taken its room, it trims at once, and further files wait for that. It does so with a mark, as a start does (see below), once all that it has written is durable. A log that has a least retention time begins a segment early instead. Several daemons on one small disk each take its free room for their own, so give them limits that add up. A log never goes below four segments, and never does this with `retain_bytes = 0`.
+Spares beyond the first are written and kept only as far as they leave the same room free.
+A start on a full disk deletes surplus segments before it writes its opening, except for the last and those with a source's
+newest entry. It first leaves the mark `trimmed-N`. If it fails or dies after that, the next start finishes the trim, by the checkpoint in segment N, and reports no damage.
+Only if the disk could not even take that empty file does the next start find holes, which are in history that was due to go.
+
+**Unsaved state on a small disk.** When the disk has room for less than three more segments and 18 MiB, and a value that is only in the log holds back the next trim,
+the node appends nothing until it has copied that value to its file, which it does at once. If such a value keeps a start on a full disk from deleting anything,
+the start copies the values of all surplus segments first. For room it deletes surplus segments that have none. No mark covers those, so if it dies before its opening,
+the next start reports them as missing. If the disk has no room at all and every surplus segment has such a value, the start fails until some room is freed.
