@@ -21,7 +21,8 @@ constexpr Duration kTick = 1s;
 constexpr Duration kLeastTick = kTick * 3 / 4;
 constexpr int kSilenceTicks = 5;
 constexpr int kConnectTicks = 2;
-constexpr int kOldKeyTicks = 2;
+// How long a connection outlasts its key, while its replacement is dialled.
+constexpr Duration kOldKeyGrace = 2s;
 
 constexpr Duration kFirstRedial = 50ms;
 constexpr Duration kLastRedial = 500ms;
@@ -52,7 +53,7 @@ struct Connection {
   bool has_sent_false_version = false;
 
   int ticks = 0;
-  std::optional<int> last_tick;  // set once a key of this connection has been replaced
+  std::optional<Time> closes_at;  // set once a key of this connection has been replaced
   int silent_ticks = 0;
   uint64_t heard_at_tick = 0;
   Time last_sent;
@@ -119,8 +120,8 @@ class TlsMesh final : public Mesh {
       if (has_port ? !(*changed | cut_off)[connection.port.value] : changed->none()) continue;
       if (connection.state != Connection::State::kUp || cut_off[connection.port.value]) {
         connection.channel->close(kKeyIsGone);
-      } else if (!connection.last_tick) {
-        connection.last_tick = connection.ticks + kOldKeyTicks;
+      } else if (!connection.closes_at) {
+        connection.closes_at = now_ + kOldKeyGrace;
       }
     }
     for (size_t port = 0; port < links_.size(); ++port) {
@@ -164,6 +165,10 @@ class TlsMesh final : public Mesh {
     listener_has_news_ = false;
     if (now >= next_tick_) tick();
     for (auto connection = connections_.begin(); connection != connections_.end();) {
+      if (connection->closes_at) {
+        if (now >= *connection->closes_at) connection->channel->close(kKeyIsGone);
+        next = std::min(next, *connection->closes_at);
+      }
       if (connection->state != Connection::State::kUp || ports[connection->port.value]) {
         next = std::min(next, flush(*connection));
       } else if (connection->channel->needs_flush()) {
@@ -216,7 +221,7 @@ class TlsMesh final : public Mesh {
     Link& link = links_[port.value];
     link.dial_at = Time::max();
     const auto will_do = [port](const Connection& each) {
-      return each.is_outgoing && each.port == port && !each.last_tick;
+      return each.is_outgoing && each.port == port && !each.closes_at;
     };
     if (std::ranges::any_of(connections_, will_do)) return;
     Result<Fd> socket = link.destination->dial(now_);
