@@ -59,6 +59,7 @@ class Torus {
   explicit Torus(std::string_view shape_text, BlobLimits limits = {}, SourceRate rate = {})
       : shape(*Shape::parse(shape_text)), members(shape.nodes()), limits_(limits) {
     Settings settings{.shape = shape, .fault_budget = shape.max_fault_budget()};
+    settings.max_state_value_bytes = limits.max_state_bytes;
     for (const uint32_t id : {0, 1})
       settings.controllers.push_back({.source = Source(id), .node = NodeId(id), .rate = rate});
     for (const NodeId node : sentinels_of(shape))

@@ -412,7 +412,7 @@ TEST_P(HeldEntry, IsNotTakenOverWithoutTheControllersCountersignature) {
   tell({1, 2}, Accept{sign("stolen")->bytes()});
   lose_memory(0);
   EXPECT_THAT(acceptor(0).store().staged(kSource), IsEmpty());
-  EXPECT_THAT(acceptor(0).status().reason, testing::HasSubstr("node key has just been replaced"));
+  EXPECT_THAT(acceptor(0).status().reason, testing::HasSubstr("hold an entry that is not valid"));
   ASSERT_TRUE(acceptor(0).force_recovery());
   world.run_for(4s);
   EXPECT_TRUE(is_ready(0));
