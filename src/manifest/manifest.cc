@@ -48,8 +48,7 @@ Result<> check_site(const SitePolicy& site) {
   }
   if (has_duplicates(site.site_keys)) return fail("a site key is listed twice; remove one");
   TRY(check_range("signatures_needed", site.signatures_needed, 1, site.site_keys.size()));
-  TRY(check_range("site_bytes_per_s", site.site_bytes_per_s, SourceRate::kMinBytesPerS,
-                  SourceRate::kUnlimited));
+  TRY(check_range("site_bytes_per_s", site.site_bytes_per_s, 1, SourceRate::kUnlimited));
   TRY(check_range("max_state_keys", site.max_state_keys, 1, kMostStateKeys));
   return check_range("max_state_value_bytes", site.max_state_value_bytes, MiB, INT64_MAX);
 }
