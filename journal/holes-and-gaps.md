@@ -67,3 +67,7 @@ longer says `ready` in that moment. Keeping the consent while any tree names a h
 With that one line, the seed takes 2.5 s at the same commit. The simulator looks for the end of a catch-up, and gives the
 operator's consent, at intervals that grow by a quarter, so its figures come in steps: 2.5, 3.1, 3.9, 4.8 s. Seed 287 then
 went from 2.5 to 4.8. There four nodes lose a race with their parents' trimming, which they had won, and wait for a consent of their own.
+
+## The finer rules of the broadcast, and their reasons
+
+[The manual](../docs/protocol.md) has the design.
