@@ -50,3 +50,131 @@ that delivered everything and stayed `catching-up`. It showed that only when the
 simulator's liars pass those claims on truthfully.
 
 [The tables](../docs/tail-stalls.md) have the results for the roots that we chose.
+
+## Who stalls, in full
+
+`toruscast-lab stalls` prints these tables, for 16x16x16.
+
+The tables come from [the model](../src/rollcall/outage.h) behind `toruscast check --without`. It knows
+the trees and the majority rule, and nothing of time. A dead node, a paused one and a liar are all a
+missing vote to it. The figures are for one source, which is never faulty and is not counted. It compares
+three rules, of which the daemon follows the last:
+
+| rule | |
+|---|---|
+| without healing | A node only passes each tree's copy on. |
+| own trees | A node that has decided speaks in all six of the source's trees. |
+| with spares | It also speaks in three [spare families](../docs/trees.md#spare-families), each with its own tally. |
+
+A stalled node relays only the 256 entries of its window, so in the long run it is missing too. The last
+two rules are counted for the long run. The first is counted for one entry, which flatters it. *Any* is the
+share of placements that stall somebody.
+
+## A box is off
+
+Every place and orientation that does not hold the source is covered.
+
+| box | placements | without healing: mean | own trees: mean | any | most | with spares: most |
+|---|---|---|---|---|---|---|
+| 2x2x2 | 4,088 | 0.61 | 0.23 | 2.4% | 16 | 0 |
+| 4x2x2 | 12,240 | 7.3 | 3.5 | 5.0% | 372 | 0 |
+| 3x3x3 | 4,069 | 12 | 6.8 | 8.0% | 357 | 0 |
+| 4x4x4 | 4,032 | 33 | 19 | 16% | 408 | 0 |
+| a ring, 16x1x1 | 765 | 95 | 94 | 57% | 2,032 | 0 |
+| 16x4x1 | 1,512 | 252 | 258 | 69% | 1,984 | 0 |
+| a plane, 16x16x1 | 45 | 836 | 836 | 87% | 1,792 | 0 |
+
+## Three pauses, at their worst
+
+The search covers all 11,436,476,415 placements.
+
+| placements that stall at least | without healing | own trees | with spares |
+|---|---|---|---|
+| 1 node | 57,996,256 | 81,860 | 81,860 |
+| 2 | 32,820,586 | 28 | 20 |
+| 1,000 | 584 | 20 | 20 |
+
+With spares, three pauses stall a node only if all three are its own neighbours (81,840 placements) or the
+source's (20 placements, which stall everybody). No majority rule does better.
+
+## Scattered faults
+
+Each row is 20,000 random placements. The means are at the mercy of one rare event, three faults beside the
+source. The two rows of 29 faults are the same to the model, and differ in that one of them drew it once.
+
+| faults | without healing: mean | own trees: mean | with spares: mean | any | most |
+|---|---|---|---|---|---|
+| 3 dead | 0.023 | 0 | 0 | 0% | 0 |
+| 4 dead | 0.070 | 0.00005 | 0.00005 | 0.005% | 1 |
+| 6 dead | 0.38 | 0.0001 | 0.0001 | 0.01% | 1 |
+| 10 dead | 2.1 | 0.001 | 0.001 | 0.1% | 1 |
+| 16 dead | 9.2 | 0.004 | 0.004 | 0.4% | 1 |
+| 29 dead | 49 | 0.23 | 0.23 | 2.4% | 4,066 |
+| **27 dead, 2 liars** | 51 | 0.027 | 0.026 | 2.5% | 3 |
+| 48 dead | 184 | 0.72 | 0.33 | 11% | 4,047 |
+| 64 dead | 354 | 0.95 | 0.49 | 24% | 4,031 |
+| 96 dead | 814 | 4.6 | 3.0 | 59% | 3,999 |
+| 128 dead | 1,321 | 14 | 5.1 | 87% | 3,967 |
+| 205 dead (5%) | 2,353 | 229 | 20 | 99.9% | 3,890 |
+
+## A box, and two liars
+
+A case is a placement of the box and a pair of liars outside it that leave the source four honest live
+neighbours. It *stalls* if a node with four honest live neighbours does. A node with fewer always stalls,
+and is not counted.
+
+The search is exhaustive, though it runs only 7.6 million of the 221 billion cases.
+[A proof](../lab/stalls/liar_pairs.h) clears most pairs of liars for each placement, and placements that
+differ by a rotation of the axes are run once. The tests compare it with brute force on small shapes.
+
+| box | cases | that stall | 2 nodes | 3 or 4 | 5 to 14 |
+|---|---|---|---|---|---|
+| 2x2x2 | 34,133,740,968 | 3,510 | 3,510 | | |
+| 4x2x2 | 101,801,070,240 | 22,038 | 20,982 | 1,056 | |
+| 3x3x3 | 33,659,898,642 | 11,142 | 10,440 | 702 | |
+| 4x4x4 | 32,749,777,920 | 22,704 | 20,592 | 2,112 | |
+| 16x1x1 | 6,362,566,845 | 2,121 | 1,761 | 294 | 66 |
+| 16x4x1 | 12,281,166,480 | 16,182 | 13,860 | 1,992 | 330 |
+| 16x16x1 | 331,516,785 | 2,028 | 1,674 | 288 | 66 |
+
+**All of these are the trees' fault.** In each case a stalled node has four disjoint paths from the source,
+by a maximum flow, so another rule could serve it. The examples that the command prints are mostly a short
+row of nodes on a face of the box, with a liar at each end. Each node needs a path through the next, and in
+every family that path runs on into the liar or the box. The most is two rows of seven: the ring at x = 11,
+y = 0 is off, and nodes 12 and 2060 lie.
+
+## Other shapes
+
+| shape | placements that stall alone | cases with liars | that stall | most nodes | could any rule do better? |
+|---|---|---|---|---|---|
+| 16x16x16 | 0 of 26,751 | 221,319,737,880 | 79,725 | 14 | in all |
+| 16x8x8 | 0 of 6,959 | 3,463,109,952 | 34,856 | 45 | in all |
+| 8x8x8 | 0 of 3,495 | 414,073,188 | 20,184 | 21 | in all |
+| 6x6x6 | 0 of 1,461 | 27,300,375 | 45,936 | 174 | in all |
+| 12x3x3 | 54 of 445 | 2,005,814 | 590,740 | 102 | in 202,329 |
+| 4x4x3 | 19 of 128 | 86,586 | 29,392 | 42 | in 9,448 |
+| 16x16, one liar | 0 of 1,289 | 315,436 | 47,515 | 250 | in 14,879 |
+
+In the last three, the other cases leave the stalled nodes too few disjoint paths, either at once or when the
+nodes that have too few stop relaying. With four links, a node beside the box needs all three that remain, so
+one more stalled node can spread along a whole face. With eight links there is more to spare: on 6x6x6x6, none of
+34,130 placements stalls anybody, with any two liars.
+
+## The simulator agrees
+
+The [simulator](../docs/testing.md) runs the daemon's own code on 4,096 nodes. It plays a sample of each row, and
+each row's worst cases. Each box is played three times: dead, paused, and running with its outer cables cut.
+The liars collude, and have the source's key. In each case:
+
+- exactly the nodes that the model names go without the three messages, and all have them once the faults end;
+- every other healthy node says `ready`;
+- those nodes have the first message within 100 ms, and the last too.
+
+With `--long-run`, it also publishes until the windows of the stalled nodes are full, wherever the model says
+that more nodes stall then.
+
+    build/bin/toruscast-lab stalls --tables boxes,liars --confirm 3 --long-run    # 196 cases, of which 21 stall
+    build/bin/toruscast-lab stalls --tables triples,scattered --confirm 5         # 73 cases, of which 28 stall
+
+All agreed. The first message of an outage took at most 31 ms of simulated time to reach every node that could have
+it. The tests in `tests/stalls` do the same on 6x6x6 and 8x8x8, with a case that stalls only in the long run.
