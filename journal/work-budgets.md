@@ -69,3 +69,72 @@ Honest traffic overdrew no account. Against a9480c5, in three alternating runs o
 
 The second set gave 0.371, 0.372 and 0.373 cores before, and 0.369, 0.380 and 0.384 after. So the peak may
 cost 2% more processor time.
+
+## Every frame's price
+
+An honest neighbour passes on what a liar further away has sent. That must not use up its budgets, so two kinds of frame have limits of their own:
+undecided copies, for each source and child, and the detours, for each source, pair of acceptors and way between them. [Current state](../docs/current-state.md) also has its own allowance, since it is not read from the log.
+All of them are a `base/rate_limit`, and the next table has their rates.
+
+Every read costs 2 µs, and 0.5 µs for each TLS record and each KiB. The price below comes on top, and
+"by size" means 0.5 µs more for each KiB. The first column is the `form` of the lab's
+[`frame-flood`](../docs/lab.md) fault.
+
+| frame | dearest form | price, µs | what else bounds it |
+|---|---|---|---|
+| `copy`, `large-copy` | replaces every vote of every window, or overfills every lane | by size | the lane; at most one attempt to rebuild in a step; 256 KiB a second of replacements go on to each child |
+| `retract` | follows each copy, so that it is passed down the tree | 0.5 | it goes on only after a copy has |
+| `window` | closes and opens every family | 0.5 | the read budget; for undecided copies, the same limit as for replacements |
+| `history` | windows at the start of every stream, for votes only, so that no link fills | 0.5 | the read budget |
+| `range-advert` | changes its floor and head each time | 0.5 | three go on in 200 ms |
+| `seal-macs` | for every index | 0.5 | one goes on for each entry |
+| `pull` | names old entries | 0.5 | the read budget |
+| `pulled` | is a large entry that nobody asked for | 0.5, and its bytes | it is dropped unread |
+| `ping`, `pong` | claims the longest round trip | 0.5 | one answer a step |
+| `backfill-request` | for scattered old entries | 5 | one waits for each source; the read budget; 20 a second go up the tree |
+| `backfill-reply` | the largest | by size | one is checked for each request |
+| `adopted` | rising versions | 0.5 | a look at each stream, at most once for each version that this node has |
+| `bid`, `prepare` | rising numbers, each of which needs a sync | 0.5 | 20 syncs a second |
+| `recheck`, `rechecked` | any | 0.5 | one answer a step |
+| `lead` | of a false generation, which raises an alarm | 0.5 | one counts on a connection |
+| `fetch` | 1,024 old entries | 0.5 | one waits; the read budget |
+| `accept` | the largest, of empty messages | by size | 512 proposals; one bad signature on a connection; after one malformed entry or false body, the rest are not parsed |
+| `certificate`, `release` | a false proof from every acceptor, each of which needs a MAC | 5 | |
+| `query` | about scattered old entries | 5 | 160 answers a second; the read budget |
+| `promise`, `fetched` | the largest, of empty messages | by size | one signature check for each question |
+| `noted`, `accepted`, `progress`, `disowned` | any | 0.5 | one proof counts for each entry and connection, and a changed one for the last entry is passed on 20 times a second |
+| `locked` | about another entry each time | 0.5 | 20 queries a second follow |
+| `detour` | fetches of old entries, and false certificates | 1 or 10, and by size | 4 MiB a second on each way, of which five share a link to a controller, with a certificate as 16 KiB; a read that would wait is dropped |
+| `poll` | has false MACs | 10 | 80 a second for each author and each way that it comes by |
+| `ids-wanted` | a full page, which comes from memory | 25 | one waits for each source; the read budget |
+| `ids-sent` | a full page | by size | it is read only while ids are missing |
+| `roll-call` | for every source, each of which surveys the node | 25 | 25 rounds a second for each source |
+| `roll-answer` | any | 0.5 | it is only copied |
+| `rows-wanted`, `value-wanted` | a full page; the largest value | 25 | one of each waits; 4 MiB a second after 64 MiB; no wait for the disk |
+| `rows-sent`, `value-sent` | the largest, with a false hash; or pages that trickle | by size | one is looked at for each question; all neighbours are asked at once; only the paths to rows that the table lacks are hashed |
+| [statements and responses](../docs/quorum.md#spreading-them-gossip) (no form) | a lying sentinel's, each newer than the last | 50, and by size | one bad signature a second for each link and sentinel; 60 statements a second go on; a response is checked only if it was asked for |
+| heartbeats and challenges (no form) | a false preimage; another token each time | 5; 0.5 | 20 challenges a second go on towards each sentinel |
+| `reconnect` | hangs up as soon as the link is up | | [10 handshakes a second](../docs/links.md#what-a-hostile-peer-can-cost) |
+
+An entry costs every node, so it must cost in proportion to what its source's rate is charged for it.
+
+| form | what it tries | why it gains nothing |
+|---|---|---|
+| `stamps` | changes the state topics in each entry, under a false fingerprint | only the rows that are dropped are visited; values go to their files 16 in a turn; a neighbour whose rows did not prove the table is asked for about 1,000 rows a second |
+| `state-keys`, `publish-ids`, `empty-messages` | fills an entry with tiny messages, each of which is hashed and handed to subscribers | a message counts as at least 1 KiB, so an entry holds at most 68; an entry's values are saved with one read, and its paths of the Merkle tree are hashed as it is decided |
+| `compressed` | 64 KiB of zeros in a few hundred bytes | a message counts at its size before compression |
+
+    bench/frame-floods                  # every form, in about seven minutes
+    bench/frame-floods history accept   # only these
+    bench/frame-floods --rounds 3       # the median and the worst of three
+
+It plays `bench/frame-flood.toml` on real daemons, checks every log, and prints the others' p99 over
+that of calm runs. [The results](../bench/RESULTS.md#floods-of-each-kind-of-frame) have the figures.
+
+These costs are left:
+
+- Each rewritten key still costs every node about 2 µs.
+- A neighbour that offers a whole table of false rows has them all hashed in one step, twice in about five seconds.
+- Three reads on the loop's thread can still wait for the disk, and no neighbour can repeat them at
+  will: the entries whose state values are saved, the oldest entry once after each trim for the roll
+  call, and the entry after a hole. Opening a file waits too, if its inode has left the cache.
