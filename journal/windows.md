@@ -94,3 +94,33 @@ writing a full queue at once, and dropped that when the links got their sending 
 2.1, 2.1 and 2.9 s with 512. In one of those runs the controller's main thread took 0.49 of a core, those of four of its neighbours 0.75 each, and the busiest of
 all nodes 0.99. So the cost of an entry at the other nodes comes next. During `bench/storm-others.toml` the others' p99 was 48 and 92 ms with 256 KiB, and 83 with 512,
 against 27 in one calm run.
+
+## The sums for each window
+
+| window | size | lasts, in the storm | its loop | so the storm needs |
+|---|---|---|---|---|
+| a controller's unsettled entries | 4 MiB; but 2 MiB while one has been unsettled for 100 ms, and for two round trips across the torus | 21 ms | propose, accept, certify, the trees between the neighbours, up to three syncs, `Progress`: about nine hops | hops of at most 2.2 ms |
+| a lane | up to 1 MiB, of which an eighth may be unreported | 19 to 21 ms | the copy, the wait for the other trees, the `Window`: about five hops | hops of at most 3 ms |
+| entries in a window | 256 | 85 ms | either of those | nothing more |
+| a link, in one turn | 512 KiB queued, and as much read | 2.7 ms | one turn | turns of at most 2.7 ms at the controller and its neighbours |
+| the log's backlog, for one source | 3 MiB | 16 ms | two commits | commits of at most 8 ms |
+| the allowances | each decided entry earns three times its cost | | | nothing more |
+
+Those are sums. In the simulator, on 396 and 512 nodes, the storm kept up at hops of up to 1 ms, and about nine tenths of it at hops of 2 ms.
+With slower hops the storm's rate falls in proportion, and its publisher waits. The other controllers have windows
+of their own, so the storm's full windows do not stop them. They share its links [by their weights](../docs/flow-control.md#the-scheduler-link_scheduler).
+
+**Lanes follow the load** (`window_allocator`). With 40 controllers each has 34 KiB for good, and 683 KiB are shared.
+
+- A source's **claim** is what it has lately decided beyond its least share. "Lately" is about the last 2 MiB that all sources have decided, as one lane counts them, so no clock is involved.
+  A claim is at most a quarter of that, so that a storm leaves something for a source that is merely busy.
+- The shared memory is divided in proportion to the claims, each time that a quarter of those 34 KiB has been decided.
+- Narrowing a lane has its undecided copies sent again. So a lane is narrowed only once a third of its shared part is no longer due to it, or when another source lacks a third of its due.
+
+So beside 39 quiet controllers a storm has up to 717 KiB, which lasts 13 to 15 ms and needs hops of at most 2.2 ms. A source that a fault stalls loses its wide lanes, and wins them back as it decides again.
+A compromised controller can take shared memory only by having entries decided, and it cannot touch the 34 KiB.
+
+**A `Window` frame** is sent once an eighth of the lane is decided, or 64 entries, and otherwise every 200 ms.
+
+**`Progress`** goes out at once when an entry is committed, and carries the rest of its news along. Otherwise it waits
+for eight entries, which is an eighth of the window in the storm.
