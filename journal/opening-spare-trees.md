@@ -97,3 +97,43 @@ was up to 3.7 times that while the boxes caught up, with most cores busy.
 ## Later
 
 The node's share of the timeout no longer comes from the mean wait for votes. It follows [measured round trips](round-trips.md).
+
+## The rules as they stand, with their constants
+
+A spare's lanes are closed, and no copy travels in it, until an entry is **overdue**.
+
+1. A node times the copies that come down the source's own trees. If one waits too long for its majority,
+   the node opens all its spare lanes, and names that entry to each parent. One copy must be enough: a
+   node at the edge of a stalled slab may have no more.
+2. A parent that has the entry sends it. One that lacks it opens that one lane to its own parent, and so
+   on up the tree. So a request costs six paths in each family, and does not spread.
+3. Nodes deeper in the slab have no copy at first. They get one when a neighbour has decided.
+
+The timeout is at least 10 ms and at most 2 s. Within those bounds it is the longer of two figures:
+
+| | |
+|---|---|
+| for each source and port | Twice the longest recent wait. It doubles when it fires in vain, and halves every 2 s. A liar that invents entries lengthens only the timeout of its own tree. |
+| for the node | From two to six [round trips](../docs/protocol.md#round-trips-round_trips) for each hop of the torus's diameter, up to 400 ms. It is two while a round trip takes under 1.3 ms, and six from 4 ms on. On an overloaded cluster everything is late, and spares would add to the load. Where one round trip for each hop exceeds 400 ms on most of the node's links, it is that long. |
+
+Whatever the first says, a wait of 100 ms, or of the second figure if that is longer, opens the spares as a **probe**, if that source's have not been tried for 4 s.
+An entry that has its votes and lacks only its bytes is left to the [pulls](../docs/flow-control.md#pulling-puller-pull_server) for a second.
+
+A family is of use to an entry if its majority came first, and a single lane is if the node passed its copy
+on. After a trial of 50 ms, each stays open while it is of use to about two entries in three.
+
+Lanes close only when an entry is decided *without* them. So whatever brought one entry to every node is
+still open for the next, and an outage costs one delay, however rarely the source publishes. When the outage
+ends, the source's own trees are the shorter way again, and the spares close by themselves.
+
+| | |
+|---|---|
+| memory | The spares use what the sources' own lanes leave empty of the configured memory, and 512 KiB more. Past that, the source that holds the most closes its spares, and opens them again when its timer next fires. A spare's lanes hold one largest shard until the family has been of use. |
+| a liar that asks | Its neighbours send it each entry once in each family. Each lane above it opens for a trial about once in 2 s, and stays open only while it carries copies ahead of the decision. |
+| a liar that closes and reopens | What it is sent a second time is limited to 2 MiB a second on each link. |
+
+- A block that grows slow by degrees, or during an overload, is taken for the usual wait. Past 100 ms, or up to 400 where round trips are long, the probe finds it,
+  which takes up to 4 s for each layer of the slab. Below that it is waited for, for as long as it lasts. A liar on whose vote a node
+  depends during an outage can use the same margin.
+- A liar that invents copies makes the nodes below it open their spares about once in 2 s for each source.
+  For a source that publishes less often than that, they receive each entry four times.
