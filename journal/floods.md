@@ -64,3 +64,23 @@ three each.
 So the target holds on tmpfs, and is missed when 27 logs share one disk. The second row writes 1.6 GB/s to it.
 On the other VM the same flood gave 61 ms (60 to 75), and 55 (43 to 79) before the round of agreement, so we
 take those seconds for that VM's disk. Shares divide a disk's backlog, and cannot make the disk faster.
+
+## The reasons behind the rate limits' numbers
+
+- The debt is capped at 200 ms of the rate and one entry. So a neighbour that has just caught up on
+  an hour of history is not shut out for an hour.
+
+**The limit on entries does not limit bytes,** except that a stream which is pulled may stay at 65 MB a second. An entry holds only about 64 KiB of messages, so some cannot be packed any better. An entry is *full* if it comes to more than 64 KiB together with the one before it.
+Full entries may come at one for each 32 KiB of `max_bytes_per_s`, if that is more than `max_entries_per_s`, and each then takes that much less from the same bucket. The controller and its neighbours count alike.
+So a controller never sends more entries than the larger of those two numbers, and a compromised one gains at most two entries for each 64 KiB that it sends.
+
+The least retention time is the least of these:
+
+| limit | seconds | why |
+|---|---|---|
+| `retain_bytes` | (`retain_bytes` − 4 segments − 4.5 MiB) / (B + 12288 E) − 0.2 | Two segments are the open one and a spare, and trimming takes a whole one, which may have overrun by a commit. The fourth is room to [rewrite young entries](../docs/log-format.md#retention). At worst an entry takes three commits, each padded to 4 KiB. |
+| the index | 10,937,856 / E − 0.2 | It holds 11,200,000 entries, and trimming takes at most 262,144. |
+| `retain_age_s` | `retain_age_s` | |
+
+The formula leaves out that each new segment repeats the entries that are staged and undecided. A
+hostile controller can make that 4.5 MiB for each segment, on its own neighbours only.
