@@ -38,3 +38,31 @@ the skip had been the loss of the ids.
 ended stranded. In none of them were ids missing. In each, the controller needed an entry that too few
 neighbours still held. That could be closed by having each entry name the last one that a majority
 had decided, and having the neighbours keep all later ones. It was not built.
+
+## How the chain is kept, and what it costs
+
+The ids of a source form a hash chain (`wire/id_chain`). A **record** is a message's seq, half the
+SHA-256 of its topic and id, half the SHA-256 of the record before, and 64 bits of a SHA-256 of its content. The controller
+computes that last one and stores it in the message, so no other node hashes the data for it. Every entry's header names the number
+of records before it and the digest of the last. Every node checks that, so even a compromised
+controller cannot name ids that it never sent. It can only begin a new chain, as `forget-ids` does.
+
+The controller and each of its neighbours keep the latest 65,536 records (`ports/id_history`).
+They take them from the entries that they log, and write them to a file before retention trims those
+entries (`log/id_snapshots`). Logs never trim a source's newest entry, so a node always knows where
+the chain ends, and thus whether it lacks a record.
+
+A controller that lacks records asks all its neighbours, and a neighbour asks the controller
+(`consensus/id_sync`). Records come newest first, and each must hash to what the one after it names.
+One honest holder is therefore enough, however many lie. Only when its records are complete does the
+controller build its index of them (`consensus/dedup_cache`) and take publishes with an id.
+
+A controller whose neighbours have trimmed entries of its own stream that it lacks skips them by
+itself, since it needs only the newest entry and the ids to go on. Its subscribers see the gap. For
+the other controllers' streams it waits for `skip-gap` like any node, and publishes meanwhile.
+
+A full history is 3 MiB in memory and as much on disk, for a node's own source and for each
+neighbouring controller. The memory is part of [the sum](../docs/memory.md), and the file comes on top of `retain_bytes`. The file is written
+about twice in the time that the log takes to turn over, and first when the log is half way to a limit. It is also written about once for each 128 MiB of log, because
+[a start](../docs/log-format.md#a-start) must scan back to the first id that is in no file. Every entry is 32 bytes longer, and every
+node computes two short hashes for each id. A message with an id is 8 bytes longer, and its controller hashes its data once more.
