@@ -89,3 +89,26 @@ old meaning failed, so that is unchanged, and the new count is a field of its ow
 "No healthy neighbour sends a bad frame" was not quite true. An honest parent may pass on a liar's
 larger replacement, which the child's lane then drops. That could have framed the parent, and no
 longer counts.
+
+## Timing and bounds
+
+A node answers when all its children whose links are up have. It waits for a child 10 ms for each level
+of that child's subtree, or as long as the call says. Nodes further down so give up first, and a paused node costs its trees only its own
+subtrees. What comes late is kept, and goes up with the next round. Each report bears the round in
+which it was made, so an old one is never taken for a new one.
+
+Nothing is sent again. If a link breaks, the next round mends that. Rounds go on while a client asks,
+and all clients share them.
+
+| | |
+|---|---|
+| unused | no frames, no memory and no timers |
+| a round | two frames on each edge of each tree, and one more for each 1,024 reports below it |
+| rate | a node takes at most 25 calls a second from one link for one source, and fewer if its answers would pass 1 MB/s. Calls that come faster replace each other, so a liar's flood ends at its neighbours |
+| memory | 32 bytes for each node below, freed 5 s after the last call. A node's six subtrees do not overlap, so that is at most 131 KB a source at 4,096 nodes. The caller holds six times that, and an index of 131 KB |
+| a message | nothing is kept for one |
+
+The controller takes the newest round that three versions reach, and of those versions the third lowest position. One of the three lowest is true, so two liars cannot make a node look slower than it is.
+They can make it look quicker, but only if fewer than three true versions have come.
+
+A late report climbs only one level with each round. So while many are late or missing, the controller doubles the time for each level, up to 80 ms. It shortens that again while rounds take under half of what they may, but not below twice its least round trip to its neighbours.
