@@ -49,3 +49,58 @@ record, and the calling patterns that avoid them gain nothing at 5 KB. The copie
 
 **Frames keep their size.** Shorter length fields would save 6 of a Copy's 58 bytes, which is 0.2% of the bytes at peak by
 arithmetic. A Hello from another release could then no longer be read far enough to name its version.
+
+## What a link does with each record, and its other bounds
+
+A frame is encoded straight into the record that will carry it, and is encrypted there when the link
+is written. A record that arrives is decrypted from the receive buffer, and none of its bytes is
+looked at before its tag has been checked.
+
+| what arrives | what happens |
+|---|---|
+| data, with any padding | passed on |
+| a KeyUpdate | followed. If it asks for ours, one goes before our next data, however often it asks |
+| a session ticket of up to 4 KiB | ignored |
+| an alert | the link drops, with the alert as its reason |
+| a record that is altered, replayed, out of order, too long, too short or of another type | the link drops, and the other end is sent an alert if the socket takes it |
+
+A sender changes its traffic key every 4 million records. We send no padding.
+
+A controller in a storm sends 1.2 GB a second, which is about all that one thread can encrypt and
+send. When a node's batches of 64 KiB or more have exceeded 400 MB a second, beyond a burst of 16 MiB,
+it starts the three threads of its `SendPool`. A link then lends such a batch and its key to a thread,
+and goes on queueing. It takes them back at a later step, with whatever the socket did not accept.
+Nothing else is written to that link meanwhile, so the order holds. A relay stays under that rate
+even in the storm, unless it is replaying its log to several neighbours at once.
+
+Two daemons with one config hold the same key, so the second looks like a restart and takes the
+link. When the first calls again with its old `run`, it is refused and the duplicate is named.
+
+A caller whose key is not listed can set the problem only of a link that is already down, and the
+text says that it is the caller's word. A listed caller that is refused is named on its key's port,
+and also on the port that it meant, if that one is down and waiting to be dialled.
+
+| | |
+|---|---|
+| heartbeat | once a second on an idle link, all of a node's links together |
+| link down | after 4 to 5 s without a sound record |
+| connecting | given up after 2 to 3 s; a step of the handshake, after 4 to 5 s |
+| redial | after 50 ms, doubling to 500 ms, less up to 30% at random |
+| host names | resolved at start, then on another thread, at most every 5 s while dials fail |
+
+Seconds are counted as the node lives them. One that was itself paused counts the pause as a single
+second, and reads its sockets before it calls anyone silent.
+
+| | bound |
+|---|---|
+| callers yet to send a whole record | 32, of 2 KiB and 5 s each; the oldest gives way |
+| handshakes with a port's knock | 1 at a time, 10 a second |
+| handshakes without one | 4 at a time, 5 a second |
+| reading one link | 0.6 ms of work a turn; a tenth of the time, and what decided entries earn. See [work budgets](../docs/work-budgets.md) |
+| key updates and tickets | 8 records in one read, each counting as 64 records |
+| queued for one link | the protocol usually stops at its [credit](../docs/flow-control.md#credit-link_credit), and always at 512 KiB, or at 720 KiB with the batch that a thread is sending; at 804 KiB the link is dropped |
+| log read out for one link | 1 MiB a turn; 16 GiB or twice the retention; then 4 MiB a second and three times the live traffic |
+| undecided copies of one source passed on to one link | 2 MiB, each counting 1 KiB extra; then 256 KiB a second and three times the live traffic |
+| copies sent again because a neighbour closed a window and opened it again | 4 MiB, each counting 1 KiB extra; then 2 MiB a second |
+| syncs for a controller's bids and promises | 64, then 20 a second |
+| log lines for one link | 6, then one in 10 s |
