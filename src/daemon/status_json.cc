@@ -5,6 +5,7 @@
 #include "daemon/disguised_state.h"
 #include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
+#include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/release.h"
 
@@ -121,7 +122,7 @@ void add_withheld(Json& kept, state::Keeper& keeper, const Controller& controlle
   const state::Table& table = keeper.table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
     const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
-    if (slots.empty()) continue;
+    if (slots.empty() || !state::keeps_topic(controller, table, topic)) continue;
     std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
     const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
                                            ? keeper.read(controller.source, slots.front())

@@ -73,8 +73,9 @@ Result<> set_fences(Manifest& next, const ManifestChange& step) {
       if (end.has_good_state) fence.good_state_until = record.revocation->good_state_until;
     }
     record.revocation.reset();
-    record.state =
-        record.policy.signing_key.empty() ? ControllerState::kRevoked : ControllerState::kRunning;
+    record.state = !record.policy.signing_key.empty() ? ControllerState::kRunning
+                   : record.policy.topics.empty()     ? ControllerState::kRemoved
+                                                      : ControllerState::kRevoked;
     listed = std::make_shared<const ControllerRecord>(std::move(record));
   }
   if (named != step.ends.size()) return fail("the fence step names a source that is not stopping");
@@ -89,8 +90,13 @@ Result<ControllerRecord> record_of(const Manifest& manifest, Source source) {
 Result<> remove_controller(Manifest& next, Source source) {
   Result<ControllerRecord> record = record_of(next, source);
   TRY(record);
-  if (record->revocation) return fail("remove source {} after it has been revoked", source);
-  record->state = ControllerState::kRemoved;
+  if (record->revocation) {
+    // It needs its fence first. The fence step removes one that has no topics.
+    record->policy.topics.clear();
+    record->policy.state_topics.clear();
+  } else {
+    record->state = ControllerState::kRemoved;
+  }
   next.put(*std::move(record));
   return {};
 }

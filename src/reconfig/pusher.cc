@@ -28,8 +28,12 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   TRY(check_pushable(change));
   if (history.version() > settings_.manifest)
     return ChangeProgress{kValid, "this node has yet to save the version before it"};
-  if (!history.newest()->running_on(settings_.self))
+  const ControllerRecord* own = history.newest()->running_on(settings_.self);
+  if (!own)
     return fail("node {} is not a controller; push the change on one that is", settings_.self);
+  // It would lose its links, and so could never tell that the change is in force.
+  if (std::ranges::count(change.revoked, own->policy.source, &Revocation::source) > 0)
+    return fail("it revokes this very controller; push it on another, or see revocation.md");
   const Result<size_t> supporters = count_supporters(change, now);
   TRY(supporters);
 
