@@ -38,6 +38,8 @@ class RoundTrips {
   // neighbour and that cable have a say in it. A link is slow until it has answered a ping, and
   // again if this node has been kept from sending the next one.
   Duration delay(Port port) const { return links_[port.value].delay; }
+  // All that the neighbour had sent by this time has come.
+  std::optional<Time> confirmed_at(Port port) const { return links_[port.value].confirmed_at; }
 
   Duration round_trip() const { return slowest_.round_trip; }
   // To the far side of the torus and back.

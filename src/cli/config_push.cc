@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "broadcast/quorum.h"
 #include "cli/config_commands.h"
 #include "cli/output.h"
 #include "cli/survey.h"
@@ -14,7 +15,8 @@ using std::chrono::steady_clock;
 
 constexpr Duration kAskEvery = 10ms;
 // A certificate reaches every node about as soon as the sentinels, so only its disk makes one late.
-constexpr Duration kLateNodesPatience = 2s;
+// After this long a controller that lacks the version admits no more messages.
+constexpr Duration kLateNodesPatience = kFreshFor + 250ms;
 
 // Returns whether the change was in force before this command asked.
 Result<bool> bring_into_force(client::Connection& connection, const ManifestChange& change,
@@ -41,16 +43,19 @@ Result<bool> bring_into_force(client::Connection& connection, const ManifestChan
   }
 }
 
-// The next command may go to any node, so this waits for all that answer the roll. It returns those
-// that still lack the version.
+// The next command may go to any node, so this waits for all that answer the roll. It also waits
+// for the controllers that the change concerns, even if they are silent. It returns those that may
+// still lack the version.
 std::vector<NodeId> await_nodes(client::Connection& connection, const NodeStatus& node,
-                                ManifestVersion version, Time deadline) {
+                                const ManifestChange& change, Time deadline) {
   std::vector<NodeId> late;
   do {
     const std::vector<rollcall::Report> reports = call_roll(connection, node);
     late.clear();
     for (NodeId id; id.value < reports.size(); ++id) {
-      if (reports[id.value].answered && reports[id.value].lacks_manifest(version))
+      const rollcall::Report& report = reports[id.value];
+      if (report.answered ? report.lacks_manifest(change.last_version())
+                          : std::ranges::count(change.controllers, id, &ControllerPolicy::node) > 0)
         late.push_back(id);
     }
   } while (!late.empty() && steady_clock::now() < deadline);
@@ -75,7 +80,7 @@ Result<> config_push(const ConfigPushOptions& options) {
   const NodeStatus node(options.socket);
   const Time patience = std::min(deadline, steady_clock::now() + kLateNodesPatience);
   const std::string late = node.json.at("controller") == true
-                               ? node.hosts.fold(await_nodes(connection, node, version, patience))
+                               ? node.hosts.fold(await_nodes(connection, node, *change, patience))
                                : "";
   if (!late.empty()) warn(fmt::format("{} have yet to adopt it; see their status", late));
   print_line(

@@ -205,7 +205,8 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.targets = *targets;
   }
   const Time now = turn.now;
-  auto seq = core_.node().publish(message);
+  auto seq = core_.node().check_version_is_current(now).and_then(
+      [&] { return core_.node().publish(message); });
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
     const Seq first = seq.error().first_seq;

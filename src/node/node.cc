@@ -399,6 +399,25 @@ void Node::receive(Port port, ByteSpan bytes) {
 
 void Node::count_bad_frame(Port port) { ++parts_->context.port_status[port.value].bad_frames; }
 
+// Orders need no quorum, so the word of a majority of its neighbours will do as well.
+tl::expected<void, Refusal> Node::check_version_is_current(Time now) const {
+  const Context& context = parts_->context;
+  const Time lately = now - kFreshFor;
+  const auto confirms = [&](Port port) {
+    return context.round_trips.confirmed_at(port) >= lately &&
+           parts_->versions[port.value].heard <= context.settings.manifest;
+  };
+  if (size_t(std::ranges::count_if(context.ports, confirms)) >= context.settings.shape.majority() ||
+      context.quorum->has_manifest_as_of() >= lately) {
+    return {};
+  }
+  if (!parts_->proposer || is_recovering()) return {};  // publish() has a better reason to give
+  return tl::unexpected(Refusal{
+      Refusal::kBusy,
+      "neither the sentinels nor most of its neighbours have lately confirmed that this controller "
+      "has the newest manifest"});
+}
+
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
   if (parts_->proposer) return parts_->proposer->publish(message);
   return tl::unexpected(Refusal{may_be_retry(message) ? Refusal::kForgotten : Refusal::kInvalid,

@@ -41,6 +41,9 @@ class Node final : public LinkListener {
   // A service has had a frame that no healthy neighbour sends.
   void count_bad_frame(Port port);
 
+  // Ask before publish(). A controller that was paused or cut off may have missed a change of its
+  // topics, and would acknowledge values that the version in force does not keep.
+  tl::expected<void, Refusal> check_version_is_current(Time now) const;
   // The message's seq. Acknowledge it once acknowledgeable() has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults import FaultTest, send_signal, start, stop, stream, wait_status, wipe
-from harness import PATIENCE_S, json_lines, message_line, wait_until
+from harness import PATIENCE_S, json_lines, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, manifest_version, push, sign, without_controller
 from test_monitoring import wait_for_check
 
@@ -90,6 +90,39 @@ class LiveChanges(FaultTest):
         start([self.node])
         self.node.wait_ready()
         self.assertEqual([line["topic"] for line in self.node.dump() if line["source"] == 26], ["firmware"])
+
+    def test_a_controller_that_slept_through_a_change_admits_nothing_under_the_old_version(self):
+        controller = self.nodes[26]
+        publisher = self.enterContext(toruscast.Publisher(controller.socket))
+        send_signal([controller], signal.SIGSTOP)
+        self.addCleanup(send_signal, [controller], signal.SIGCONT)
+        change = sign(self, controller_setting(26, state_topics=["launch"]))
+        pushed = succeed("toruscast", "config", "push", change, "--socket", self.nodes[0].socket, "--json")
+        with ThreadPoolExecutor() as pool:
+            seq = pool.submit(publisher.publish, "launch", "k", b"kept")
+            wait_until(seq.running, "the publish has begun")
+            send_signal([controller], signal.SIGCONT)
+            self.assertEqual(seq.result(PATIENCE_S), (26, 1))
+        wait_status(self.node, lambda status: stream(status, 26)["settled"] == 1, "it has settled")
+        self.assertEqual(self.node.command("get", "launch", "k", "--source", 26), b"kept")
+        self.assertIn("26", json.loads(pushed)["late"])
+
+    def test_a_removed_controller_can_be_revoked_and_its_dropped_keys_raise_no_warning(self):
+        self.nodes[26].publish(b"value", "--wait", "all", "--timeout", PATIENCE_S, topic="routes")
+        change_manifest(self, without_controller(26))
+        change = sign(self, options=("--revoke", 26))
+        self.assertEqual(sign(self, options=("--revoke", 26)).read_text(), change.read_text())
+        push(self.nodes[0], change)
+        status = wait_status(self.node, lambda status: status["manifest"]["version"] == 4, "it has the fence")
+        self.assertTrue(stream(status, 26)["removed"])
+        wait_for_check(self.node, 0, "ready")
+        self.assertEqual(self.node.try_command("get", "routes", "k", "--json").stdout, b'{"found":false}\n')
+
+    def test_a_controller_refuses_to_push_its_own_revocation(self):
+        change = sign(self, options=("--revoke", 26))
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.nodes[26].socket),
+                          "revokes this very controller")
+        self.assertEqual(manifest_version(self.nodes[0]), 1)
 
     def test_a_controller_that_is_removed_in_mid_stream_loses_nothing_that_it_has_acknowledged(self):
         controller, lines = self.nodes[26], self.dir / "lines"
