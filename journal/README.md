@@ -6,6 +6,17 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being right**
 
+- [torus-metrics.md](torus-metrics.md): Metrics for the whole torus
+- [slurm-example.md](slurm-example.md): The Slurm example
+- [site-signing.md](site-signing.md): Signing changes of the manifest offline
+- [replacing-keys-live.md](replacing-keys-live.md): Replacing a key in one step
+- [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
+- [independent-check-runs.md](independent-check-runs.md): The independent check: past runs
+- [fence-agreement.md](fence-agreement.md): Who chooses the fence when nothing restarts
+- [debian-package.md](debian-package.md): The Debian package
+- [client-libraries.md](client-libraries.md): The client libraries: a package, pipelining and reconnection
+- [certifying-the-manifest.md](certifying-the-manifest.md): How a change of the manifest comes into force
+- [adopting-a-version.md](adopting-a-version.md): Adopting a version while the node runs
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
 - [lying-controllers.md](lying-controllers.md): a round of agreement among a controller's neighbours, what it costs, and why we pay it
 - [mended-faults.md](mended-faults.md): two splits in which a fault that had been mended met a new one
@@ -48,6 +59,12 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being fast**
 
+- [starved-cluster.md](starved-cluster.md): 4,096 daemons on 32 cores
+- [phased-turns.md](phased-turns.md): Phased turns, and fewer of everything for the same wait
+- [peak-on-4096-nodes.md](peak-on-4096-nodes.md): The peak on 4,096 nodes
+- [earlier-runs-on-many-machines.md](earlier-runs-on-many-machines.md): Earlier runs on many machines
+- [costs-in-proportion.md](costs-in-proportion.md): Two costs that grew too fast
+- [an-hour-of-history.md](an-hour-of-history.md): An hour of history, and the default retention
 - [storms.md](storms.md): One controller's storm, and the sources beside it
 - [feedback-loops.md](feedback-loops.md): Which feedback loops the data path needs
 - [commit-round.md](commit-round.md): Taking the waits out of the commit round
@@ -137,6 +154,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Fixed**
 
+- [bug-unsettled-hole-beside-a-dead-node.md](bug-unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [bug-word-outlasts-the-disk.md](bug-word-outlasts-the-disk.md): A sentinel's word outlasted its disk
 - [bug-slewed-clock-stops-settling.md](bug-slewed-clock-stops-settling.md): A slewed clock stopped settling
 - [bug-forced-quorum-of-one.md](bug-forced-quorum-of-one.md): A forced quorum of one
