@@ -71,3 +71,110 @@ went from 2.5 to 4.8. There four nodes lose a race with their parents' trimming,
 ## The finer rules of the broadcast, and their reasons
 
 [The manual](../docs/protocol.md) has the design.
+
+**Shards.**
+
+Four trees carry the entry's own bytes, and the two trees of the torus's longest axis carry parity.
+
+**Round trips.**
+
+Where every hop is slow, a fixed timeout fires on jitter, and the spare trees that it opens make the hops slower
+still. So while entries flow a node **pings** its neighbours, at most once in 20 ms, in four entries and in four round trips, which count for up to 250 ms. A ping waits in the
+same queues as a copy, and for the same turns. A node also probes a link every 250 ms while copies arrive on it or it is slow. It probes every other link once a second.
+
+- Each link has an estimate that rises by a quarter of the difference, and falls by a sixteenth, or by up to half if pings are rare. One sample counts for at most four
+  times the estimate, or 4 ms, so a pause of the node itself adds at most three quarters, or 1 ms.
+- A ping carries its sender's figures, and three quarters of them count for that link too, for up to a second. So a node learns that the hops around it are slow.
+- The node's **round trip** is that of its **third slowest** link. Whatever two liars say, and however late they answer, it is no
+  longer than that of an honest link. Its **queueing** is found likewise, from what each link takes beyond the least that it has taken, less the wait in a full link's own queue.
+- After a second in which no pings were due, the estimates are forgotten.
+
+| what follows | | bounds |
+|---|---|---|
+| the timeout of a [pull](../docs/flow-control.md#pulling-puller-pull_server) | at least four round trips | from 4 ms |
+| the [spares' least timeout](../docs/spare-trees.md#opening-spare_trees-overdue_timer) | 6 round trips for each hop | 10 to 400 ms |
+| how long a controller gathers messages for one seal | two rests | up to 3 ms, or 8 where there are queues |
+
+So the spares' timeout grows with the torus. With a round trip of 1 ms it is 36 ms at 4x4x4, and 144 ms at 16x16x16.
+The timeouts decide only when a node asks for more, and never what it delivers. Liars can lengthen them by making honest nodes or
+links slow in fact, as with a flood.
+
+**Lanes and allowances.**
+
+A replacement may be larger than what it replaces. The child then drops copies from the far end of
+the lane, and the parent, which keeps the same account, moves its cursor back. Neither tells the
+other.
+
+Work that a neighbour could have done over and over is paid for from an **allowance** (`base/rate_limit`):
+reading the log for it, passing on undecided copies, and making promises. Each decided entry earns
+three times what it costs, so live traffic never waits for one. Each neighbour also has
+[a bounded share of every turn](../docs/work-budgets.md), for its frames and for reads of the log.
+
+**Steps.**
+
+A turn steps only the streams for which a frame has come or a timer is due. A step decides what it can, and keeps the windows open. The **review** weighs extents, pulls and gaps.
+A stream that keeps up is reviewed at a tick, every 200 ms, and any other at each step. Undecided shards lie in a few blocks that are used again (`shard_pool`), or on the heap while those are full.
+
+**Retraction.**
+
+An undecided copy counts only while every link on its path stays up. When a node loses the link to a parent, it forgets that parent's
+undecided copies, and sends `Retract` to the children to which it had passed any on. They do the same, down to the leaves. An honest
+parent sends its copies again on the new connection, and what a node has decided is never retracted. A node also retracts what it had passed on of the entries that it skips, and a copy that it should replace and cannot.
+
+Stopping a compromised node takes its links down. So the copies that it planted are gone a few hops later, and cannot wait in the lanes until the
+attacker has taken over another node. A false `Retract` reaches only the nodes below its sender in that tree, whose copies the sender could have withheld anyway.
+
+**Extents.**
+
+Each tree also carries an **extent**: where it believes the stream ends, and the oldest entry that it can still supply. Extents go out five times a second.
+The **head** is the highest end that three trees name, so two liars cannot raise it. It shows how far a node lags, and bounds a gap.
+Extents never decide a delivery, never trim a log, and never make a node `ready`: [that takes the quorum](../docs/readiness.md).
+
+A tree's extent begins at the controller's neighbour. It names what the neighbour has decided, or, while its link to the controller is up, has known to be [committed](../docs/consensus.md) since the tick before last.
+It takes more from the controller's own claim only where other trees bear that out.
+
+**Gaps.**
+
+If three trees say that they no longer have the entry that a node needs, the others are no majority.
+The node is then `behind-retention`, and waits to be told to skip. A tree that is silent is no evidence, so
+liars cannot cause a skip however long other parents stall. The node first waits a second for the entry, unless three of its neighbours have themselves gone past it.
+
+It skips only entries of which three trees say so, that is, up to the third highest floor, so liars cannot widen the gap. The first entry after it needs a majority and a signature like any other,
+and brings the [current state](../docs/current-state.md) back.
+It skips only entries that have [settled](../docs/quorum.md#retention), and leaps over the rest of the gap, since the controller's neighbours may have the last copies of those.
+
+The consent lasts until the node has decided the entry at which the gap ends, and has reached the head while four trees are heard.
+It outlasts a gap or a pause by at least 300 ms, because the heads that the node has heard of may be out of date.
+A compromised controller and one liar can cause a skip in that controller's stream. [Its revocation](../docs/consensus.md#revocation) takes that back.
+
+Two trees may still lack that entry, and then one dead parent would stop the node. So a node that has consent, and has decided nothing for a second, **leaps** to the next floor, but never past the head.
+A leap gives nothing up: it leaves a hole, which is filled as below. It spans at most a window, or a quarter of what the node lacks, unless the node is **cornered**: it has heard
+from four trees, but for 3.5 s, not counting a pause of its own, no majority has voted, and some tree says that it lacks the entry. A cornered node says `behind-retention` even if only one or two trees have trimmed, so that it can be given consent. A
+parent tells a child that waits at its hole where the hole ends, so that nodes which are behind
+together leap to the same entry. That never counts towards a skip.
+
+Liars can cause a leap, even over acknowledged entries that the controller's neighbours have only staged. So a neighbour keeps the staged entries that lie in a hole, on disk too,
+until that hole is closed. It offers them to the others, and fills its own hole with those to which the hashes lead back. If those of several leaps would come to more than 4.5 MiB, it puts the next leap off. A node that has decided nothing since a gap may keep twice that.
+
+**Holes.**
+
+Damage to old history leaves a **hole** in the log, whether a start, a read or
+[the scrub](../docs/log-format.md#damage-while-the-node-runs) finds it. The window stays at the stream's end, so live
+delivery does not notice. The entry after a hole was decided by a majority, and names the hash of
+the entry before it. So the node asks all its neighbours for the missing entries, newest first, and
+checks each against the next. One neighbour that has them is enough, and a liar can forge nothing.
+A neighbour that is itself behind, or has the same hole, passes the request up its tree and the reply back.
+
+Until then the node is `catching-up`, a subscriber that comes to the hole waits there, and a child
+that needs those very entries does without this tree. Once three neighbours say that they no longer
+keep an entry, and the others have not supplied it within 2 s, the rest of the hole is **lost**. For an entry that has not settled it takes five, unless three sentinels besides its controller say that they have trimmed it.
+Subscribers then see a gap, and `status` and `check` name the seqs. Each start tries again.
+
+If every node has the same hole, all requests end at the controller. Each request carries a *radius*, within which all nodes are known to lack the entry:
+one more than the least of the neighbours' radii, where a neighbour that is silent or away counts as 0. The controller refuses once its radius covers the torus and it has been asked
+for 10 s, or 2 s if three of its neighbours have trimmed the entry. The refusals go back down the trees. So the hole stays open while any node is away, since that one may have the entry. `toruscast skip-gap` then gives it up, on a node
+that has waited 10 s and most of whose neighbours lack the entry too.
+
+If a start finds a source's newest entries damaged, there is nothing to check them against, so they come by majority as
+they first did. If the neighbours have trimmed them, the node leaps over those that its log knows it
+had, without waiting for consent.
