@@ -121,3 +121,82 @@ roll call, and back-pressure took more than a third for reports stuck in queues.
 
 We removed them, and put them back. In `bench/storm.toml` the controller's loop is the limit. Six alternating runs each on a 32-vCPU AMD EPYC VM gave a median of 162 MB/s with them (worst 145, a2f452b)
 and 129 without (worst 122, 590970f). On a faster VM both carried the whole load.
+
+## The rules as they stand, with their constants
+
+[The manual](../docs/flow-control.md) has the design.
+
+**The scheduler.**
+
+Every frame leaves through the scheduler. Control frames, such as windows and certificates, are small and are sent at once. They count against the link's credit all the same,
+and so do the frames of the roll call and of the state. The chunks of large values do not, since they have a window of their own.
+
+Large answers about old history, state and publish ids are **repair**. They wait for credit that the flows have left. Where none is left, one may go once three times the size of the last
+has been sent after it, so repair gets up to a quarter of a full link. An answer that a node only forwards does not wait, since nothing keeps it.
+
+**Credit.**
+
+- The time for which either node was not looking at its links is not counted as delay. A node that is short of a core needs a larger window, and not a smaller one.
+- If the delay stays far above the least although the window is at its smallest, the path may have become longer. After 256 such answers in a row the link is drained, and the least round trip is measured anew.
+- It is also measured anew after four answers that took equally long, to within a 64th. Only the sender's own queue can be that steady, so if its window was full, they must span a second, and the link is drained too.
+- The delay may be that of the answers, in a queue at the sender's own network card. That is why the least window is not smaller.
+
+**What a node takes.**
+
+A link with traffic is **full** if its round trips spend over 6 ms in its own queues. The nodes' rests, and their waits for a core, do not count.
+A node is **congested** for a second after three of its links were full together. Two liars are not enough for that. Unless a source storms, it then takes half as many turns. For each source, a node is then in one of three states:
+
+| state | when | takes | bytes for each byte of an entry | a new fault costs |
+|---|---|---|--:|---|
+| keeping up | otherwise | six shards | 1.5 | no time |
+| short of room | the node is congested; or the source storms, with 4 MiB in 128 ms | the four data shards, and six votes | 1.0 | a timeout of up to 35 ms |
+| behind | the controller is being held back; or an entry of a storm had to be pulled; or three neighbours are 64 entries ahead; or the node is [outpaced](../docs/flow-control.md#a-node-that-cannot-keep-up-lag_balancer) | six votes, and it pulls the entry | 1.0 | a timeout, if it was the supplier |
+
+A controller is held back by back-pressure while the nodes have lagged for two rounds, or once 192 KiB are uncommitted while its proposals wait for three links that have a queue. It then marks its next entry as **backlogged**. So all nodes begin to pull that source at the same entry, and go on taking the shards of the others.
+While it lasts, the controller keeps its batches to about 16 KiB, since a pulled entry waits at each hop until all of it has come. A much smaller batch waits until the earlier ones are committed.
+
+- A shard of at most 216 bytes always travels with its vote. So an order of a few hundred bytes never waits for a pull, in any state.
+- A busy node that decides an entry tells the parents whose shards have not come, unless their links are slow. Those that hear of it in time keep their shards, so six shards cost about 1.3 and not 1.5.
+- While pulled sources have a quarter of a congested node's bytes, a source that has not been behind for 5 s keeps its six shards. So faults cost the others no time beside a storm, and the storm pays for that.
+- A node that takes only votes gets none for entries that are 128 or more ahead of it, once its parent is that far ahead too.
+- A controller's neighbour gets each entry whole. It takes only votes, and cuts its children's shards from the entry that it has staged. If it lags while the source is pulled, the controller leaves out what it is pulling anyway.
+- A node that has just skipped takes all shards, since its neighbours may have skipped too.
+- A node that is behind takes no shards for its children, and sends theirs once it has decided.
+- A node that does not take all six shards takes only votes from its [spare trees](../docs/spare-trees.md), so opening them in vain costs little.
+
+**Pulls.**
+
+Only votes need independent paths. Once four trees have named an entry's hash, its bytes may come from anybody. A node that has the majority and cannot rebuild
+the entry sends `Pull` to one neighbour that has decided it, which it knows from that neighbour's window. It asks only for the part that its data shards do not cover.
+The answer comes in pieces of an eighth of the link's window, or at least 8 KiB, and the whole must hash to the vote. If an entry that was pieced together does not, the node asks one neighbour for all of it.
+
+- The node prefers the neighbours that have answered soonest, and asks one for more than one entry only while it answers within 8 ms and a round trip.
+- A pull is overdue after four times the usual time. That is the third slowest neighbour's, so liars cannot raise it. The node then cancels it with a `Pull` of no bytes, asks another neighbour for the rest, and for a second puts the first one last.
+  If only that one has the entry, the node waits for a second neighbour to get it: for a moment, or for that second if it is congested.
+- A node that still takes shards first gives those a timeout to arrive, unless three of the votes came without theirs. Unless it is congested, all entries that have their majorities share one such wait.
+- A node that takes only the data shards pulls at once if one of their trees has voted falsely, has spoiled its shard, or comes in on a link that is down or silent.
+
+**No delivery depends on a pull.** *Behind* ends by itself a second after the last sign of it. An entry that has had its majority for a second, and for three pulls' timeouts,
+makes the node take all six shards, however full its links are. So a node stalls only where it would have stalled without pulling.
+
+**A slow node.**
+
+- **It notices.** A link also counts as full if one answer has waited 16 ms in a queue, while the node receives much, however little it sends. A congested node that has lagged behind three neighbours
+  for 150 ms on some source is **outpaced** there, and pulls that source. While its queue is long, it keeps only two pulls in flight for each source, and gives each a second more.
+- **It falls behind on all sources alike, in time,** and catches up alike after an outage. While it is congested, a source decides nothing if another, on which the node is outpaced, is over 300 ms further behind.
+  No source waits for one that has a lower `weight`, or has decided nothing for half a second and a round trip. Each may always use a quarter of its guaranteed rate, so a quiet one stays up to date.
+  A controller and its neighbours never hold its stream back.
+- **It says how long it has left.** Once its lag has grown for 3 s, `check`, `status` and [the metrics](../docs/monitoring.md) estimate when retention will pass it. Until the neighbours
+  begin to trim, that assumes that they have the same limits as this node, and errs on the early side.
+- **If it cannot take the declared rate, it then stops, or [skips](../docs/protocol.md#gaps-gap_policy)** if it may.
+
+So on such a node, and only there, a controller that floods also delays the other busy sources. [The journal](slow-nodes.md) has figures.
+
+**Limits.**
+
+- A node whose links suddenly turn slow makes poor use of them for about two seconds, until the shards that were under way have arrived.
+- Pulling adds two crossings of a link to each hop, so a source that is behind has about twice the latency of one that keeps up.
+- One source alone gets about 75% of a node's capacity (simulated), where several together get 85%.
+- For a second after an overload, a large message beside a fault may wait for a timeout at several hops.
+- The spares still have timers of their own.
+- A control frame still asks whether the link's queue is full, since a neighbour that never reads could otherwise be owed any number of them.
