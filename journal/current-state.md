@@ -51,3 +51,68 @@ A segment had gone between its scan and its read. It now scans again and goes on
 **What it costs the main job.** `bench/peak.toml` for 3.5 s with logs on tmpfs, three alternating runs
 on a quiet 32-vCPU Xeon VM. Before it (6b31479): p99 20.3, 20.0 and 19.6 ms, at 0.33, 0.33 and 0.32
 core. After it, unconfigured (1071273): 20.2, 19.7 and 18.9 ms, at 0.33, 0.33 and 0.31.
+
+## The finer rules, and their reasons
+
+[The manual](../docs/current-state.md) has the design.
+
+**After a revocation.**
+
+Subscribers and `log dump` still see every message up to the fence. If the attacker has left a topic out of its stamps, its messages there
+still count as state, and `apply` does not run them as orders, provided that the topic was in that controller's `state_topics` at the time.
+
+The attacker may have stamped an older table, which a node that has missed an update would take for the newest. So the seq holds only if more than half of the sentinels find the stamp at the fence to be true.
+Where the fence is known already, the option takes a receipt instead, which `toruscast good-state` prints after the same test. A node can tell if its **checkpoint** is no later than the good seq.
+That is the last stamp which it had to believe, after a gap or to take rows from its neighbours, or that took a key away. It is the name of an empty file, `checkpoint-SOURCE-SEQ`.
+Every other node then checks its table against that stamp as usual, also after a reimage. One that has not reached the fence hands over nothing.
+
+It begins empty in any case if the attacker's last stamp keeps a topic that is not in its `state_topics`. An attacker can also destroy the table, by a false
+stamp or by dropping the topic. `get` then says that the node has no complete table: name no seq in that case, or the clean controller waits for that table.
+For the same reason, a key that is missing from a table that was taken over is never said not to have been published.
+
+**Fetching and files.**
+
+After a gap a node's table lacks rows, and the first entry shows it: the fingerprints differ. The node
+asks all its neighbours at once for their rows, and takes them once two [witnesses](../docs/current-state.md#witnesses) have given answers that give the table the stamp's
+fingerprint. So a neighbour that answers slowly or falsely delays nothing. While the table is not whole, each
+neighbour is asked again in 0.5 to 4.6 s, by the size of the answer. It asks all neighbours for the messages, and takes each only if it has its row's hash.
+Each is asked for up to 31 at a time, and for fewer if they are large. It hands over as many values as it has keys, and then 64 MiB more, before it limits the asker's rate. So a reimage takes time in proportion to the state.
+
+A message that has been the newest for a second or two is copied from the log to a file beside it,
+`state-SOURCE-HASH`. The log is not trimmed past it until that is synced. On [a small disk](../docs/log-format.md#retention) it may be copied sooner. A log with no
+limit on its size or age keeps the messages itself, and has no such files until it outgrows [the end that a start scans](../docs/log-format.md#a-start). A file that does not match
+its name or cannot be read, then or at a start, is fetched again. The scrub does not read these files, so damage to one is found only when it is asked for, or at a start.
+
+A node deletes a file once a newer message for its key, or its deletion, is on disk, or its topic has been dropped. Any other file that
+it cannot use may be a last copy. So it stays until the table has the controller's fingerprint and all its values.
+
+A reimaged controller gets its table back in the same way. Meanwhile it repeats its last stamp,
+publishes its other topics, and holds back or refuses the state topics, and any that this stamp still calls retired.
+
+The successor of a [revoked controller](../docs/runbook.md#revoking-a-compromised-controller) takes the
+table over [only if it is told to](../docs/current-state.md#after-a-revocation). A compromised controller's stamp can vouch for rows that were never sent, so its successor
+otherwise keeps every topic only from its own first entry on, and the operator publishes the keys again. It goes on naming the topics that used to be state, so that `apply` does not replay their values.
+
+**Witnesses.**
+
+A compromised controller can stamp rows that no entry ever held. So a node takes rows only from as many independent witnesses
+as the fault budget, two on six links, and the controller is never one of them. If the controller lies, at most one other
+node does, and so one witness is honest. An honest node's rows come from its own entries or by this same rule, so **every row
+that a healthy node has was once in a delivered entry**. Under a false stamp its table stays unproven, and `get` refuses that controller's keys.
+
+Inside a reimaged block that is two planes thick, a node has only one neighbour that knows the rows. So a node that has heard them from one
+witness passes them on as *hearsay*, and names that witness. Hearsay rests on both nodes, and two answers are independent if they
+rest on no common node. They must also stand at the same time, so that [liars in turn](bug-witnesses-in-turn.md) do not add up. Two adjacent nodes that have the state, other than its controller, are thus enough for a whole torus.
+
+**Costs.**
+
+- Lowering `max_state_keys` deletes nothing. A node notes the highest limit so far in the name of an empty file in its data folder, `max-state-keys-N`.
+- Single keys can be [deleted](../docs/transactions.md). **Taking a topic out of `state_topics` or `topics` drops its keys on every node.**
+  The stamp goes on naming a dropped topic, if the 12 have room for it, so that `apply` never replays its old values.
+
+- The files come on top of `retain_bytes`: at most 68 KiB a key, and a replaced one stays for about
+  two seconds. The tables come on top of `memory_bytes`: about 1 MiB for 4,096 keys, twice
+  that on their controller, and 2 MiB for messages on their way to files. While a node fetches a
+  table, it holds one more copy of the rows that it lacks for each neighbour, and one for each table that waits for a witness.
+- Every node hashes one path of the Merkle tree for each key that an entry changes, and each
+  state message once more. Without state topics there is no stamp, file or frame.
