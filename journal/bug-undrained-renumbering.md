@@ -36,3 +36,22 @@ need `first_epoch`. A controller that dies in the moment of its end may need tha
 
 **Test.** In `tests/cluster/test_renumbering.py`: `test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one`, `test_a_backup_of_a_clean_stop_does_not_prove_a_draining`, `test_nothing_stands_in_for_a_receipt` and
 `test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk`. Also `tests/sim/end_of_epoch_test.cc` and `tests/log/renumbering_test.cc`.
+
+## The whole argument for receipts
+
+A controller [trusts its neighbours](../docs/consensus.md), and not its own disk, to know where its stream
+ends. That rests on their having staged every entry. Its *new* neighbours staged nothing, and may all
+have been behind when the cluster stopped; their disks are sound, so they cannot know. Its former ones cannot be asked.
+So the old epoch must be over for good before the new one begins, and the new one must be told where it ended.
+
+- **The end is in the stream.** It is a message of the topic `toruscast.end-of-epoch`, with the epoch as its key and no data, in an entry of its own. It takes a seq, and subscribers to all topics see it.
+  The controller seals nothing after it. It is committed like any message, so every later start in that epoch finds it among the neighbours, on whatever disk and with whatever old config, and does not lead.
+- **The receipt shows that the end was delivered.** It is the epoch, that message's seq, and a checksum over those, the cluster and the source. Only a running controller whose last entry is the decided end can give
+  that seq, so an empty disk or a backup cannot. The checksum guards against mistakes, and is no secret: the inventory is trusted.
+- **`init` writes no manifest of the new epoch without every source's receipt.** So a cluster that was not drained cannot enter it, even in part, and it can always start again as it was.
+- **The controller stays `recovering` until its log reaches that seq.** All that follows is staged by the new neighbours. No other node is `ready` either until it has delivered that far,
+  since the trees around a controller's new neighbours may know nothing of the old epoch's end.
+
+A compromised controller can print any receipt, so the other nodes check it. No node stages or delivers an entry that follows an end in the same epoch. None gets past the receipt's seq unless that is the end, not even by the seqs that a revocation leaves out.
+A revoked controller's end does not bind its successor, so it does not count if it was revoked before the renumbering, which the manifest shows. No end is staged before its epoch has begun.
+And the new neighbours stage nothing up to that seq, and keep no promise or staged entry of an earlier epoch. So each seq is committed in one epoch alone, and a false receipt can only stop that controller's stream, or the renumbering.
