@@ -178,22 +178,3 @@ that more nodes stall then.
 
 All agreed. The first message of an outage took at most 31 ms of simulated time to reach every node that could have
 it. The tests in `tests/stalls` do the same on 6x6x6 and 8x8x8, with a case that stalls only in the long run.
-
-## The woven rule
-
-It refines [the plain rule](../docs/trees.md#the-rule).
-
-The **woven rule** lets that path cut straight through 0 instead. It replaces the last two lines
-where the node is off 0 on three axes or more, and every side above 1 is at least 5. On a side of
-k, let r be the node's distance from 0, and L = (k - 3)/2, rounded down. The node is *far* on that
-axis if r > L. It is in a *lane* if r is 1, or L, or odd and below L - 1: for k = 16, at 1, 3 and 6.
-Of an axis's two trees, the one on the node's side is the *turner* and the other the *runner*;
-where the node is far on that axis, they change roles.
-
-| tree | in a lane | otherwise |
-|---|---|---|
-| turner (lanes of axis i) | in, on the next axis | out, on axis i |
-| runner (lanes of the previous axis) | out, on the previous axis | in, on axis i |
-
-One axis's turner and the next axis's runner have the same two links to choose from. The lanes make
-them choose differently, and keep their paths in different layers.
