@@ -9,7 +9,7 @@ and answered for a key that two controllers had.
 
 **First fix.** The word of an unknown source went down the trees of the sources that a node knew. That failed in a block which held all of those controllers, since too few of their paths left it.
 
-**Fix.** The word [also goes down the trees of the unknown source's own host and of its spare roots](../docs/current-state.md#an-old-config), which lie in other planes. We first used that host's trees alone, and a tester showed that this failed in a plane which held it.
+**Fix.** The word also goes down the trees of the unknown source's own host and of its spare roots, which lie in other planes. We first used that host's trees alone, and a tester showed that this failed in a plane which held it.
 Two liars, of which one may be a root, still cannot cause a refusal. We did not let one neighbour's word count, since one liar could then stop `get`.
 
 **Cost.** A new frame, which is sent only where a config is old, in link protocol 15. The word takes up to 100 ms for each hop into the block.
