@@ -119,3 +119,38 @@ Five failed at once. The test of heartbeats had recorded another sentinel's, and
   A reimaged sentinel now stays in doubt while its config is old. The first try at that failed: it took "sound" and "names no unknown stream" from different statements of one sentinel.
 - **A hang.** With seven of 16 sentinels behind retention nothing settled, `status` said that all 16 worked, and a state publish was never answered. "Behind" had been measured from the settled entry, which was itself stuck.
   Such a publish is now answered *unknown*.
+
+## Statements, gossip and dating, with their constants
+
+A statement names each stream's last entry on disk by index and digest, gives the sentinel's version of [the manifest](../docs/manifest.md) and its ballot for the next, and says whether it has [caught up](../docs/readiness.md#the-rule) since its start.
+A sentinel that is fetching entries which it has leapt over vouches only for those before the hole, unless the hole is settled.
+It also names the last entry that it has trimmed without knowing it to be settled, so that a node beside dead neighbours can [give up its hole](../docs/protocol.md#holes-backfill).
+
+Once a second, a sentinel signs a new statement if its disk has more. Otherwise it sends a **heartbeat**: the next link of a hash chain whose end is in the last statement.
+Idle sentinels speak as the wall clock's second begins, so that a node wakes once for all of them, and busy ones take turns. Clocks that differ cost only those wake-ups.
+That costs each node one hash in place of a signature check. After an entry that somebody waits for it speaks at once: up to 50 times a second, or 17 while such entries come faster than it speaks.
+Those are the entries that the controller has marked as awaited, and those without messages, such as the one that ends a restart.
+
+Statements are ordered by era, run and number. A sentinel that is shown a higher one from an earlier run jumps past it, so the order needs no disk and no right clock.
+
+A node keeps each sentinel's newest statement and heartbeat, and checks both before they replace the last or are passed on. It takes each sentinel's news from
+the one neighbour that last brought it first, so an idle node receives 16 small frames a second.
+It asks all its neighbours while the news is 1.4 s old, or while an awaited entry has been unsettled for 60 ms. So one honest path is enough.
+
+| a liar can | and that costs |
+|---|---|
+| withhold or delay news | up to 0.4 s of age, or 60 ms of settling |
+| swallow challenges | one timeout at the start of a node behind it |
+| forge statements | one signature check a second for each link and sentinel |
+| as a sentinel, sign without end | 60 checks a second for each link; its neighbours spend their [work account](../docs/work-budgets.md) |
+| as a sentinel, date its statements ahead | up to 20 challenges a second from each node, and a check of each response |
+| as a sentinel, state anything | one voice of the quorum |
+
+The sentinel first states whatever its disk has gained, so the node learns of all that it had by then.
+
+A challenge takes a shortest path. If it is not answered within 0.1 s and 60 ms for each hop, it goes to all neighbours, so the node just behind a fault goes round it.
+That timeout then doubles, and halves again only after a response that took under a sixth of it.
+
+That a statement was made after this node's start follows from the nonce alone. How much later follows from the sentinel's clock, on the assumption that
+two monotonic clocks differ in rate by less than 0.05%. No wall clock is trusted. A node challenges a sentinel again when it restarts, when its news keeps seeming 0.25 s old on arrival,
+and at once when it seems to come from the future. So while a time daemon slows a controller's clock by more than that, settling can take one more round trip.
