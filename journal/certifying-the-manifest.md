@@ -55,3 +55,14 @@ Four cores cannot carry the peak: messages waited half a minute or more. In two 
 
 The simulator put 1,920 versions into force in 1,000 seeds, and 812 in 400 after the last change above, with no two of one number. All 15 planted bugs of this part are caught:
 the three false certificates by seeds 0 and 7, and the others by scripted tests.
+
+## What a forger can cost
+
+| a forger can | and that costs |
+|---|---|
+| send false certificates on a link | one check a second, of at most a quorum's signatures |
+| send them in handshakes | one such check for each handshake, of which [there are few](../docs/links.md#what-a-hostile-peer-can-cost) |
+| ask for old versions over and over | 1 MiB a second on its link |
+| as a controller, publish false changes | one check a second and 64 KiB on each sentinel |
+| the same, with the site keys | two changes of each version in each sentinel's memory |
+| as a sentinel, state false votes | one signature check for each version |
