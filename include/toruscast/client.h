@@ -51,6 +51,8 @@ struct Message {
   std::vector<std::pair<std::string, uint64_t>> only_if{};
   // In place of the key and the data: see transaction() in keys.h.
   std::optional<std::vector<Operation>> operations{};
+  // Whose seqs `only_if` names. Give it on a topic that has standbys.
+  std::optional<uint32_t> if_source{};
 
   uint64_t size() const { return file ? file->size() : data.size(); }
 };

@@ -15,12 +15,12 @@ from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Reply, Requ
                     sized, to_bytes)
 
 Targets = Union[str, Iterable[Union[str, int]], None]
-Conditions = Optional[Mapping[str, int]]
+Conditions = Optional[Mapping[str, Union[int, tuple[int, int]]]]  # each a seq, or a source and a seq
 OnProgress = Optional[Callable[[int, int], object]]
 Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warning; or Refused or Unknown
 
 MAX_UNANSWERED = 8192
-_TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG = 1, 4, 5  # of a publish
+_TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
 _WARNING_TAG = 2  # of its acknowledgement
 
 
@@ -37,8 +37,13 @@ class PublishRequest:
 
 def _transaction(operations: list[bytes] | None, only_if: Conditions) -> bytes:
     """Without operations, the conditions are those of the plain message."""
-    conditions = [sized(key) + U64.pack(seq) for key, seq in (only_if or {}).items()]
-    return extension(_TRANSACTION_TAG, listed(operations or []) + listed(conditions) + bytes([operations is None]))
+    places = {key: place if isinstance(place, tuple) else (None, place) for key, place in (only_if or {}).items()}
+    conditions = [sized(key) + U64.pack(seq) for key, (_, seq) in places.items()]
+    sources = {source for source, _ in places.values() if source is not None}
+    if len(sources) > 1:
+        raise Refused("the conditions name several sources, so they cannot all hold")
+    return (extension(_TRANSACTION_TAG, listed(operations or []) + listed(conditions) + bytes([operations is None]))
+            + b"".join(extension(_IF_SOURCE_TAG, b"\1" + U32.pack(source)) for source in sources))
 
 
 def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 0, to: Targets = None,
@@ -105,6 +110,7 @@ class Publisher(Closeable):
         of names or ids. None is every node. An empty one is refused, and so is any on a state topic.
 
         On a state topic, it is refused unless each key in `only_if` has that seq, or with 0, no value.
+        If the topic has standbys, give (source, seq) in place of the seq.
         """
         deadline = deadline_after(timeout)
         request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)

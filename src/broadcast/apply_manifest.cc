@@ -26,7 +26,7 @@ void follow_fences(Controller& controller, const ControllerRecord& record, Manif
   while (controller.generation() < record.generation()) {
     const GenerationFence& fence = record.fences[controller.generation().value];
     INVARIANT(fence.last.has_value());
-    controller.keys.push_back({.starts_after = fence.last});
+    controller.keys.push_back({.starts_after = fence.last, .first_version = version});
     if (is_first) add_earlier_keys(controller, record, make_verifier);
   }
   auto fence = record.fences.begin();
@@ -66,6 +66,17 @@ void follow_topics(Controller& controller, const ControllerRecord& record, Manif
     frozen.push_back(topic);
   }
   controller.set_topics(version, all, kept, frozen);
+}
+
+// Its table goes with it, so it counts as revoked by the version in which it lost the topic.
+void drop_from_groups(const Controller& dropped, Settings& settings) {
+  for (auto& [topic, group] : settings.standby_groups) {
+    if (!group.members.contains(dropped.source)) continue;
+    const ManifestVersion left_at = dropped.right(topic) != TopicRight::kFrozen
+                                        ? settings.manifest
+                                        : dropped.topic_changes.at(topic).back().version;
+    group.members[dropped.source] = {left_at, left_at};
+  }
 }
 
 void follow_node_key(Controller& controller, const ControllerRecord& record, const Manifest* parent,
@@ -161,6 +172,9 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   follow_standby_groups(settings.standby_groups, parent, manifest);
 
   // Only a renumbering drops a controller, and no node runs then.
+  for (const Controller& each : settings.controllers) {
+    if (!manifest.controller(each.source)) drop_from_groups(each, settings);
+  }
   std::erase_if(settings.controllers,
                 [&](const Controller& each) { return !manifest.controller(each.source); });
   for (const auto& record : manifest.controllers) {

@@ -31,12 +31,10 @@ void follow_standby_groups(StandbyGroups& groups, const Manifest* parent,
     std::vector<Source> listed = manifest.keepers_of(topic);
     std::ranges::copy(manifest.standbys_of(topic), std::back_inserter(listed));
     for (const Source source : listed) group.members.try_emplace(source);
-    // Only a renumbering drops a controller.
-    std::erase_if(group.members,
-                  [&](const auto& each) { return !manifest.controller(each.first); });
     for (auto& [source, member] : group.members) {
       member.fenced_for = member.revoked_at;
-      if (manifest.controller(source)->state == ControllerState::kStopping)
+      const ControllerRecord* record = manifest.controller(source);
+      if (record && record->state == ControllerState::kStopping)
         member.revoked_at = manifest.version;
     }
     next = listed.empty() ? groups.erase(next) : std::next(next);

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/limits.h"
-#include "base/parse_number.h"
 #include "cli/json.h"
+#include "cli/message_line.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "wire/transaction.h"
@@ -170,7 +170,7 @@ Result<> transact(const TransactionOptions& options) {
   for (const std::string& condition : options.conditions) {
     const auto parts = split(condition, "--if KEY=SEQ");
     TRY(parts);
-    if (!parse_number(parts->second, message.only_if.emplace_back(parts->first, 0).second))
+    if (!add_condition(message, parts->first, parts->second))
       return fail("--if {} must end in the key's seq, or in 0 for no value", printable(condition));
   }
   return publish_message(options.publish, message);

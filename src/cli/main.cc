@@ -439,7 +439,7 @@ void define_transactions(CLI::App& app, Commands& commands) {
   };
   add_repeated("--put", options.puts, "KEY=FILE", "Give the key this value; - is standard input");
   add_repeated("--delete", options.deletes, "KEY", "Delete the key");
-  add_repeated("--if", options.conditions, "KEY=SEQ",
+  add_repeated("--if", options.conditions, "KEY=[SOURCE:]SEQ",
                "Only if the key has this seq; 0 for no value");
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "base/parse_number.h"
 #include "cli/json.h"
 
 namespace toruscast::cli {
@@ -139,10 +140,13 @@ Result<> take_operations(const Json& object, std::vector<client::Operation>& ope
 Result<> take_conditions(const Json& object, client::Message& message) {
   const auto conditions = object.find("if");
   if (conditions == object.end()) return {};
-  if (!conditions->is_object() || !std::ranges::all_of(*conditions, &Json::is_number_unsigned))
-    return fail("{}", kTransactionForm);
-  for (const auto& [key, seq] : conditions->items())
-    message.only_if.emplace_back(key, seq.get<uint64_t>());
+  if (!conditions->is_object()) return fail("{}", kTransactionForm);
+  for (const auto& [key, place] : conditions->items()) {
+    const bool names_source =
+        place.is_string() && place.get<std::string>().find(':') != std::string::npos;
+    if (!add_condition(message, key, names_source ? place.get<std::string>() : place.dump()))
+      return fail("{}", kTransactionForm);
+  }
   return {};
 }
 
@@ -171,6 +175,18 @@ Result<std::string> from_base64(std::string_view text, const char* name) {
   if (to_base64(bytes) != joined)
     return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
   return bytes;
+}
+
+bool add_condition(client::Message& message, const std::string& key, std::string_view place) {
+  if (const size_t colon = place.find(':'); colon != place.npos) {
+    uint32_t source = 0;
+    if (!parse_number(place.substr(0, colon), source) ||
+        message.if_source.value_or(source) != source)
+      return false;
+    message.if_source = source;
+    place.remove_prefix(colon + 1);
+  }
+  return parse_number(place, message.only_if.emplace_back(key, 0).second);
 }
 
 Result<client::Message> parse_message(std::string_view line) {

@@ -12,6 +12,9 @@ namespace toruscast::cli {
 // replayed. A transaction has "put" and "delete" in place of the key and the data.
 Result<client::Message> parse_message(std::string_view line);
 
+// `place` is "SEQ" or "SOURCE:SEQ". False if it is neither, or names a second source.
+bool add_condition(client::Message& message, const std::string& key, std::string_view place);
+
 // `name` is the member's, for the error.
 Result<std::string> from_base64(std::string_view text, const char* name);
 

@@ -87,7 +87,10 @@ const HeldKeys::Key* Reconciler::find_held(const Digest& slot, Source source) co
 HeldValue Reconciler::held_value(const Digest& slot, Source source) const {
   const HeldKeys::Key* held = find_held(slot, source);
   if (!held || held->source == source) return held ? held->value : HeldValue();
-  if (plan_.owner(topic_)->may_lack_keys) return {};
+  const auto covers_it = [held](const std::pair<Source, Seq>& each) {
+    return each.first == held->source && each.second < held->value.seq;
+  };
+  if (std::ranges::none_of(plan_.owner(topic_)->inherits_after, covers_it)) return {};
   return {Seq(), plan_.role(plan_.stream(source), topic_).kept_from};
 }
 

@@ -82,6 +82,7 @@ void Publisher::Parts::append(const Message& message) {
   if (is_large) request.value_bytes.value = message.size();
   const Bytes transaction = encode_transaction(message);
   request.transaction.value = transaction;
+  if (message.if_source) request.if_source.value = {true, Source(*message.if_source)};
   append_request(unwritten, request);
   if (!is_large || message.size() > kMaxValueBytes) return;
   write();

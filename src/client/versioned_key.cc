@@ -73,6 +73,7 @@ std::optional<Delivery> VersionedKey::read_copy(Copy copy,
 
 Seq VersionedKey::publish(Message message, const GivesUp& gives_up) const {
   message.topic = topic;
+  message.if_source = source.value;
   if (!message.file && message.size() > kMaxDataBytes)
     message.file = ValueFile::from_bytes(message.data);
   Publisher publisher(socket);

@@ -1,5 +1,6 @@
 #include "daemon/disguised_state.h"
 
+#include "daemon/topic_owner.h"
 #include "state/revocation.h"
 
 namespace toruscast {
@@ -16,7 +17,7 @@ std::map<std::string, std::string, std::less<>> disguised_topics(const Controlle
   std::map<std::string, std::string, std::less<>> reasons;
   if (controller.fence() == Index() || table.at() != controller.fence()) return reasons;
   for (const std::string& topic : controller.state_topics) {
-    if (table.topics().contains(topic)) continue;
+    if (table.topics().contains(topic) || is_deposed(controller.source, topic, core)) continue;
     reasons[topic] = fmt::format(
         "source {} was revoked, and its last stamp does not keep {}, so this node withholds its "
         "messages on that topic. Publish the keys again on a clean controller",

@@ -167,7 +167,7 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
       *std::ranges::find(core.settings().controllers, get->source, &Controller::source),
       core.keeper().table(get->source), get->topic, get->slot, get->wants_deletion.value.second);
   // A takeover also deletes the keys that it could not copy, and no program must undo those.
-  const bool is_uncopied = deletion && wait_->owner && wait_->owner->may_lack_keys &&
+  const bool is_uncopied = deletion && wait_->owner && wait_->owner->has_lost_keys() &&
                            wait_->owner->copied_after < deletion->seq &&
                            deletion->seq < wait_->owner->seq;
   return finish(socket, deletion && !is_reserved_key(deletion->key) && !is_uncopied

@@ -194,7 +194,10 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
   message.transaction = request.transaction.value;
   standby::StandbyService* standby = core_.assembly().standby();
-  const std::optional<Refusal> not_owner = standby ? standby->check_publish(message) : std::nullopt;
+  const auto& [names_source, source] = request.if_source.value;
+  const auto if_source = names_source ? std::optional(source) : std::nullopt;
+  const std::optional<Refusal> not_owner =
+      standby ? standby->check_publish(message, if_source) : std::nullopt;
   if (not_owner && not_owner->kind == Refusal::kInvalid)
     return turn_down(message, not_owner->reason);
   if (request.value_bytes.is_set() && !not_owner) {

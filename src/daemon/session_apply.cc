@@ -29,7 +29,8 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const Co
   if (state::keeps_topic(controller, table, topic)) {
     role.kind = TopicRole::kState;
     role.kept_from = kept->second;
-    if (const size_t keys = state::withheld_slots(controller, table, topic).size(); keys > 0)
+    if (const size_t keys = state::withheld_slots(controller, table, topic).size();
+        keys > 0 && !is_deposed(controller.source, topic, core))
       role.withheld =
           state::explain_withholding(controller, fmt::format("{} of its keys of {}", keys, topic));
   } else if (controller.may_publish(topic) && role.state_until != state::kRetired) {

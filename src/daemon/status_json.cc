@@ -119,11 +119,13 @@ Json describe_back_pressure(const Core& core) {
 }
 
 // It names one key, since a row does not tell the operator which key to publish again.
-void add_withheld(Json& kept, state::Keeper& keeper, const Controller& controller) {
+void add_withheld(Json& kept, const Core& core, const Controller& controller) {
+  state::Keeper& keeper = core.keeper();
   const state::Table& table = keeper.table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
     const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
     if (slots.empty() || !state::keeps_topic(controller, table, topic)) continue;
+    if (is_deposed(controller.source, topic, core)) continue;
     std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
     const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
                                            ? keeper.read(controller.source, slots.front())
@@ -162,7 +164,7 @@ Json describe_state(const Core& core) {
     for (const ControllerKey& key : controller->keys) {
       if (key.starts_after) kept.back()["fence"] = to_string(*key.starts_after);
     }
-    add_withheld(kept.back(), keeper, *controller);
+    add_withheld(kept.back(), core, *controller);
     for (const auto& [topic, reason] : disguised_topics(*controller, core))
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
   }

@@ -29,6 +29,7 @@ Result<bool> BlobCopy::try_to_advance(Time now) {
                   original_.source);
     }
     outgoing_ = parts_.outbox->begin(original_.ref.size, slot_, /*must_settle=*/true, now);
+    is_over_limit_ = outgoing_->phase == Outgoing::kFailed;
   }
   if (outgoing_->phase == Outgoing::kUploading && !written_) {
     written_ = std::make_shared<std::optional<blobs::BlobDisk::Write>>();

@@ -19,6 +19,8 @@ class BlobCopy {
 
   // True once its message may be proposed. An error says what it waits for: it goes on trying.
   Result<bool> advance(Time now);
+  // Whether the last try has found the controller at its `max_state_value_bytes`.
+  bool is_over_limit() const { return is_over_limit_; }
 
  private:
   Result<bool> try_to_advance(Time now);
@@ -28,6 +30,7 @@ class BlobCopy {
   Digest slot_;
   std::shared_ptr<blobs::Outgoing> outgoing_;
   std::shared_ptr<std::optional<blobs::BlobDisk::Write>> written_;  // null until the disk is asked
+  bool is_over_limit_ = false;
   std::string error_;
   Time retry_at_;
 };

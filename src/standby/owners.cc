@@ -18,12 +18,20 @@ bool has_unkept_past(const Controller& controller, const state::Table& table,
          std::ranges::count(changes->second, TopicRight::kOrdered, &TopicChange::before) > 0;
 }
 
+Index first_fence_after(ManifestVersion version, const Controller& controller) {
+  for (const ControllerKey& key : controller.keys) {
+    if (key.starts_after && key.first_version > version) return key.starts_after->index;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string Ownership::explain() const {
   if (revoked == newest) {
     return fmt::format(
-        "source {} was revoked, and may have owned this topic. Run `toruscast take-over` on the "
+        "source {} was revoked or removed, and may have owned this topic. Run `toruscast "
+        "take-over` on the "
         "controller that is to own it",
         newest.source);
   }
@@ -42,6 +50,7 @@ Owners::Cache& Owners::cache_of(std::string_view topic) {
 
 Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, Source member) {
   const StandbyGroup& group = group_of(topic);
+  if (!settings_.controller(member)) return std::nullopt;  // A renumbering has dropped it.
   const Controller& controller = *settings_.controller(member);
   const state::Table& table = keeper_.table(member);
   const bool is_kept = state::keeps_topic(controller, table, topic);
@@ -70,10 +79,10 @@ Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, So
     blank.may_lack_keys = has_unkept_past(controller, table, topic);
   }
   if (row == table.rows().end()) {
-    // Only a table that has outlasted the fence, with a receipt, shows that there never was one.
-    const bool is_certain =
-        !is_fenced ||
-        (has_receipt && is_kept && table.topics().find(topic)->second <= controller.fence());
+    // Only a table that has outlasted every fence, with a receipt, shows that there never was one.
+    const bool is_certain = !is_fenced || (has_receipt && is_kept &&
+                                           table.topics().find(topic)->second <=
+                                               first_fence_after(group.formed_at, controller));
     // planted: a-successor-forgets-its-term
     return is_certain ? std::optional(blank) : std::nullopt;
   }
@@ -124,7 +133,7 @@ Result<LoggedRecord> Owners::owner(std::string_view topic) {
 quorum::StreamTracker::Mark Owners::uncontested(std::string_view topic, Source member, Time now) {
   std::vector<Source> rivals;
   for (const auto& [source, each] : group_of(topic).members) {
-    if (source != member) rivals.push_back(source);
+    if (source != member && settings_.controller(source)) rivals.push_back(source);
   }
   quorum::Uncontested& progress = cache_of(topic).uncontested[member];
   if (progress.source != member || progress.rivals != rivals)
@@ -140,6 +149,7 @@ bool Owners::is_final(std::string_view topic, const LoggedRecord& owner, Index i
 Duration Owners::age(std::string_view topic, Time now) const {
   Duration age{};
   for (const auto& [source, member] : group_of(topic).members) {
+    if (!settings_.controller(source)) continue;
     const std::optional<Time> as_of = quorum_.fresh_as_of(source);
     age = std::max(age, as_of ? now - *as_of : kUnknownAge);
   }

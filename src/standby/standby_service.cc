@@ -69,7 +69,37 @@ Takeover* StandbyService::takeover(std::string_view topic) {
   return place < memberships_.size() ? memberships_[place].takeover.get() : nullptr;
 }
 
-std::optional<Refusal> StandbyService::check_publish(const MessageView& message) {
+// A client may have read the key under an earlier owner, whose seqs overlap with this one's.
+std::optional<Refusal> StandbyService::check_bare_seqs(const MessageView& message) {
+  const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
+  if (!transaction) return std::nullopt;
+  for (const auto& [other, member] :
+       parts_.settings.standby_groups.find(message.topic)->second.members) {
+    const auto record = parts_.owners.record_of(message.topic, other).value_or(std::nullopt);
+    if (other == parts_.own || (record && record->keys == TermRecord::kNone)) continue;
+    const state::Table& table = parts_.keeper.table(other);
+    for (const auto& [key, seq] : transaction->conditions) {
+      const auto row = table.rows().find(state::slot_of(message.topic, key));
+      if (seq == Seq() || seq > (row == table.rows().end() ? table.last_seq() : row->second.seq))
+        continue;
+      return Refusal{
+          Refusal::kInvalid,
+          fmt::format("the key `{}` may also have had seq {} under source {}, which has owned "
+                      "this topic; give the condition's source as well as its seq",
+                      key, seq, other)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
+                                                     std::optional<Source> if_source) {
+  if (if_source.value_or(parts_.own) != parts_.own) {
+    return Refusal{
+        Refusal::kInvalid,
+        fmt::format("a condition does not hold: it names source {}, and this is source {}",
+                    *if_source, parts_.own)};
+  }
   if (!takeover(message.topic)) return std::nullopt;
   if (touches_term_record(message)) return Refusal{Refusal::kInvalid, "that key is reserved"};
   if (parts_.node.is_recovering()) return std::nullopt;  // The node then holds it, and says why.
@@ -80,7 +110,7 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message)
     const bool is_coming = newest.source == parts_.own && newest.number > 0;
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
-  if (newest.source == parts_.own) return std::nullopt;
+  if (newest.source == parts_.own) return if_source ? std::nullopt : check_bare_seqs(message);
   return Refusal{Refusal::kInvalid, fmt::format("source {} owns this topic; publish there, or run "
                                                 "`toruscast take-over` here first",
                                                 newest.source)};

@@ -22,8 +22,9 @@ class StandbyService {
   // Null unless the topic has standbys, and this controller may own it.
   Takeover* takeover(std::string_view topic);
 
-  // Ask this before each publish of a client.
-  std::optional<Refusal> check_publish(const MessageView& message);
+  // Ask this before each publish of a client. `if_source` is whose seqs its conditions name.
+  std::optional<Refusal> check_publish(const MessageView& message,
+                                       std::optional<Source> if_source = {});
 
   // Stands for the topic of a publish that has just been admitted, in 15 bits.
   using Ticket = uint16_t;
@@ -48,6 +49,7 @@ class StandbyService {
   const StandbyGroup* group_of(const Membership& membership) const;
   // Its place in `memberships_`, or their number.
   size_t find(std::string_view topic) const;
+  std::optional<Refusal> check_bare_seqs(const MessageView& message);
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;

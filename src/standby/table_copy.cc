@@ -82,6 +82,16 @@ void TableCopy::find_deleted_keys() {
   std::erase_if(records_, [this](const auto& each) { return !donors_row(each.first); });
 }
 
+// Their keys may get new values only later in the copy, and until then they take room.
+bool TableCopy::delete_stale_blobs() {
+  for (const auto& [id, blob] : blobs_.store->blobs()) {
+    for (const blobs::Blob::Key& key : blob.keys) {
+      if (id.source == own_ && stale_.contains(key.slot)) to_delete_.push_back(key.slot);
+    }
+  }
+  return !to_delete_.empty();
+}
+
 Result<std::optional<Seq>> TableCopy::try_publish(const MessageView& message) {
   const auto seq = publish_(message);
   if (!seq && seq.error().kind != Refusal::kBusy) return tl::unexpected(seq.error().reason);
@@ -147,6 +157,7 @@ Result<bool> TableCopy::publish_next(Time now) {
   }
   if (next.blob) {
     const Result<bool> is_safe = next.blob->advance(now);
+    if (next.blob->is_over_limit() && delete_stale_blobs()) return true;
     if (!is_safe.value_or(false)) return is_safe;
   }
   Bytes scratch;

@@ -48,6 +48,8 @@ class TableCopy {
   // Nothing if the controller has no room just now.
   Result<std::optional<Seq>> try_publish(const MessageView& message);
   void find_deleted_keys();
+  // False if there are none.
+  bool delete_stale_blobs();
 
   const std::string topic_;
   const state::Slot term_slot_;

@@ -82,7 +82,7 @@ Result<> Takeover::check_donor(const Ownership& ownership, Consent consent) cons
   const std::optional<Term> held = holder ? std::optional(holder->held) : std::nullopt;
   std::string doubt;
   if (holder && ownership.revoked > held && !consent.revoked_terms) {
-    doubt = fmt::format("source {} was revoked, and may have owned the topic",
+    doubt = fmt::format("source {} was revoked or removed, and may have owned the topic",
                         ownership.revoked->source);
   } else if (ownership.being_copied > held && !consent.lost_terms) {
     doubt = fmt::format("source {} has owned the topic, and this node lacks the keys of that time",
@@ -102,21 +102,46 @@ Result<> Takeover::check_room(const Ownership& ownership) const {
   const size_t keys =
       of_other_topics + 1 +
       (ownership.holder ? count_keys(parts_.keeper.table(ownership.holder->source()), topic_) : 0);
-  if (keys <= parts_.settings.max_state_keys) return {};
+  if (keys <= parts_.settings.max_state_keys) return check_room_for_blobs(ownership);
   return fail(
       "this controller would keep {} keys, with one for its term, and `max_state_keys` is {}; "
       "raise that limit in the manifest",
       keys, parts_.settings.max_state_keys);
 }
 
-// Once a member is fenced, its record no longer shows that it had not taken the topic over. So the
-// owner claims a term above the revocation while that record still stands.
+Result<> Takeover::check_room_for_blobs(const Ownership& ownership) const {
+  if (!parts_.blobs.store || !ownership.holder) return {};
+  uint64_t bytes = 0;
+  for (const auto& [id, blob] : parts_.blobs.store->blobs()) {
+    const auto stays = [&, source = id.source](const blobs::Blob::Key& key) {
+      const state::Rows& rows = parts_.keeper.table(source).rows();
+      const auto row = rows.find(key.slot);
+      return row != rows.end() && row->second.seq == key.seq &&
+             source == (row->second.topic == topic_ ? ownership.holder->source() : parts_.own);
+    };
+    if (std::ranges::any_of(blob.keys, stays)) bytes += id.ref.size;
+  }
+  if (bytes <= parts_.settings.max_state_value_bytes) return {};
+  return fail(
+      "this controller's large values would come to {} bytes, and `max_state_value_bytes` is {}; "
+      "raise that limit in the manifest",
+      bytes, parts_.settings.max_state_value_bytes);
+}
+
+// Once a member is fenced, or has left and is dropped by a renumbering, its record no longer shows
+// that it had not taken the topic over. So the owner claims a later term while that record stands.
 bool Takeover::must_renew(const Ownership& ownership, Time now) const {
-  const auto is_revoked_since = [&](const auto& member) {
-    return member.second.revoked_at > ownership.newest.version;
+  const auto is_out_since = [&](const auto& member) {
+    const Controller* controller = parts_.settings.controller(member.first);
+    const ManifestVersion left_at = controller &&
+                                            controller->right(topic_) == TopicRight::kFrozen &&
+                                            controller->topic_changes.contains(topic_)
+                                        ? controller->topic_changes.at(topic_).back().version
+                                        : ManifestVersion();
+    return std::max(member.second.revoked_at, left_at) > ownership.newest.version;
   };
   return ownership.owner() && ownership.newest.source == parts_.own &&
-         std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_revoked_since) &&
+         std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since) &&
          parts_.owners.age(topic_, now) <= kFreshFor;
 }
 
@@ -152,7 +177,9 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
     return copy_keys(ownership, now);
   TermRecord begun = own;
   begun.held = own.claimed;
-  begun.may_lack_keys |= consent_.lost_terms && !check_donor(ownership, {});
+  const bool loses_keys = consent_.lost_terms && !check_donor(ownership, {});
+  begun.may_lack_keys |= loses_keys;
+  if (loses_keys || own.has_lost_keys()) begun.lost_keys_in = begun.held;
   const auto seq = write(begun);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
@@ -194,10 +221,16 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   const bool is_fenced =
       controller &&
       parts_.keeper.table(controller->source).topics().find(topic_)->second <= controller->fence();
-  const bool may_lack_keys = holder
-                                 ? holder->may_lack_keys || is_fenced || !check_donor(ownership, {})
-                                 : ownership.revoked || ownership.being_copied;
-  const auto seq = write({term, TermRecord::kWhole, term, written_, may_lack_keys});
+  const bool loses_keys =
+      holder ? !check_donor(ownership, {}) ||
+                   (controller && !state::withheld_slots(
+                                       *controller, parts_.keeper.table(controller->source), topic_)
+                                       .empty())
+             : ownership.revoked || ownership.being_copied;
+  const TermRecord before = holder.value_or(LoggedRecord());
+  const auto seq = write({term, TermRecord::kWhole, term, written_,
+                          before.may_lack_keys || is_fenced || loses_keys,
+                          loses_keys ? term : before.lost_keys_in});
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
 }

@@ -58,6 +58,7 @@ class Takeover {
   tl::expected<Term, Refusal> claim_above(const Ownership& ownership, Consent consent);
   Result<> check_donor(const Ownership& ownership, Consent consent) const;
   Result<> check_room(const Ownership& ownership) const;
+  Result<> check_room_for_blobs(const Ownership& ownership) const;
   bool must_renew(const Ownership& ownership, Time now) const;
   // Returns whether there is more to do at once.
   Result<bool> advance(const Ownership& ownership, Time now);

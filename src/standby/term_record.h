@@ -40,9 +40,12 @@ struct TermRecord {
   // A key that it lacks may yet have been published: before the topic was state, or by a controller
   // that has been revoked.
   bool may_lack_keys = false;
+  // The last term that began without some keys of the one before, which were not deleted; or 0.
+  Term lost_keys_in;
 
+  bool has_lost_keys() const { return held.number > 0 && lost_keys_in == held; }
   bool operator==(const TermRecord&) const = default;
-  auto fields() { return std::tie(claimed, keys, held, copied_after, may_lack_keys); }
+  auto fields() { return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in); }
 
   Bytes encode() const {
     Bytes bytes;

@@ -186,7 +186,8 @@ std::vector<std::pair<Seq, Slot>> Table::changed_after(std::string_view topic, S
   Slot highest;
   highest.fill(0xff);
   const auto first = keys->second.upper_bound({after, highest});
-  return {first, std::ranges::next(first, static_cast<ptrdiff_t>(count), keys->second.end())};
+  const auto most = static_cast<ptrdiff_t>(std::min(count, keys->second.size()));
+  return {first, std::ranges::next(first, most, keys->second.end())};
 }
 
 Index Table::last_change(std::string_view topic) const {

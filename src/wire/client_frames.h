@@ -46,8 +46,11 @@ struct Publish {
   Extension<4, uint64_t> value_bytes{};
   // An encoded Transaction. The message then has only its topic and its id.
   Extension<5, ByteSpan> transaction{};
+  // True, and the source whose seqs the transaction's conditions name.
+  Extension<6, std::pair<bool, Source>> if_source{};
   auto fields() {
-    return std::tuple_cat(message_fields(message), std::tie(to, value_bytes, transaction));
+    return std::tuple_cat(message_fields(message),
+                          std::tie(to, value_bytes, transaction, if_source));
   }
 };
 struct Subscribe {

@@ -10,11 +10,13 @@ struct TopicOwner {
   std::string topic;
   std::string obstacle;  // why the node knows of no owner just now. The rest then means nothing.
   Source source;
-  Seq copied_after;            // The owner's messages up to this seq are not of its present keys.
-  bool may_lack_keys = false;  // If not, a key that it lacks has been deleted or never published.
+  Seq copied_after;  // The owner's messages up to this seq are not of its present keys.
+  // Each of these sources' values after that seq has come down to the owner. So a key of theirs
+  // that the owner lacks has been deleted.
+  std::vector<std::pair<Source, Seq>> inherits_after{};
 
   bool operator==(const TopicOwner&) const = default;
-  auto fields() { return std::tie(topic, obstacle, source, copied_after, may_lack_keys); }
+  auto fields() { return std::tie(topic, obstacle, source, copied_after, inherits_after); }
 };
 
 namespace request {

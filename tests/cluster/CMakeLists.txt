@@ -91,6 +91,8 @@ endforeach()
 
 foreach(group Commands Apply Faults)
   toruscast_python_test(keys/${group} ${group})
+endforeach()
+foreach(group Commands Apply DroppedOwner Faults)
   toruscast_python_test(standby/${group} ${group})
 endforeach()
 

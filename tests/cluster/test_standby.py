@@ -12,7 +12,8 @@ from pathlib import Path
 
 from faults import FaultTest, send_signal, start, stop, wipe
 from harness import PATIENCE_S, message_line, run, succeed, wait_until
-from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
+from manifests import change_manifest, controller_setting, edit_inventory, push, setting, sign, without_controller
+from test_renumbering import RenumberingTest
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -112,6 +113,29 @@ class Commands(StandbyTest):
         self.first.try_command("publish", "--jsonl", input=line)
         self.assertEqual(self.read(), {"k": b"new"})
 
+    def test_a_condition_is_not_met_by_the_same_seq_of_another_owner(self):
+        for _ in range(4):
+            old = self.put(self.first, "key", b"old")["seq"]
+        self.take_over(self.second)
+        self.assertEqual(self.put(self.second, "key", b"new")["seq"], old)
+        for place, advice in ((old, "source as well"), (f"0:{old}", "does not hold")):
+            self.assert_fails(self.second.try_command("txn", TOPIC, "--delete", "key", "--if", f"key={place}"), advice)
+        self.second.publish_lines([message_line(b"newer", TOPIC, "key", **{"if": {"key": f"13:{old}"}})])
+        self.assertEqual(self.read(), {"key": b"newer"})
+
+    def test_large_values_need_room_only_for_what_is_kept(self):
+        change_manifest(self, setting(max_state_value_bytes=1 << 20))
+        large = os.urandom(700_000)
+        self.put(self.first, "was-large", os.urandom(700_000))
+        self.third.publish(large, topic="policy")
+        self.assert_fails(self.third.try_command("take-over", TOPIC), "max_state_value_bytes")
+        self.assertFalse(self.take_over(self.first)["changed"])
+        self.take_over(self.second)
+        for key, data in (("was-large", b"1"), ("large", large), ("was-large", b"2")):
+            self.put(self.second, key, data)
+        self.take_over(self.first)
+        self.assertEqual(self.read(), {"large": large, "was-large": b"2"})
+
     def test_a_dead_owner_may_leave_the_inventory_first(self):
         large = os.urandom(100_000)
         self.put(self.first, "key", large)
@@ -162,6 +186,27 @@ class Apply(StandbyTest):
         self.wait_applied(c="3")
         self.assertEqual([each["failed"] for each in self.reader.status()["appliers"]], [0])
 
+    def test_a_withheld_key_is_not_deleted_and_a_later_deletion_is(self):
+        apply = self.start_apply()
+        self.put(self.first, "evil", b"1")
+        self.take_over(self.second)
+        good = self.put(self.second, "goes", b"1")["seq"]
+        self.put(self.second, "evil", b"2")
+        self.wait_applied(evil="2", goes="1")
+        stop([self.second])
+        push(self.first, sign(self, options=["--revoke", 13, "--good-state-until", good]))
+        self.take_over(self.first)
+        self.put(self.first, "last", b"1")
+        self.wait_applied(evil="2", goes="1", last="1")
+        self.assertNotIn(b"withh", self.reader.try_command("check").stdout)
+
+        apply.terminate()
+        apply.wait()
+        self.first.command("delete", TOPIC, "goes")
+        self.take_over(self.third)
+        self.start_apply()
+        self.wait_applied(evil="2", last="1")
+
     def test_a_trial_ends_and_the_history_goes_along(self):
         self.start_apply()
         self.put(self.first, "key", b"one")
@@ -184,6 +229,26 @@ class Apply(StandbyTest):
         self.wait_applied(key="one")
         self.second.command("rollout", TOPIC, "key", self.dir / "three", "--soak", 0, *exclude)
         self.assertEqual(self.read(), {"key": b"three"})
+
+
+class DroppedOwner(RenumberingTest):
+    def test_the_owner_before_it_does_not_come_back_unasked(self):
+        first, second = self.at(0, 26)
+        change_manifest(self, controller_setting("cn0", topics=["launch", TOPIC], state_topics=[TOPIC]),
+                        controller_setting("cn26", standby_topics=[TOPIC]))
+        first.publish(b"old", topic=TOPIC)
+        second.command("take-over", TOPIC)
+        second.publish(b"new", topic=TOPIC)
+        change_manifest(self, without_controller("cn26"))
+        self.end_epoch(sources=[0])
+        stop(self.nodes, signal.SIGTERM)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        first.wait_ready()
+        self.assert_fails(first.try_command("get", TOPIC, "k"), "source 26 was revoked or removed")
+        self.assert_fails(first.try_command("take-over", TOPIC), "--accept-risk")
+        first.command("take-over", TOPIC, "--accept-risk")
+        self.assertEqual(first.command("get", TOPIC, "k"), b"old")
 
 
 class Clients:
@@ -209,7 +274,7 @@ class Clients:
         head = toruscast.get(TOPIC, "head", node.socket)
         if head and head.source != int(node.folder.name):
             return
-        parent, seq = (int(head.data), head.seq) if head else (0, 0)
+        parent, place = (int(head.data), (head.source, head.seq)) if head else (0, 0)
         with toruscast.Publisher(node.socket) as publisher:
             while not self.is_over.is_set():
                 with self.lock:
@@ -219,7 +284,7 @@ class Clients:
                     keys = {key: data for key, data in self.writes[parent][1].items() if key != gone}
                     self.writes.append((parent, keys | put))
                 try:
-                    _, seq = publisher.transact(TOPIC, put=put, delete=[gone], only_if={"head": seq})
+                    place = publisher.transact(TOPIC, put=put, delete=[gone], only_if={"head": place})
                 except toruscast.Refused:
                     self.refused.add(number)
                     raise

@@ -88,7 +88,7 @@ void StandbyWorld::serve_clients() {
 bool StandbyWorld::admit(Source source, const MessageView& message,
                          std::optional<VersionAudit::Version> version) {
   Assembly* assembly = serving(host(source));
-  if (!assembly || !assembly->standby() || assembly->standby()->check_publish(message))
+  if (!assembly || !assembly->standby() || assembly->standby()->check_publish(message, source))
     return false;
   const auto seq = assembly->node().publish(message);
   if (!seq) return false;

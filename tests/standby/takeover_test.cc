@@ -1,3 +1,4 @@
+#include "state/revocation.h"
 #include "tests/standby/standby_world.h"
 #include "wire/reserved_keys.h"
 
@@ -117,6 +118,16 @@ TEST_F(Standby, AStandbyThatLacksAcknowledgedWritesWaitsForThem) {
   world.repair();
   for (const Port port : world.ports()) world.network().reset(world.host(b), port);
   EXPECT_EQ(read(), (Keys{{"key", "1"}}));
+}
+
+TEST_F(Standby, TheOnlyKeyStaysDeletedWhenTheTopicIsTakenBack) {
+  ASSERT_TRUE(world.put(a, "key", "1"));
+  ASSERT_EQ(world.take_over(b), "");
+  const Bytes deletion = Transaction{{{true, "key"}}}.encode();
+  force(b, {.topic = kShared, .transaction = deletion});
+  ASSERT_TRUE(world.run_until([&] { return read().empty(); }, 5s));
+  ASSERT_EQ(world.take_over(a), "");
+  EXPECT_EQ(read(), Keys());
 }
 
 TEST_F(Standby, APublishOfAnEarlierTermIsNotAcknowledgedInALaterOne) {
@@ -255,6 +266,12 @@ TEST_F(Standby, OldValuesComeBackAfterARevocationOnlyIfTheOperatorAgrees) {
   start_successor(b);
   EXPECT_THAT(read()["refused"], HasSubstr("source 42 was revoked"));
   EXPECT_THAT(world.take_over(b), HasSubstr("--accept-risk"));
+  world.publish(b);
+  ASSERT_TRUE(world.settle(10s));
+  revoke(b, at(b).keeper().table(b).last_seq());
+  start_successor(b);
+  ASSERT_GT(state::good_state_until(*at(a).settings().controller(b)), Seq());
+  EXPECT_THAT(read()["refused"], HasSubstr("source 42 was revoked"));
   ASSERT_EQ(world.take_over(b, /*accepts_risk=*/true), "");
   EXPECT_EQ(read(), (Keys{{"key", "old"}}));
   EXPECT_TRUE(at(b).owners().owner(kShared)->may_lack_keys);

@@ -1,0 +1,50 @@
+# Standby controllers
+
+## The problem
+
+State could be read without its controller, but not changed. A second controller could be given the topic, but there is no order between sources.
+So its first publish of a key made `get` and `apply` refuse that key on every node. Moving the topic in the manifest dropped its keys, and took the site keys, which are offline.
+
+## The options
+
+Only the last was built. The others were ruled out by their rules, so they have no figures of their own.
+
+| | rules that it adds | why not |
+|---|---|---|
+| An unsigned version of the manifest names the owner, with a fence as in a revocation | versions that the offline signer never sees; a fence for one topic | A split vote needs root on every host, and two standbys that are asked at once would split it. A fence stops the whole stream, orders too, and first drains it for 1.5 s. The chain would grow with every takeover. |
+| No copy: the new owner's rows lie over the old owner's | tombstones for ever; a frozen table | A deposed owner that has not heard of the claim goes on replacing its rows, and nodes keep only the newest. |
+| The sentinels' statements name the highest term of each topic | a field in each statement; terms that a sentinel must recover after a reimage and past retention; a rule for an owner's lies about them | Every sentinel would need each standby's table before it could speak. |
+| **The claim is a key in the standby's own table, and statements stay as they are** | one: an entry counts once it is uncontested | |
+
+A statement already names every stream. So "it names no higher term" follows from "I have all that it names of the other controllers, and there is no higher claim in that".
+The same test serves the claim, the acknowledgement and the read. Retention, reimages, witnesses and rot need nothing new, because the record is state.
+
+Rows carry no term. A copy overwrites the controller's own old rows, which are in use only if it holds the highest term, and then it copies nothing.
+It first notes that they are worthless, and which term has begun, so that a third controller neither copies them nor falls back on an older table.
+
+## What it takes
+
+RESULTS
+
+## Wrong guesses
+
+- **"Settled, and then fresh on the other streams" as a fallback for a node that lags.** That rule is safe if both sides use it, and so is the rule of single statements. Mixed, they are not:
+  six sentinels that had the write before the claim can all be missing from the third quorum but one, who lies. So a node that lags keeps one earlier statement of each sentinel instead.
+- **The deposed owner deletes its rows.** That would free the disks. But subscribers would take the deletions for real ones, and a compromised standby could destroy the topic for good.
+- **A controller that leaves the manifest drops its keys, as any other does.** The signer cannot know that it is the owner. Its record would go too, and the owner before it would be back in force with old values.
+- **Settling need not look at the manifest's version.** An owner that lacked the version which added the standby would acknowledge writes after the takeover.
+  This is the one change for a site without standbys: a node settles nothing on statements of a version that it has yet to get.
+- **A revoked controller's record can be ignored.** Its successor begins with an empty table, so a takeover would be undone. It counts as a claim instead, which the running owner outbids while the stream drains.
+- **A rollout's record can be copied like any value.** It names seqs of the old owner. And `apply` held on to the old owner's open trial until its lease ended, so that no new rollout of the key found a node.
+
+## What an independent check found
+
+The audit had passed 150 seeds by then.
+
+- **A deleted key came back** when a topic with one key was taken back. The copy asked the table for `SIZE_MAX` rows, which a cast made -1, and that happened to work on larger tables.
+- **A condition on a seq of the old owner was met by another value** that had the same seq on the new one. The documents had told clients to check the source. Now a seq that may be another owner's is refused, and a condition can name its source.
+  To leave seqs out at a takeover would have spared the clients that, but subscribers take missing seqs for a gap.
+- **The owner before came back with its old values** in two ways, both of which lost a record: a renumbering dropped a removed owner, or a revoked owner's empty successor was revoked with a good seq.
+  A dropped controller now counts as revoked, and a missing record proves something only in a table that has outlasted every fence.
+- `apply` missed deletions across a takeover of a topic that had become state late. One flag had stood both for keys that were never kept and for keys that were lost.
+- A takeover that could not fit `max_state_value_bytes` stopped the topic. It is now refused before the claim.
