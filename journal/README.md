@@ -6,15 +6,9 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being right**
 
-- [torus-metrics.md](torus-metrics.md): Metrics for the whole torus
-- [slurm-example.md](slurm-example.md): The Slurm example
-- [site-signing.md](site-signing.md): Signing changes of the manifest offline
-- [replacing-keys-live.md](replacing-keys-live.md): Replacing a key in one step
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
 - [independent-check-runs.md](independent-check-runs.md): The independent check: past runs
 - [fence-agreement.md](fence-agreement.md): Who chooses the fence when nothing restarts
-- [debian-package.md](debian-package.md): The Debian package
-- [client-libraries.md](client-libraries.md): The client libraries: a package, pipelining and reconnection
 - [certifying-the-manifest.md](certifying-the-manifest.md): How a change of the manifest comes into force
 - [adopting-a-version.md](adopting-a-version.md): Adopting a version while the node runs
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
@@ -105,6 +99,12 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being used**
 
+- [torus-metrics.md](torus-metrics.md): Metrics for the whole torus
+- [slurm-example.md](slurm-example.md): The Slurm example
+- [site-signing.md](site-signing.md): Signing changes of the manifest offline
+- [replacing-keys-live.md](replacing-keys-live.md): Replacing a key in one step
+- [debian-package.md](debian-package.md): The Debian package
+- [client-libraries.md](client-libraries.md): The client libraries: a package, pipelining and reconnection
 - [clients-of-a-busy-node.md](clients-of-a-busy-node.md): subscribers that keep up with a storm, publishers that wait in their sockets, and whom to disconnect
 - [clients-without-queues.md](clients-without-queues.md): slow subscribers and fast publishers
 - [roll-call.md](roll-call.md): "has it arrived?" and "who is faulty?"
