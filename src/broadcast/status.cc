@@ -20,9 +20,8 @@ std::string SourceStatus::obstacle() const {
   if (verdict == Verdict::kPastFence) {
     return fmt::format(
         "this node has delivered source {} up to entry {}, which is past the point at which that "
-        "controller's key was revoked. Move the fence to that entry with `toruscast key fence "
-        "--move` if the clean controller has never been ready, or else empty this node's data "
-        "folder",
+        "controller's key was revoked. Keep a copy as evidence, and empty this node's data folder; "
+        "see revocation.md",
         source, to_string(last_entry));
   }
   if (verdict == Verdict::kBehindRetention) {

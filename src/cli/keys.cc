@@ -61,7 +61,8 @@ std::string to_line(const std::string& key) {
 
 Result<> delete_prefix(const PublishOptions& options, const std::string& prefix) {
   // An empty one is what a script makes of a variable that it lacks.
-  if (prefix.empty()) return fail("--prefix is empty; to drop every key, use drop_state_topics");
+  if (prefix.empty())
+    return fail("--prefix is empty; to drop every key, take the topic out of `state_topics`");
   const Result<uint32_t> source = own_source(options.socket);
   TRY(source);
   std::vector<Delivery> keys =

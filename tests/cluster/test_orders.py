@@ -8,9 +8,9 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import begin_again, configure, copy_folder, send_signal, wipe
+from faults import begin_again, copy_folder, send_signal, start, stop, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
-from manifests import controller_setting
+from manifests import controller_setting, name_hosts
 from raw_client import DELIVERY, RawClient, frame, string
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -78,9 +78,9 @@ class Targets(OrdersTest):
             self.assertEqual(self.handed(), keys)
 
     def test_host_names_are_resolved_and_the_program_is_told_the_ids(self):
-        self.nodes[0].stop()
-        configure(self.nodes[0], hosts="cn[01-09]")
-        self.nodes[0].start()
+        stop(self.nodes, signal.SIGTERM)
+        name_hosts(self, [f"cn{n:02}" for n in range(1, 10)])
+        start(self.nodes)
         self.nodes[0].wait_ready()
         self.nodes[0].publish(b"echo $TORUSCAST_KIND $TORUSCAST_TO", "--to", "cn[02-03],cn09")
         self.assertEqual(self.apply("--count", "1").stdout, b"ordered [1-2,8]\n")
