@@ -1,16 +1,20 @@
 #include "reconfig/fence_voter.h"
 
+#include "broadcast/drain_timer.h"
+
 namespace toruscast::reconfig {
 namespace {
 
 using quorum::SentinelId;
 
 // No promise about the fence rests on these times. They only keep healthy nodes from delivering
-// past it. The last votes of the revoked controller's neighbours get this long to arrive.
-constexpr Duration kFirstReportAfter = kRevokedDrainTime + 700ms;
+// past it. The votes of the last entry that any node has decided get this long to arrive.
+constexpr Duration kLastVotesTime = 2 * DrainTimer::kRelaysLongerBy;
+constexpr Duration kFirstReportAfter = DrainTimer::kDecidesFor + kLastVotesTime;
 // A sentinel whose log still grows holds its report back, but only until kLastReportAfter.
-constexpr Duration kQuietTime = 300ms;
+constexpr Duration kQuietTime = DrainTimer::kQuietTime + kLastVotesTime;
 constexpr Duration kLastReportAfter = 6s;
+constexpr Duration kBetweenReports = 300ms;
 // Once a quorum are in a round, the others get this long, and as much more for each earlier round.
 constexpr Duration kRoundTime = 400ms;
 constexpr Duration kLongestRound = 5s;
@@ -99,7 +103,7 @@ Time FenceVoter::observe(Time now) {
   if (observed_ == own_.reports) return Time::max();
   if (now < report_at_) return report_at_;
   own_.reports = observed_;
-  report_at_ = now + kQuietTime;
+  report_at_ = now + kBetweenReports;
   note_change();
   return Time::max();
 }

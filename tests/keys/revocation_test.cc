@@ -137,11 +137,30 @@ TEST_P(LiveRevocation, AnAccomplicesLateCertificateIsDeliveredEverywhereOrNowher
   expect_a_clean_start();
 }
 
+TEST_P(LiveRevocation, NeighboursThatWakeLateForkNobody) {
+  const EntryPtr entry = take_over_and_propose({0, 1, 2, 3});
+  prevent_termination();
+  for (const uint8_t port : {0, 1, 2, 3}) {
+    acceptor(port).set_paused(true);
+    controller().inject(Port(port), Certificate{entry->index(), entry->digest(), views(proofs)});
+  }
+  begin({kOther});
+  for (Port port : world.ports()) acceptor(port.value).intercept({});
+  world.run_for(GetParam() * 1ms);
+  for (const uint8_t port : {0, 1, 2, 3}) acceptor(port).set_paused(false);
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+  world.run_for(5s);
+  EXPECT_THAT(
+      nodes_where([&](Machine& each) { return each.store().newest(kSource)->id() != fence(); }),
+      IsEmpty());
+  expect_a_clean_start();
+}
+
 // The neighbours stop voting after 1,500 ms. The sentinels report after 2,200, and agree after
 // 2,600, since they wait for the one that has been revoked.
 INSTANTIATE_TEST_SUITE_P(AtEachStage, LiveRevocation,
-                         testing::Values(0, 700, 1490, 1495, 1500, 2195, 2400, 2590, 2593, 2596,
-                                         2599, 2602, 2605));
+                         testing::Values(0, 700, 1490, 1495, 1500, 1695, 1800, 2000, 2195, 2400,
+                                         2590, 2593, 2596, 2599, 2602, 2605));
 
 }  // namespace
 }  // namespace toruscast::lab
