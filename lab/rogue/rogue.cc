@@ -30,6 +30,7 @@ bool same_act(const Act& a, const Act& b) {
 
 Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink reset_link)
     : settings_(settings),
+      newest_settings_(settings),
       store_(store),
       below_(below),
       reset_link_(std::move(reset_link)),
@@ -38,13 +39,20 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
           settings_, [&store](Source source) { return store.newest(source); }, settings.self.value),
       random_(settings.self.value) {
   for (const Controller& controller : settings_.controllers) {
-    Stream& stream = streams_[controller.source] = {&controller};
-    for (Family family; NodeId root : family_roots(settings_.shape, controller.node)) {
-      stream.families.push_back({family, routes_at(settings_.shape, root, settings_.self)});
-      ++family;
-    }
+    stream_of(controller);
     if (controller.node == settings_.self) own_.emplace(settings_, controller, below_);
   }
+}
+
+Rogue::Stream& Rogue::stream_of(const Controller& controller) {
+  Stream& stream = streams_[controller.source];
+  if (stream.controller) return stream;
+  stream.controller = &controller;
+  for (Family family; NodeId root : family_roots(settings_.shape, controller.node)) {
+    stream.families.push_back({family, routes_at(settings_.shape, root, settings_.self)});
+    ++family;
+  }
+  return stream;
 }
 
 void Rogue::set_plan(Plan plan) {
@@ -163,7 +171,7 @@ void Rogue::change_acts(Time now) {
 // The first report of an answer is the node's own.
 void Rogue::claim_to_be_slow(const Act& act, Port port, RollAnswer answer) {
   rollcall::PositionReport own = rollcall::read_position(answer.reports, 0);
-  std::optional<uint32_t>& from = streams_.at(answer.source).slow_from;
+  std::optional<uint32_t>& from = stream_of(*newest_settings_.controller(answer.source)).slow_from;
   if (!from) from = own.next_seq;
   own.next_seq = *from + uint32_t((own.next_seq - *from) * act.percent / 100);
   scratch_.clear();
@@ -199,7 +207,7 @@ void Rogue::lie(const Act& act, Port port, const Copy& copy) {
     spoiled.shard = scratch_;
     return below_.send(port, spoiled);
   }
-  Stream& stream = streams_.at(copy.source);
+  Stream& stream = stream_of(*newest_settings_.controller(copy.source));
   std::deque<Index>& owed = stream.families.at(copy.family.value).owed[port.value];
   const auto place = std::ranges::lower_bound(owed, copy.index);
   if (place == owed.end() || *place != copy.index) owed.insert(place, copy.index);

@@ -20,6 +20,7 @@ class Rogue final : public LinkLayer {
   // Drops a link, which then comes up again by itself.
   using ResetLink = std::function<void(Port)>;
 
+  // The settings must outlive it.
   Rogue(const Settings& settings, Store& store, Links& below, ResetLink reset_link);
 
   // Takes effect at the next step().
@@ -50,6 +51,7 @@ class Rogue final : public LinkLayer {
     Bytes shard;
   };
 
+  Stream& stream_of(const Controller& controller);
   const Act* acting(Act::Kind kind, Port port) const;
   void change_acts(Time now);
   void lie(const Act& act, Port port, const Copy& copy);
@@ -64,7 +66,8 @@ class Rogue final : public LinkLayer {
   void send_windows(const Act& act, const Stream& stream, bool reopen);
   void send_entry(const Trees& trees, Port port, const Entry& entry);
 
-  const Settings settings_;
+  const Settings settings_;  // as at its start, so that it keeps keys that are later revoked
+  const Settings& newest_settings_;
   Store& store_;
   Links& below_;
   const ResetLink reset_link_;
