@@ -56,3 +56,15 @@ The two builds also differ by a few unrelated commits, so small differences mean
 
 Judging entries is 78 million of that. Of the last row's rise, 362 million are the idle service that certifies changes.
 The bytes on the wire are 1.607 times the payload in both, and the simulated p50 and p99 are 5.7 and 6.3 ms in both.
+
+## A controller that slept through a change
+
+An independent test paused a controller, made one of its topics state, and published on it after `config push` had returned. On waking, the controller sealed the message under its old version and acknowledged it. No node kept the value.
+
+| option | verdict |
+|---|---|
+| Answer *unknown* when the version changes under a publish | Rejected by reasoning: a retry with the same id is then acknowledged, and the value is lost all the same. |
+| Admit only while a quorum confirms the version | Rejected by reasoning: orders must go on without a quorum. |
+| Admit while a quorum, or a majority of the neighbours, confirmed it within 2.5 s, and have `config push` outwait that for a silent controller | Chosen. The pings and the `Adopted` frames already carry what it needs. |
+
+A controller that is cut off together with four neighbours still admits under the old version, so `config push` names it.

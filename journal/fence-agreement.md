@@ -28,7 +28,15 @@ A node that has delivered past the fence is `forked`, and must be replaced. So a
 So the neighbours stop voting after 1.5 s, and the fence includes every entry that has three votes in the sentinels' tallies. Nothing beyond it can get four.
 Nothing settles in between, which makes the promise about settled entries independent of all timing.
 
-**What is left.** A neighbour that adopts the revocation over 0.7 s late counts as a fault. Votes that did not fit the sentinels' lanes are not seen. Either could fork nodes, which is why the successor still leaves out 100,000 seqs.
+**Our third trusted the neighbours to stop in time.** An independent test paused four of them on 27 daemons, with three publishes under way, and woke them 1.7 to 2.5 s after the revocation.
+They voted between the reports and the fence. In four runs of five, 20 to 26 of the other 26 nodes forked, with no attacker.
+
+Stopping deliveries does help, once the fence counts waiting votes and the reports come later than the stop. So each node now stops deciding at 1.7 s, or after 0.3 s without a backlog.
+It stops relaying 0.25 s later, or the late neighbours would get their own votes back. It still goes as far as three sentinels have logged, so that the reports converge.
+Woken at nine times from 1.0 to 2.5 s, the four then forked nobody. The two stops were not measured apart.
+
+**What is left.** A whole plane has four trees of its own. With all eight other nodes of the controller's plane paused for 1.9 s or more, those eight forked, and no others. Only delivering nothing before it has settled could prevent that.
+And votes that did not fit the sentinels' lanes are not seen. Either could fork nodes, which is why the successor still leaves out 100,000 seqs.
 
 ## State
 
