@@ -39,6 +39,8 @@ A warning with exit 0 would let an old script roll 4,096 hosts and change nothin
 
 The hosts' manifest file holds a chain, and not only the first version. So one mechanism serves an edit before the first start, a renumbering, and the forced install after a split vote.
 That file is trusted without votes. Therefore `init` puts no merely signed change into it until `--after` or `--base` says that it was in force.
+At first the file also overrode a node's certified versions. An independent test then installed a change from a backup of the folder: the revoked controller published again, and `check` found all nodes well.
+The tool is offline and cannot know, so the daemon now refuses such a file.
 
 ## The migration
 

@@ -36,7 +36,10 @@ Result<NodesHistory> read_files(const std::string& config_file) {
   TRY(config);
   const auto disk = open_directory(config->data_dir, Access::kReadOnly);
   TRY(disk);
-  const reconfig::ManifestStore store(*config->installed, **disk);
+  const ManifestHistory agreed = reconfig::uncontradicted_part(*config->installed, **disk);
+  if (agreed.version() < config->installed->version())
+    warn("the manifest file contradicts the data folder, whose versions these are");
+  const reconfig::ManifestStore store(agreed, **disk);
   return NodesHistory{store.history(), reconfig::saved_history_text(store)};
 }
 

@@ -8,6 +8,7 @@
 #include "config/options.h"
 #include "daemon/memory_bounds.h"
 #include "daemon/process.h"
+#include "reconfig/saved_history.h"
 #include "wire/client_frames.h"
 
 namespace toruscast {
@@ -19,6 +20,15 @@ constexpr Duration kShortestSuspension = 100ms;
 }  // namespace
 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
+  if (const ManifestVersion agreed =
+          reconfig::uncontradicted_part(*config.installed, disk).version();
+      agreed < config.installed->version()) {
+    return fail(
+        "the manifest file would replace version {}, which has been in force, with another. It was "
+        "made in a site folder that did not know of that version; see \"If a daemon refuses the "
+        "file\" in signing.md",
+        agreed + 1);
+  }
   reconfig::ManifestStore manifests(*config.installed, disk);
   Result<HostKeys> keys = HostKeys::load(config);
   TRY(keys);

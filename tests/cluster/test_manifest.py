@@ -185,6 +185,27 @@ class Returning(ManifestTest):
         self.assertEqual(manifest_version(self.controller), 2)
         self.assertFalse(self.show(self.controller)["confirmed"])
 
+    def test_a_forced_install_from_a_backup_of_the_sites_folder_undoes_no_revocation(self):
+        node, saved = self.nodes[13], self.dir / "saved"
+        backup = shutil.copytree(self.site, self.dir / "backup", ignore=shutil.ignore_patterns("hosts"))
+        push(self.controller, sign(self, options=("--revoke", 26)))
+        wait_until(lambda: manifest_version(node) == 3, "it has the fence")
+        stop(self.nodes)
+        inventory = edit_inventory(backup, adding("one"))
+        succeed("toruscast", "init", inventory, "--stopped")
+        give_manifest(node, (backup / "manifests/installed").read_text())
+        self.assert_fails(run("toruscastd", "--config", node.config), "would replace version 2")
+
+        succeed("toruscast", "config", "show", "--config", node.config, "--save", saved)
+        (backup / "manifests/installed").unlink()
+        shutil.copy(saved, backup / "manifests/installed")
+        succeed("toruscast", "init", inventory, "--stopped", "--base", saved)
+        give_manifest(node, (backup / "manifests/installed").read_text())
+        node.start()
+        kept, revoked = self.show(node)["controllers"]
+        self.assertEqual((manifest_version(node), revoked["state"]), (4, "revoked"))
+        self.assertIn("one", kept["topics"])
+
     def test_a_node_that_missed_a_forced_install_says_so_until_it_gets_the_file(self):
         missed = self.nodes[13]
         first = (missed.folder / "manifest").read_text()
