@@ -78,7 +78,9 @@ const HeldKeys::Key* Reconciler::find_held(const Digest& slot, Source source) co
   if (found == held_.by_slot().end()) return nullptr;
   const HeldKeys::Key& held = found->second;
   if (held.source == source) return &held;
-  if (!plan_.owner(topic_) || !plan_.knows(held.source)) return nullptr;
+  if (!plan_.owner(topic_)) return nullptr;
+  // A renumbering has dropped that source.
+  if (!plan_.knows(held.source) || !plan_.stream(held.source).is_configured) return &held;
   const TopicRole& its = plan_.role(plan_.stream(held.source), topic_);
   return its.kind == TopicRole::kState && its.kept_from == held.value.kept_from ? &held : nullptr;
 }

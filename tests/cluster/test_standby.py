@@ -149,7 +149,7 @@ class Commands(StandbyTest):
         self.assertEqual(self.read(), {"key": large})
 
 
-class Apply(StandbyTest):
+class WithApply:
     def start_apply(self):
         self.folder = self.dir / "applied"
         self.folder.mkdir(exist_ok=True)
@@ -164,6 +164,8 @@ class Apply(StandbyTest):
                 return None
         wait_until(lambda: applied() == wanted, f"the program has {wanted}")
 
+
+class Apply(WithApply, StandbyTest):
     def test_it_follows_the_owner_and_hears_of_every_deletion(self):
         apply = self.start_apply()
         for key in "abcd":
@@ -231,20 +233,43 @@ class Apply(StandbyTest):
         self.assertEqual(self.read(), {"key": b"three"})
 
 
-class DroppedOwner(RenumberingTest):
-    def test_the_owner_before_it_does_not_come_back_unasked(self):
-        first, second = self.at(0, 26)
+class DroppedOwner(WithApply, RenumberingTest):
+    def setUp(self):
+        super().setUp()
+        self.reader = self.nodes[22]
         change_manifest(self, controller_setting("cn0", topics=["launch", TOPIC], state_topics=[TOPIC]),
                         controller_setting("cn26", standby_topics=[TOPIC]))
-        first.publish(b"old", topic=TOPIC)
-        second.command("take-over", TOPIC)
-        second.publish(b"new", topic=TOPIC)
-        change_manifest(self, without_controller("cn26"))
+        self.nodes[0].publish(b"old", topic=TOPIC)
+        self.nodes[26].command("take-over", TOPIC)
+        self.nodes[26].publish(b"new", topic=TOPIC)
+
+    def renumber_without_it(self):
         self.end_epoch(sources=[0])
         stop(self.nodes, signal.SIGTERM)
-        self.renumber(list(range(27)))
+        inventory = edit_inventory(self.inventory.parent, self.renumbering(list(range(27))))
+        succeed("toruscast", "init", inventory, "--stopped", "--after", 3)
+        for node in self.nodes:
+            self.push(node)
         start(self.nodes)
-        first.wait_ready()
+        self.nodes[0].wait_ready()
+
+    def test_the_next_owner_goes_on_and_answers_for_its_keys(self):
+        apply = self.start_apply()
+        self.wait_applied(k="new")
+        apply.terminate()
+        apply.wait()
+        self.nodes[26].command("delete", TOPIC, "k")
+        self.nodes[0].command("take-over", TOPIC)
+        change_manifest(self, without_controller("cn26"))
+        self.nodes[0].publish(b"1", topic=TOPIC, key="other")
+        self.renumber_without_it()
+        self.start_apply()
+        self.wait_applied(other="1")
+
+    def test_the_owner_before_it_does_not_come_back_unasked(self):
+        first = self.nodes[0]
+        change_manifest(self, without_controller("cn26"))
+        self.renumber_without_it()
         self.assert_fails(first.try_command("get", TOPIC, "k"), "source 26 was revoked or removed")
         self.assert_fails(first.try_command("take-over", TOPIC), "--accept-risk")
         first.command("take-over", TOPIC, "--accept-risk")

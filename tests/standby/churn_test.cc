@@ -18,7 +18,7 @@ class Churn : public testing::TestWithParam<uint64_t> {
 
   void break_something() {
     const NodeId node = random.one_in(4) ? random.pick(world.nodes()) : world.host(any_member());
-    switch (random.below(8)) {
+    switch (random.below(12)) {
       case 0:
         return world.machine(node).set_paused(true);
       case 1:
@@ -35,6 +35,16 @@ class Churn : public testing::TestWithParam<uint64_t> {
             world.kill(other);
         }
         return;
+      case 5:
+      case 6:
+      case 7:
+      case 8: {
+        const auto pair = random.sample<Source>({world.first, world.second, world.third}, 2);
+        world.ask(pair[0]);
+        world.run_for(random.spread(1ms, 20ms));
+        world.hide_stream(pair[0], pair[1]);
+        return world.hide_stream(pair[1], pair[0]);
+      }
       default:
         // It hears everything late, and so goes on writing after a claim.
         for (const NodeId neighbour : world.neighbours(node)) {
@@ -62,7 +72,7 @@ TEST_P(Churn, NothingThatWasAcknowledgedOrReadIsLost) {
       asked == before_fault ? break_something() : void(world.ask(any_member()));
       wait_a_while();
     }
-    world.repair();
+    world.mend();
     ASSERT_TRUE(world.becomes_ready()) << world.violation();
     ASSERT_TRUE(world.is_in_service()) << world.violation();
   }

@@ -228,6 +228,23 @@ void StandbyWorld::kill(NodeId node) {
   }
 }
 
+void StandbyWorld::hide_stream(Source hidden, Source from) {
+  const auto is_of_it = [hidden](const auto& frame) {
+    if constexpr (requires { frame.source; }) return frame.source == hidden;
+    return false;
+  };
+  controller(from).intercept(
+      {.on_receive = [=](Port, const Frame& frame) { return !std::visit(is_of_it, frame); }});
+  deprived_.insert(host(from));
+}
+
+void StandbyWorld::mend() {
+  repair();
+  for (const NodeId node : std::exchange(deprived_, {})) {
+    for (const Port port : ports()) network().reset(node, port);
+  }
+}
+
 void StandbyWorld::set_cut_off(NodeId node, bool is_cut) {
   for (const Port port : ports()) network().set_cut(node, port, is_cut);
 }

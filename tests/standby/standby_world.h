@@ -46,6 +46,10 @@ class StandbyWorld : public ChangingWorld {
   // The clients of a process die with it.
   void kill(NodeId node);
   void set_cut_off(NodeId node, bool is_cut);
+  // That controller hears the sentinels, and every stream but this one.
+  void hide_stream(Source hidden, Source from);
+  // As repair(), and the neighbours send again what was hidden.
+  void mend();
   static NodeId host(Source source) { return NodeId(source.value); }
 
   const Source first, second, third;
@@ -78,6 +82,7 @@ class StandbyWorld : public ChangingWorld {
   bool has_clients_ = false;
   std::map<Source, std::deque<Admitted>> admitted_;
   std::map<NodeId, Reading> readings_;
+  std::set<NodeId> deprived_;
   std::list<Request> requests_;
 };
 

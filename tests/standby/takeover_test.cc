@@ -36,14 +36,6 @@ class Standby : public testing::Test {
   void force(Source source, const MessageView& message) {
     ASSERT_TRUE(at(source).node().publish(message));
   }
-  void hide_stream(Source hidden, Source from) {
-    const auto is_of_it = [hidden](const auto& frame) {
-      if constexpr (requires { frame.source; }) return frame.source == hidden;
-      return false;
-    };
-    world.controller(from).intercept(
-        {.on_receive = [=](Port, const Frame& frame) { return !std::visit(is_of_it, frame); }});
-  }
   void take_topic_from(Source source) {
     ASSERT_TRUE(world.change(source, [](ControllerPolicy& policy) {
       policy.topics = {"routes"};
@@ -99,7 +91,7 @@ TEST_F(Standby, AnOwnerThatWasPausedAcknowledgesNothingMore) {
 TEST_F(Standby, AnOwnerThatLacksTheClaimNeitherAcknowledgesNorShowsItsWrites) {
   world.start_clients();
   ASSERT_TRUE(world.is_in_service());
-  hide_stream(b, a);
+  world.hide_stream(b, a);
   ASSERT_EQ(world.take_over(b), "");
   const Seq settled = at(a).quorum().settled_seq(a);
   ASSERT_TRUE(world.run_until([&] { return at(a).quorum().settled_seq(a) > settled; }, 5s));
@@ -110,13 +102,12 @@ TEST_F(Standby, AnOwnerThatLacksTheClaimNeitherAcknowledgesNorShowsItsWrites) {
 }
 
 TEST_F(Standby, AStandbyThatLacksAcknowledgedWritesWaitsForThem) {
-  hide_stream(a, b);
+  world.hide_stream(a, b);
   ASSERT_TRUE(world.put(a, "key", "1"));
   ASSERT_TRUE(at(b).standby()->takeover(kShared)->claim(/*accepts_risk=*/false));
   world.run_for(1s);
   EXPECT_FALSE(at(b).owners().owner(kShared));
-  world.repair();
-  for (const Port port : world.ports()) world.network().reset(world.host(b), port);
+  world.mend();
   EXPECT_EQ(read(), (Keys{{"key", "1"}}));
 }
 
@@ -286,7 +277,31 @@ class StandbyWithShortLogs : public Standby {
     options.skip_gaps = true;
     return options;
   }
+  void trim_the_claim() {
+    const Index claim = at(b).owners().owner(kShared)->index;
+    for (int order = 0; order < 100; ++order) {
+      world.publish(b, 50'000);
+      world.run_for(50ms);
+    }
+    ASSERT_FALSE(at(c).log().read(b, claim));
+  }
 };
+
+TEST_F(StandbyWithShortLogs, AnOwnerThatHasSkippedTheClaimWaitsForTheTable) {
+  world.start_clients();
+  ASSERT_TRUE(world.is_in_service());
+  world.kill(world.host(a));
+  ASSERT_EQ(world.take_over(b), "");
+  trim_the_claim();
+  world.controller(a).intercept({.on_receive = [](Port, const Frame& frame) {
+    return !std::holds_alternative<RowsSent>(frame);
+  }});
+  world.controller(a).start();
+  ASSERT_TRUE(
+      world.run_until([&] { return world.controller(a).status().state == State::kReady; }, 30s));
+  world.run_for(1s);
+  EXPECT_FALSE(at(a).owners().ownership(kShared));
+}
 
 TEST_F(StandbyWithShortLogs, ATakeoverOutlivesRetentionAndTheReimageOfEveryNode) {
   world.start_clients();
@@ -294,12 +309,7 @@ TEST_F(StandbyWithShortLogs, ATakeoverOutlivesRetentionAndTheReimageOfEveryNode)
   ASSERT_EQ(world.take_over(b), "");
   ASSERT_TRUE(world.is_in_service());
   world.is_writing = false;
-  const Index claim = at(b).owners().owner(kShared)->index;
-  for (int order = 0; order < 100; ++order) {
-    world.publish(b, 50'000);
-    world.run_for(50ms);
-  }
-  ASSERT_FALSE(at(a).log().read(b, claim));
+  trim_the_claim();
   for (const NodeId node : world.nodes()) {
     world.kill(node);
     world.machine(node).wipe_disk();
