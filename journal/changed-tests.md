@@ -134,3 +134,37 @@ A model that had written none of these changes read the tests that changed betwe
 - **Gone with their code.** The tests of hearsay, of `CommitPacer`, of the pacer's loops on CPU and queues, and one planted bug.
 - **Different by design.** 65,537 bytes are no longer refused. `--good-state-until` takes a receipt. One dead node no longer makes any node check a signature.
 - **Stricter.** The expected failures of an entry that is signed again, of cornered neighbours and of very slow links must now pass.
+
+## With the manifest, one fetcher and phased turns
+
+A model that had written none of these changes read the tests that were changed or deleted after 303ebc1, and the changes to the simulator's and the lab's checks.
+
+**Lost, and restored.** Each passes on the new code.
+
+| what had lost its test | now |
+|---|---|
+| 26 of 27 nodes go back together, while the one that knows better is off | `Lacking.test_nodes_that_lose_the_version_together…` takes version 2 from their disks and leaves their logs. Three of them are asked, and none denies the new controller's key. |
+| A revocation that is interrupted while it writes the hosts' files | `Command.test_the_next_run_finishes_an_install…`, for a repeat and for a plain `init`. |
+| `--move` with no fence, or below an earlier fence | `Command.test_a_fence_is_moved_only_if…` |
+| `--move` must not carry a receipt for good state to another fence | It is back in `test_the_good_seq_needs_the_word…`. |
+
+**Looser, and not restored.**
+
+- No test in ctest has real daemons raise the alarm for an entry under a replaced signing key, since an honest daemon can no longer be made to use one. `Validator` holds the rule, and the independent suite `macs` plays an unlisted key.
+- No test restores a whole host to the middle of a key's replacement. That is now one step, and `test_rotation` shows only that the log's tag changes with it.
+- A storm leaves out its compromised controller while two drafts are deadlocked, and asks that deadlock to end no further. It allows rival drafts four times the usual bound, and a live revocation three times.
+- The lab's check of logs excuses everything before a gap that the node has reported, and not just the gap. It does so only in scenarios that both trim and skip.
+- The pacer's tests allow a turn of 1.25 ms where it was 1, and on a machine that is short of cores 20 ms where it was 3. Messages may then be gathered for 24.5 ms or more, where 3 was the most. These are about speed.
+
+**Different by design.**
+
+- Tests of old configs have become tests of old disks and of nodes that cannot save a version. Such a node refuses every `get`, also with `--source`, which is stricter.
+- A stalled stream without the topic no longer stops the denial of a key. A lower `max_state_keys` no longer stops a start. A retired topic's keys are dropped, where a test required them to stay.
+- A config can misplace only the addresses that its node dials, so the tests of miswiring expect only those ports to be refused. A wrong receipt is refused by `init`, and no longer by the daemon.
+- A controller with the wrong signing key starts and seals nothing. A line of JSON may have at most 64 KiB again, and the fuzzer of the parser for longer ones went with it.
+- The tests of `key add`, `switch`, `revoke`, `finish` and `fence`, of `init --forget` and of unkept topics went with their code. So did the one of `init` naming a removed setting in a host's config.
+
+**As strict.** The storm's new wait for an empty entry, for seed 171, is itself held to the usual bound, and only makes true what the ledger then assumes. The rest are changes of set-up, of wording, and of figures that follow the new index.
+
+**The rule for [holes that sentinels have trimmed](bug-unsettled-hole-beside-a-dead-node.md)** was checked by reading only. A leap does not raise a log's floor, so a sentinel that merely lacks an entry does not call it trimmed. Two liars still need one honest sentinel whose floor has passed it, and three refusals are still needed.
+That sentinel need never have held the entry, since trimming what follows a hole passes the hole too. We found no way to lose an entry by that within the budget.
