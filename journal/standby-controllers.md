@@ -24,7 +24,27 @@ It first notes that they are worthless, and which term has begun, so that a thir
 
 ## What it takes
 
-RESULTS
+`bench/take-over` publishes 10 MB of random values, kills the owner, times the takeover and compares a bystander's answer.
+In these runs all daemons shared two cores of a busy machine, with their logs on tmpfs. So the figures are bounded by those cores, and vary with the machine's other load.
+
+| nodes | keys | to publish them, s | to take them over, s |
+|---|---|---|---|
+| 9 | 2,500 | 0.90, 0.74, 1.04 | 0.84, 0.64, 0.63 |
+| 48 | 2,500 | 8.67, 4.37, 5.98 | 1.91, 2.57, 3.55 |
+| 48 | 2,500, an earlier build | not timed | 6.42, 5.18, 6.63 |
+| 48 | one large value, through Python | 2.50, 1.19, 1.13 | 1.47, 1.18, 1.37 |
+| 48 | the same by the command, an earlier build | not timed | 2.19, 1.77, 1.76 |
+
+A takeover thus costs about what it does to publish the values once, which is the floor for any design that copies. A large value could go below that, since every node already has its bytes. That was not built.
+
+A standby adds no round to a publish. On nine nodes a lone one took a median of 12.9 ms with a standby, and 13.4 ms without.
+Pipelined, the two topics in turn took 38,400, 31,300 and 25,100 a second without, and 35,800, 27,900 and 21,900 with. Each run was slower than the one before, so that shows only that the cost is at most 13%.
+
+## Whether the audit bites
+
+The scripted tests catch all twelve planted bugs. The random runs at first missed an acknowledgement that ignores the other streams: their slow links delayed a claim and the statements alike.
+They now also hide one controller's stream from another, and the third seed finds a lost write. The first finds a takeover that keeps its old keys.
+Their 16 seeds do not find a copy that does not wait for its claim, which only a scripted test does.
 
 ## Wrong guesses
 
@@ -39,7 +59,7 @@ RESULTS
 
 ## What an independent check found
 
-The audit had passed 150 seeds by then.
+The audit had passed over 130 seeds by then.
 
 - **A deleted key came back** when a topic with one key was taken back. The copy asked the table for `SIZE_MAX` rows, which a cast made -1, and that happened to work on larger tables.
 - **A condition on a seq of the old owner was met by another value** that had the same seq on the new one. The documents had told clients to check the source. Now a seq that may be another owner's is refused, and a condition can name its source.
