@@ -11,7 +11,7 @@ import time
 import unittest
 
 from faults import begin_again, configure, copy_folder, flip_a_bit_in, start, stop, stream, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, known_issue, message_line, succeed, wait_until
 from manifests import (change_manifest, controller_setting, give_manifest, manifest_version, push, refound, sign,
                        without_controller)
 
@@ -963,6 +963,13 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:3 last" in self.handed(), "it has the last order")
 
     def test_a_gap_long_after_a_retirement_stops_nothing(self):
+        self.pass_a_gap_long_after_a_retirement(restart=False)
+
+    @known_issue("--accept-gaps")
+    def test_a_gap_long_after_a_retirement_stops_nothing_after_a_restart(self):
+        self.pass_a_gap_long_after_a_retirement(restart=True)
+
+    def pass_a_gap_long_after_a_retirement(self, restart):
         self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
@@ -975,6 +982,8 @@ class Apply(ClusterTest):
         for _ in range(40):
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
         self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
+        if restart:
+            self.restart_node()
         self.nodes[4].publish(b":", key="next")
         done = self.apply("--count", "1")
         self.assertEqual((done.returncode, self.handed()), (0, ["0:1 done", "4:1 next"]), done)
