@@ -22,7 +22,7 @@ class Issuer {
   bool set_ballot(const Ballot& ballot);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
   void hurry(Source source, Index index) {
-    awaited_[source] = index;
+    awaited_[source] = std::max(awaited_[source], index);
     ++awaited_entries_;
   }
   // The next step states what the disk has gained, if anything, without waiting for the heartbeat.

@@ -49,7 +49,8 @@ void QuorumService::add_streams() {
     std::optional<Stream>& stream = streams_[controller.source];
     if (stream) continue;
     stream = {StreamTracker(controller.source, remotes_.size()),
-              planes_through(settings_, controller.node), controller.first_version};
+              planes_through(settings_, controller.node), controller.first_version,
+              store_.next(controller.source)};
     for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
       if (stream->tracker.hear(sentinel, position_of(sentinel, *stream), Time::min(), false))
         to_update_.insert(controller.source);
@@ -113,6 +114,13 @@ void QuorumService::note_logged(const Entry& entry) {
     to_update_.insert(entry.source());
     has_work_ = true;
   }
+  // This node has leapt or skipped, so the others have trimmed the entry that its statement names
+  // and cannot count that statement. It therefore speaks at once until it has drawn level.
+  if (issuer_ && entry.index() > stream.next) {
+    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())));
+    has_work_ = true;
+  }
+  stream.next = std::max(stream.next, entry.index() + 1);
   if (!entry.is_awaited() || entry.index() <= stream.awaited) return;
   stream.awaited = entry.index();
   waits_.try_emplace(entry.source(), Wait{entry.index()});

@@ -128,6 +128,7 @@ class QuorumService final : public Service, public Quorum {
     StreamTracker tracker;
     std::vector<SentinelSet> planes;  // those in each plane through its controller
     ManifestVersion first_version;
+    Index next;                            // of this node's log
     Index awaited;                         // the last entry that somebody waits for
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
