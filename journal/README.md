@@ -6,6 +6,7 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being right**
 
+- [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
 - [independent-check-runs.md](independent-check-runs.md): The independent check: past runs
 - [fence-agreement.md](fence-agreement.md): Who chooses the fence when nothing restarts
@@ -154,6 +155,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Fixed**
 
+- [bug-statements-name-trimmed-entries.md](bug-statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
 - [bug-unsettled-hole-beside-a-dead-node.md](bug-unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [bug-word-outlasts-the-disk.md](bug-word-outlasts-the-disk.md): A sentinel's word outlasted its disk
 - [bug-slewed-clock-stops-settling.md](bug-slewed-clock-stops-settling.md): A slewed clock stopped settling
