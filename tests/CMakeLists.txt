@@ -12,6 +12,17 @@ function(toruscast_unit_tests folder)
   set_tests_properties(${folder} PROPERTIES LABELS unit)
 endfunction()
 
+# For a program that takes minutes under the sanitizers. The test with the folder's name is the first.
+function(toruscast_shards folder count)
+  set_tests_properties(${folder} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=0")
+  math(EXPR last "${count} - 1")
+  foreach(shard RANGE 1 ${last})
+    add_test(NAME ${folder}_shard_${shard} COMMAND ${folder}_test)
+    set_tests_properties(${folder}_shard_${shard} PROPERTIES LABELS unit
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
 toruscast_unit_tests(torus toruscast_torus toruscast_wire)
 toruscast_unit_tests(wire toruscast_wire)
 toruscast_unit_tests(broadcast toruscast_broadcast)
@@ -20,13 +31,7 @@ toruscast_unit_tests(log toruscast_lab_disk toruscast_consensus)
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
-# Under the sanitizers this program takes minutes, so it runs as 24 shards. `sim` is the first.
-set_tests_properties(sim PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=0")
-foreach(shard RANGE 1 23)
-  add_test(NAME sim_shard_${shard} COMMAND sim_test)
-  set_tests_properties(sim_shard_${shard} PROPERTIES LABELS unit
-                       ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=${shard}")
-endforeach()
+toruscast_shards(sim 24)
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
@@ -72,6 +77,9 @@ foreach(folder ${folders})
     endif()
     toruscast_unit_tests(${folder} ${libraries})
   endif()
+endforeach()
+foreach(folder adoption keys standby)
+  toruscast_shards(${folder} 6)
 endforeach()
 
 add_test(NAME alerts_lint COMMAND promtool check rules --lint-fatal ${PROJECT_SOURCE_DIR}/packaging/prometheus/alerts.yml)
