@@ -62,6 +62,8 @@ struct Context {
   // How long each neighbour has lately taken to answer a pull, for any source.
   std::array<Duration, kMaxLinks> pull_times{};  // by port
   Time pulling_until;                            // for any source
+  // Positive if the sources on which it is behind have lately had a quarter of the decided bytes.
+  int64_t pulled_surplus_bytes = 0;
   // The source that the others wait for: see LagBalancer.
   struct FurthestBehind {
     Source source;

@@ -29,6 +29,8 @@ constexpr Duration kLongestWaitForShards = 35ms;
 // A source storms if it fills the widest lane in this time. With six links that is 32 MB/s, which
 // is the peak load of a whole site.
 constexpr Duration kStormLaneTime = 128ms;
+// As one lane counts them, this is about eight of the largest entries.
+constexpr int64_t kMostSurplusBytes = 128 * KiB;
 // Bounds the walk along the chain that each pulled entry costs.
 constexpr uint64_t kMostEntriesPerCheck = 64;
 
@@ -71,6 +73,8 @@ TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   if (is_behind() || gets_entries_whole) return {};
   // A storm would soon use up the node's cores or links, so it does not wait for that.
   if (context_.now < storm_until_) return context_.coder.data_trees();
+  // Where pulled sources fill the links, they give way, so the others can afford their parity.
+  if (context_.pulled_surplus_bytes > 0 && context_.is_congested()) return TreeSet().set();
   // planted: a-current-node-declines-parity
   return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
 }
@@ -161,6 +165,11 @@ void Puller::advance() {
   for (; kept != requests_.end() && kept->id.index < next; ++kept) release(*kept);
   requests_.erase(requests_.begin(), kept);
   if (trails_by(kFarBehindEntries) || context_.settings.prefer_pull) fall_behind();
+  const auto bytes = static_cast<int64_t>(own_.decided_bytes() - counted_bytes_);
+  counted_bytes_ = own_.decided_bytes();
+  int64_t& surplus = context_.pulled_surplus_bytes;
+  surplus = std::clamp(surplus + (is_behind() ? 3 * bytes : -bytes), -kMostSurplusBytes,
+                       kMostSurplusBytes);
   if (own_.decided_bytes() < lane_began_.decided_bytes + kMaxLaneBytes) return;
   if (context_.now < lane_began_.at + kStormLaneTime)
     storm_until_ = context_.now + 2 * kStormLaneTime;

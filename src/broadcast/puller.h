@@ -92,6 +92,7 @@ class Puller {
   Time behind_until_;
   Time pulling_until_;
   Time storm_until_;
+  uint64_t counted_bytes_ = 0;  // of those decided, towards Context::pulled_surplus_bytes
   // The start of the lane's worth of decided bytes that is being timed.
   struct {
     uint64_t decided_bytes = 0;
