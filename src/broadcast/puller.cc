@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "broadcast/claims.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -74,7 +75,7 @@ TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   // A storm would soon use up the node's cores or links, so it does not wait for that.
   if (context_.now < storm_until_) return context_.coder.data_trees();
   // Where pulled sources fill the links, they give way, so the others can afford their parity.
-  if (context_.pulled_surplus_bytes > 0 && context_.is_congested()) return TreeSet().set();
+  if (!TRIAL(FOUR, 0) && context_.pulled_surplus_bytes > 0 && context_.is_congested()) return TreeSet().set();
   // planted: a-current-node-declines-parity
   return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
 }
@@ -114,7 +115,7 @@ void Puller::note_answer(Port port, const Request& request) {
   usual += (took - usual) / (took > usual ? 2 : 8);
 
   size_t& limit = suppliers_[port.value].limit_bytes;
-  if (took < kSupplierQueueing + context_.links.credit(port).last_round_trip()) {
+  if (took < 1ms * TRIAL(SQ, 8) + context_.links.credit(port).last_round_trip()) {
     limit = std::min(limit + request.asked_bytes, own_.tally().lane_bytes());
   } else {
     limit -= std::min<size_t>(limit, request.asked_bytes / 2);
@@ -246,7 +247,7 @@ Time Puller::step() {
     return std::min(wake, pull_at);
   }
   // Beside a broken tree, the pulls and the healed shards would bring much of a storm twice.
-  if (now < storm_until_ && !is_behind()) fall_behind();
+  if (!TRIAL(MIX, 0) && now < storm_until_ && !is_behind()) fall_behind();
   // What was learnt in an earlier spell of pulling says nothing of the neighbours now.
   if (now >= pulling_until_ && requests_.empty()) suppliers_ = {};
   if (now >= context_.pulling_until) context_.pull_times = {};
@@ -283,6 +284,7 @@ Time Puller::request_entries() {
     Request& request = requests_[place++];
     if (request.entry) continue;
     if (!request.supplier && is_sharing_a_queue() && pending >= kPullsInAQueue) break;
+    if (!request.supplier && TRIAL(PEND, 0) && context_.is_congested() && pending >= size_t(TRIAL(PEND, 0))) break;
     ++pending;
     wake = std::min(wake, pursue(request));
     if (!request.supplier) break;  // then nobody can supply a later one either

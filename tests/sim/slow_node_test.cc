@@ -134,6 +134,7 @@ TEST_F(SlowBlock, HarmsNobodyAndUsesMostOfItsLinks) {
   };
   const uint64_t before = bytes_in_block();
   EXPECT_LE(others_worst_lag_ms(6s), 2 * kGap / 1ms);
+  printf("block %.3f\n", (bytes_in_block() - before) / (6.0 * kSlowBytesPerS * kBlock.size()));
   EXPECT_GT(bytes_in_block() - before, 0.75 * 6 * kSlowBytesPerS * kBlock.size());
 }
 
