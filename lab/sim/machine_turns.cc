@@ -85,7 +85,7 @@ void Machine::step() {
   const Time now = clock_.now();
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (!process.is_interrupted) {
-    const bool has_relayed = process.assembly->begin_turn(now);
+    const bool has_relayed = process.assembly->begin_turn(now, clock_.wall());
     // Where work has no cost a node is seldom busy, so most nodes are made to act as if they were.
     if (!has_relayed && !has_costs() && id().value % 3 != 0) process.node().relay(now);
   }

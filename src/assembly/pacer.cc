@@ -1,50 +1,66 @@
 #include "assembly/pacer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <random>
 #include <utility>
+
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
 
-// Each hop waits half of this on average, so 25 hops take about half of the 25 ms that they may.
-constexpr Duration kUsualInterval = 1ms;
-// The interval is at least this multiple of how long the node has lately had to wait for a core.
-// A machine with cores to spare wakes up to 150 microseconds late, which must not count.
-constexpr int kLatenessFactor = 6;
 constexpr int kLatenessSmoothing = 64;
-constexpr Duration kLongestInterval = 3ms;
-// A stretch must have room for all that a storm brings in this time.
-constexpr Duration kLongestSealSpacing = 3ms;
-// A lone entry takes about six turns, so this lets a few of them pass without a rest.
 constexpr Duration kMostSavings = 32ms;
-// A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
+
+Duration usual() { return 1us * TRIAL(P, 1500); }
+
+double phase_of(const Shape& shape, NodeId node) {
+  if (TRIAL(RAND, 0)) return std::random_device()() / 0x1p32;
+  double phase = 0;
+  for (size_t axis = 0; axis < shape.axes(); ++axis)
+    phase += 1.0 * shape.coordinates(node)[axis] * (shape.side(axis) / 2) / shape.side(axis);
+  return phase - std::floor(phase);
+}
 
 }  // namespace
 
+Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval)
+    : fixed_interval_(fixed_interval), diameter_(shape.diameter()), phase_(phase_of(shape, self)) {}
+
 Duration Pacer::interval() const {
-  return fixed_interval_.value_or(
-      std::clamp(kLatenessFactor * typical_lateness_, kUsualInterval, kLongestInterval));
+  if (fixed_interval_) return *fixed_interval_;
+  Duration interval = usual();
+  while (interval < TRIAL(LF, 6) * typical_lateness_ && 2 * interval <= 1us * TRIAL(MAX, 0)) interval *= 2;
+  return interval;
 }
 
-void Pacer::begin_turn(Time now, uint64_t frames) {
+void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   interruptions_ = 0;
-  if (std::exchange(frames_, frames) == frames) return;
-  next_ = std::clamp(next_, now - kMostSavings, now) + interval();
-  is_busy_ = next_ > now - kMostSavings / 2;
+  const Duration each = interval();
+  if (each == 0s) return;
+  const bool has_frames = std::exchange(frames_, frames) != frames;
+  entries_paid_until_ = std::min(std::max(entries_paid_until_, now - kMostSavings) +
+                                     std::exchange(entries_, 0) * TRIAL(TPE, 4) * each, now + kMostSavings);
+  is_busy_ = entries_paid_until_ > now;
+  is_ticking_ = is_busy_ && !TRIAL(HYB, 0);
+  if (has_frames) turns_paid_until_ = std::clamp(turns_paid_until_, now - kMostSavings, now) + each;
+  if (is_ticking_ || (has_frames && (is_busy_ || turns_paid_until_ > now)))
+    next_ = now + each - (wall_time.time_since_epoch() - duration_cast<Duration>(phase_ * each)) % each;
 }
 
 Duration Pacer::seal_spacing() const {
-  return std::min(is_busy_ ? 2 * interval() : interval() / 2, kLongestSealSpacing);
+  if (TRIAL(SEAL, 0)) return 1us * TRIAL(SEAL, 0);
+  return is_busy_ ? 2 * interval() : interval() / 3;
 }
 
-bool Pacer::allow_interruption() { return interruptions_++ < kMostInterruptions; }
+bool Pacer::is_deaf() const { return is_busy_ && TRIAL(DEAF, 0); }
 
-// Time that was lost is no saving, or a late turn would be followed by an early one.
+bool Pacer::allow_interruption() { return !is_deaf() && interruptions_++ < kMostInterruptions; }
+
 void Pacer::note_lateness(Duration lateness) {
-  next_ += lateness;
-  typical_lateness_ +=
-      (std::min(lateness, kLongestInterval) - typical_lateness_) / kLatenessSmoothing;
+  typical_lateness_ += (std::min(lateness, 2 * interval()) - typical_lateness_) / kLatenessSmoothing;
 }
 
 }  // namespace toruscast

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -77,7 +78,7 @@ void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
   const Duration queueing = waiting - step_gaps;
   last_queueing_ = queueing;
   const bool is_loaded = sent_ - acknowledged_ + freed >= kLoadedBytes;
-  smooth(waiting_, is_loaded ? waiting : 0s);
+  smooth(waiting_, is_loaded && !TRIAL(NOW, 0) ? waiting : 0s);
   smooth(queueing_, is_loaded ? queueing : 0s);
   const double gain = std::clamp(1.0 * (kTargetQueueing - queueing) /
                                      (queueing < kTargetQueueing ? kTargetQueueing : round_trip),

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wire/codec.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -76,6 +77,11 @@ void LinkScheduler::wake(Flow& flow) {
 }
 
 void LinkScheduler::collect_credit(Time now) {
+  if (TRIAL(FOUR, 0)) congested_until_ = now + 1s;
+  if (now > last_step_ && TRIAL(GAP, 1)) {
+    const Duration gap = now - std::exchange(last_step_, now);
+    step_gap_ = std::min(std::max({gap, step_gap_ / 2, std::min<Duration>(step_gap_, 12ms) - gap / 4}), kLongestStepGap);
+  }
   if (now > last_step_)
     step_gap_ = std::clamp(now - std::exchange(last_step_, now), step_gap_ / 2, kLongestStepGap);
   for (Port port; port.value < ports_; ++port) {
@@ -94,7 +100,7 @@ void LinkScheduler::note_full(Port port, Time now) {
   link.full_until = now + std::max(kFullFor, 2 * link.credit.last_round_trip());
   const auto is_full = [now](const Link& each) { return now < each.full_until; };
   // planted: two-liars-claim-a-backlog
-  if (size_t(std::ranges::count_if(state_, is_full)) > fault_budget_) {
+  if (size_t(std::ranges::count_if(state_, is_full)) > fault_budget_ && !TRIAL(SIX, 0)) {
     congested_until_ = now + kCongestedFor;
   }
 }

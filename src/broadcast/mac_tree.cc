@@ -1,6 +1,8 @@
 #include "broadcast/mac_tree.h"
+#include "base/trial.h"
 
 namespace toruscast {
+bool trial_busy;
 namespace {
 
 // A neighbour that keeps up moves its window at least once in this many entries.
@@ -57,6 +59,7 @@ void MacTree::receive(Port port, const SealMacs& frame, Index next) {
 }
 
 void MacTree::send(Index index, ByteSpan macs) {
+  if (TRIAL(NOMAC, 0) && !trial_busy) return;
   pass_on({source_, index, macs, 0});
   Bytes reordered(macs.size());
   uint8_t* out = reordered.data();

@@ -5,6 +5,7 @@
 
 #include "broadcast/claims.h"
 #include "broadcast/context.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -86,7 +87,7 @@ void RoundTrips::step() {
     sum_up();
   }
   const Duration spacing = std::clamp(kRoundTripsPerPing * round_trip(), kPingEvery, kProbeEvery);
-  const bool is_due = entries_ >= kEntriesPerPing && now >= last_pings_ + spacing;
+  const bool is_due = entries_ >= size_t(TRIAL(PING, kEntriesPerPing)) && now >= last_pings_ + spacing;
   if (is_due) {
     entries_ = 0;
     falling_ = std::max<int64_t>(2, kFallingTime / (now - std::exchange(last_pings_, now)));

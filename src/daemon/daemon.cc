@@ -16,8 +16,10 @@
 #include "daemon/standby.h"
 #include "daemon/supervisor.h"
 #include "daemon/worker.h"
+#include "base/trial.h"
 
 namespace toruscast {
+extern bool trial_deaf, trial_busy;
 namespace {
 
 using std::chrono::steady_clock;
@@ -87,7 +89,7 @@ class Daemon {
       } else if (phase_ == Phase::kRead) {
         urgent_events_ = rest();
         if (urgent_events_ > 0) continue;
-        loop_.poll(wake_);
+        loop_.poll(pacer_.is_ticking() ? Time::min() : wake_);
         phase_ = Phase::kStep;
       } else if (phase_ == Phase::kStep) {
         wake_ = step(steady_clock::now());
@@ -134,12 +136,14 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     PortSet to_write = PortSet().set();
-    if (core_.assembly().begin_turn(now)) core_.mesh().step(now, std::exchange(to_write, {}));
+    if (core_.assembly().begin_turn(now, std::chrono::system_clock::now())) core_.mesh().step(now, std::exchange(to_write, {}));
     return advance(now, to_write);
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
   Time advance(Time now, PortSet to_write) {
+    trial_deaf = pacer_.is_deaf();
+    trial_busy = pacer_.is_busy();
     clients_.take_publishes(now);
     const Time sealer = sealer_.step(core_.node(), pacer_.seal_spacing(), now);
     const Time protocol = core_.step(now);
@@ -219,6 +223,7 @@ class Daemon {
   Result<> check_files(Time now) {
     if (now < next_check_of_files_) return {};
     next_check_of_files_ = now + kCheckFilesEvery;
+    if (pacer_.is_busy()) spdlog::info("PACE {} {}", pacer_.interval() / 1us, pacer_.lateness() / 1us);
     return core_.log().check_files();
   }
 

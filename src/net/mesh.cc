@@ -10,8 +10,10 @@
 #include "net/pending_connections.h"
 #include "net/socket.h"
 #include "net/topology_validator.h"
+#include "base/trial.h"
 
 namespace toruscast {
+bool trial_deaf;
 namespace {
 
 // Patience is counted in ticks, not read off the clock. A pause of this process, however long, is
@@ -340,7 +342,7 @@ class TlsMesh final : public Mesh {
     const bool was_full = !channel.has_room();
     const Time next = channel.flush(now_);
     connection.was_rung = false;
-    if (std::exchange(connection.has_queued_proposal, false) && channel.is_open()) ring(connection);
+    if (std::exchange(connection.has_queued_proposal, false) && channel.is_open() && !trial_deaf && !TRIAL(NORING, 0)) ring(connection);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }
