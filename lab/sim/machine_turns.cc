@@ -85,7 +85,7 @@ void Machine::step() {
   const Time now = clock_.now();
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (!process.is_interrupted) {
-    const bool has_relayed = process.assembly->begin_turn(now);
+    const bool has_relayed = process.assembly->begin_turn(now, clock_.wall());
     // Where work has no cost a node is seldom busy, so most nodes are made to act as if they were.
     if (!has_relayed && !has_costs() && id().value % 3 != 0) process.node().relay(now);
   }
@@ -119,7 +119,8 @@ Time Machine::begin_seal() {
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();
-  process_->seal_pacer.note_seal(process_->assembly->pacer().seal_spacing(), clock_.now());
+  const Duration spacing = process_->assembly->pacer().seal_spacing(job->drafts().size());
+  process_->seal_pacer.note_seal(spacing, clock_.now());
   process_->seal = std::move(job);
   schedule<&Machine::finish_seal>(clock_.now() +
                                   random_.spread(options_.seal_time / 50, options_.seal_time));

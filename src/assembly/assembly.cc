@@ -29,7 +29,7 @@ Assembly::Assembly(const Settings& settings, Disk& disk, AssemblyOptions options
     : settings_(settings),
       disk_(disk),
       options_(std::move(options)),
-      pacer_(options_.pace),
+      pacer_(settings.shape, settings.self, options_.pace),
       keeper_(std::make_unique<state::Keeper>(disk, options_.max_state_keys)) {
   if (!options_.blob_disk) return;
   large_values_ =
@@ -47,6 +47,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
       if (large_values_) large_values_->note_entry(entry);
       if (quorum_) quorum_->note_logged(entry);
       if (clerk_) clerk_->note_entry(entry);
+      if (node_) pacer_.note_entry();
     };
   }
   options.keep_from = [this](Source source) {
@@ -134,8 +135,8 @@ void Assembly::give_up_retired_holes() {
 }
 
 // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
-bool Assembly::begin_turn(Time now) {
-  pacer_.begin_turn(now, router_->frames_received());
+bool Assembly::begin_turn(Time now, WallTime wall_time) {
+  pacer_.begin_turn(now, wall_time, router_->frames_received());
   if (pacer_.next() <= now) return false;
   node_->relay(now);
   return true;

@@ -42,7 +42,7 @@ class Assembly {
 
   // True if the node is busy, and has already
   // relayed the copies that had come: the links should then be written before the step.
-  bool begin_turn(Time now);
+  bool begin_turn(Time now, WallTime wall_time);
   // Returns when to call it again, if nothing happens before. It may also be called between turns.
   Time step(Time now);
   // Whether the log has met damage since the last step began. Another step should then follow.

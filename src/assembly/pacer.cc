@@ -1,50 +1,82 @@
 #include "assembly/pacer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace toruscast {
 namespace {
 
-// Each hop waits half of this on average, so 25 hops take about half of the 25 ms that they may.
-constexpr Duration kUsualInterval = 1ms;
-// The interval is at least this multiple of how long the node has lately had to wait for a core.
-// A machine with cores to spare wakes up to 150 microseconds late, which must not count.
-constexpr int kLatenessFactor = 6;
+// 25 hops then take 16 of the 25 ms that they may, which leaves room for the commit and the disks.
+constexpr Duration kUsualInterval = 1250us;
+// The interval doubles until it is this multiple of how long the node has lately waited for a core.
+// Doubling keeps the phases in step, also between neighbours whose intervals differ.
+constexpr int kLatenessFactor = 3;
 constexpr int kLatenessSmoothing = 64;
-constexpr Duration kLongestInterval = 3ms;
-// A stretch must have room for all that a storm brings in this time.
-constexpr Duration kLongestSealSpacing = 3ms;
-// A lone entry takes about six turns, so this lets a few of them pass without a rest.
+// 25 hops must still take well under the time after which a node counts as lagging.
+constexpr Duration kLongestInterval = 16 * kUsualInterval;
+// An entry that is passed on at once takes at least this many turns, since its copies come apart.
+constexpr int kTurnsPerEntry = 4;
+// This lets a few entries in a row pass without a rest.
 constexpr Duration kMostSavings = 32ms;
+constexpr Duration kQuietSealSpacing = 500us;
+// A stretch must have room for all that a storm brings in this time.
+constexpr Duration kBusySealSpacing = 2ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
 
+// A step along an axis adds half an interval. On an odd side it adds a little less, so that the
+// ring closes.
+double phase_of(const Shape& shape, NodeId node) {
+  double phase = 0;
+  for (size_t axis = 0; axis < shape.axes(); ++axis) {
+    const uint32_t steps = shape.coordinates(node)[axis] * (shape.side(axis) / 2);
+    phase += 1.0 * steps / shape.side(axis);
+  }
+  return phase - std::floor(phase);
+}
+
 }  // namespace
 
-Duration Pacer::interval() const {
-  return fixed_interval_.value_or(
-      std::clamp(kLatenessFactor * typical_lateness_, kUsualInterval, kLongestInterval));
-}
+Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval)
+    : is_fixed_(fixed_interval.has_value()),
+      diameter_(shape.diameter()),
+      phase_(phase_of(shape, self)),
+      interval_(fixed_interval.value_or(kUsualInterval)) {}
 
-void Pacer::begin_turn(Time now, uint64_t frames) {
+void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   interruptions_ = 0;
+  const Duration for_entries = std::exchange(entries_, 0) * kTurnsPerEntry * interval_;
+  entries_paid_until_ =
+      std::min(std::max(entries_paid_until_, now - kMostSavings) + for_entries, now + kMostSavings);
+  has_many_entries_ = entries_paid_until_ > now;
   if (std::exchange(frames_, frames) == frames) return;
-  next_ = std::clamp(next_, now - kMostSavings, now) + interval();
-  is_busy_ = next_ > now - kMostSavings / 2;
+  turns_paid_until_ = std::clamp(turns_paid_until_, now - kMostSavings, now) + interval_;
+  if (interval_ == 0s || (!has_many_entries_ && turns_paid_until_ <= now)) return;
+  const auto ahead = std::chrono::duration_cast<Duration>((1 - phase_) * interval_);
+  next_ = now + interval_ - (wall_time.time_since_epoch() + ahead) % interval_;
 }
 
-Duration Pacer::seal_spacing() const {
-  return std::min(is_busy_ ? 2 * interval() : interval() / 2, kLongestSealSpacing);
+// Each entry costs every node some work, whatever its size. So where turns are long, a message may
+// wait for others half as long as those turns delay it on its way. Full entries gain nothing by it.
+Duration Pacer::seal_spacing(size_t entries) const {
+  if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
+  const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
+  return kBusySealSpacing + delay / 2 / static_cast<int64_t>(entries);
 }
 
-bool Pacer::allow_interruption() { return interruptions_++ < kMostInterruptions; }
+// An interruption costs about as much as a turn, so a node that is short of cores allows none.
+bool Pacer::allow_interruption() {
+  return (is_fixed_ || interval_ == kUsualInterval) && interruptions_++ < kMostInterruptions;
+}
 
-// Time that was lost is no saving, or a late turn would be followed by an early one.
+// One long stall, such as a pause, counts for too little to change the interval.
 void Pacer::note_lateness(Duration lateness) {
-  next_ += lateness;
-  typical_lateness_ +=
-      (std::min(lateness, kLongestInterval) - typical_lateness_) / kLatenessSmoothing;
+  if (is_fixed_) return;
+  typical_lateness_ += (std::min(lateness, 2 * interval_) - typical_lateness_) / kLatenessSmoothing;
+  interval_ = kUsualInterval;
+  while (interval_ < std::min(kLatenessFactor * typical_lateness_, kLongestInterval))
+    interval_ *= 2;
 }
 
 }  // namespace toruscast

@@ -4,38 +4,54 @@
 #include <optional>
 
 #include "base/time.h"
+#include "torus/shape.h"
 
 namespace toruscast {
 
 // Says when a node may take its next turn. Waking up and writing to six links costs far more than
-// the bytes do, so a busy node takes one turn a millisecond, and frames gather meanwhile. On a
-// machine that is short of cores it takes fewer, since more would only add to the wait for one. A
+// the bytes do, so a busy node takes one turn in each interval, and frames gather meanwhile. A
 // quiet node has turns saved up, and passes an entry on at once.
+//
+// Neighbours take their turns half an interval apart, so a hop takes just that long, with the work
+// and the wire inside it. A node's phase follows from its coordinates and its own wall clock, and
+// no neighbour has a say in it. Where the clocks disagree, a hop takes that half on average, and
+// the work and the wire besides. See journal/phased-turns.md.
 class Pacer {
  public:
-  explicit Pacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
+  Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval);
 
   // `frames` counts all that the links have brought so far. A turn without new ones is free, so
   // local clients never make a node rest.
-  void begin_turn(Time now, uint64_t frames);
+  void begin_turn(Time now, WallTime wall_time, uint64_t frames);
+  // The node has decided an entry.
+  void note_entry() { ++entries_; }
   Time next() const { return next_; }
-  // How long a controller gathers messages for one seal.
-  Duration seal_spacing() const;
+  // How long a controller gathers messages, after a seal of so many entries.
+  Duration seal_spacing(size_t entries) const;
 
   // Whether something urgent may break the rest once more.
   bool allow_interruption();
-  // The rest has ended this much later than it was meant to.
+  // The rest has ended this much later than it was meant to. A node that waits for a core takes
+  // fewer turns, since more would only add to that wait.
   void note_lateness(Duration lateness);
 
  private:
-  Duration interval() const;
-
-  std::optional<Duration> fixed_interval_;
-  uint64_t frames_ = 0;
-  Time next_;  // the further it lies in the past, the more turns are saved up
-  bool is_busy_ = false;
+  const bool is_fixed_;
+  const uint32_t diameter_;
+  const double phase_;  // where in each interval this node's turn lies, from 0 to 1
+  Duration interval_;
   Duration typical_lateness_{};
+  Time next_;
   int interruptions_ = 0;
+
+  // A node is busy if it has used up either of two allowances. The further their times lie in the
+  // past, the more is saved up. Turns alone would not tell, because a node that waits for a core
+  // takes few of them.
+  uint64_t frames_ = 0;
+  int64_t entries_ = 0;  // since the last turn began
+  Time turns_paid_until_;
+  Time entries_paid_until_;
+  bool has_many_entries_ = false;
 };
 
 }  // namespace toruscast

@@ -73,11 +73,9 @@ void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
   const Duration round_trip = last_round_trip_ = std::max<Duration>(now - mark.at, 1us);
   // A link stands idle while a node waits for a core, so that part of the delay calls for a larger
   // window and not a smaller one. Over one round trip the window at most doubles or halves.
-  const Duration waiting = note_round_trip(round_trip, now);
-  const Duration queueing = waiting - step_gaps;
+  const Duration queueing = note_round_trip(round_trip, now) - step_gaps;
   last_queueing_ = queueing;
   const bool is_loaded = sent_ - acknowledged_ + freed >= kLoadedBytes;
-  smooth(waiting_, is_loaded ? waiting : 0s);
   smooth(queueing_, is_loaded ? queueing : 0s);
   const double gain = std::clamp(1.0 * (kTargetQueueing - queueing) /
                                      (queueing < kTargetQueueing ? kTargetQueueing : round_trip),

@@ -21,10 +21,8 @@ class LinkCredit {
  public:
   // An order crosses about ten links on a small torus, and thirty on a large one.
   static constexpr Duration kTargetQueueing = 3ms;
-  // A link is full if its answers wait this long in its queues, or this long with the wait for a
-  // core.
+  // A link is full if its answers wait this long in its queues.
   static constexpr Duration kFullQueueing = 6ms;
-  static constexpr Duration kFullWaiting = 8ms;
   static constexpr Duration kLongQueueing = 16ms;
   // The delay may be that of the answers, in a queue at this node. A smaller window would then
   // leave the link idle.
@@ -37,9 +35,8 @@ class LinkCredit {
   // How long the last few answers have waited in the link's own queues, up to four times the
   // target.
   Duration queueing() const { return queueing_; }
-  // Whether they have waited well over the target, in those queues or for a node that is short of a
-  // core.
-  bool is_full() const { return queueing_ > kFullQueueing || waiting_ > kFullWaiting; }
+  // Whether they have waited well over the target. The two nodes' rests do not count.
+  bool is_full() const { return queueing_ > kFullQueueing; }
   Duration last_round_trip() const { return last_round_trip_; }
   // Whether the last answer waited long in a queue, however little this node sends. A node that
   // only receives too much learns of it in this way.
@@ -91,7 +88,6 @@ class LinkCredit {
   Duration last_round_trip_{};
   Duration last_queueing_{};
   Duration queueing_{};  // smoothed
-  Duration waiting_{};   // the same, with the wait for the two nodes
   std::optional<Duration> least_round_trip_;
   int slow_answers_ = 0;
   Plateau plateau_;

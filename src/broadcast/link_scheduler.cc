@@ -10,6 +10,7 @@ namespace {
 
 // A longer gap is an idle spell or a pause, and says nothing of how busy the node is.
 constexpr Duration kLongestStepGap = 200ms;
+constexpr Duration kLongestRest = 20ms;
 // Links count as full together if they were found so within this time.
 constexpr Duration kFullFor = 250ms;
 // If the node has received less between two answers, their delay is not its own doing.
@@ -76,8 +77,11 @@ void LinkScheduler::wake(Flow& flow) {
 }
 
 void LinkScheduler::collect_credit(Time now) {
-  if (now > last_step_)
-    step_gap_ = std::clamp(now - std::exchange(last_step_, now), step_gap_ / 2, kLongestStepGap);
+  if (now > last_step_) {
+    // The short steps between two turns must not make it forget how long the rests are.
+    const Duration gap = std::min(now - std::exchange(last_step_, now), kLongestStepGap);
+    step_gap_ = std::max({gap, step_gap_ / 2, std::min(step_gap_, kLongestRest) - gap});
+  }
   for (Port port; port.value < ports_; ++port) {
     Link& link = state_[port.value];
     const std::optional<Pong> answer = std::exchange(link.answer, std::nullopt);

@@ -134,14 +134,15 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     PortSet to_write = PortSet().set();
-    if (core_.assembly().begin_turn(now)) core_.mesh().step(now, std::exchange(to_write, {}));
+    if (core_.assembly().begin_turn(now, std::chrono::system_clock::now()))
+      core_.mesh().step(now, std::exchange(to_write, {}));
     return advance(now, to_write);
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
   Time advance(Time now, PortSet to_write) {
     clients_.take_publishes(now);
-    const Time sealer = sealer_.step(core_.node(), pacer_.seal_spacing(), now);
+    const Time sealer = sealer_.step(core_.node(), pacer_, now);
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
     const Time links = core_.mesh().step(now, to_write | urgency.to_write);

@@ -10,12 +10,12 @@ constexpr int kSmoothing = 8;
 
 }  // namespace
 
-Time Sealer::step(Node& node, Duration spacing, Time now) {
+Time Sealer::step(Node& node, const Pacer& turns, Time now) {
   if (worker_ && worker_->done()) node.finish_seal(*collect());
   if (now < pacer_.next()) return pacer_.next();
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();
-  pacer_.note_seal(spacing, now);
+  pacer_.note_seal(turns.seal_spacing(job->drafts().size()), now);
   if (typical_ < kQuickJob) {
     const Time began = std::chrono::steady_clock::now();
     job->run();

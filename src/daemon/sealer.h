@@ -1,5 +1,6 @@
 #pragma once
 
+#include "assembly/pacer.h"
 #include "assembly/seal_pacer.h"
 #include "daemon/worker.h"
 #include "node/node.h"
@@ -12,9 +13,9 @@ class Sealer {
  public:
   explicit Sealer(EventLoop& loop) : loop_(loop) {}
 
-  // Gives the node the job that has run, if there is one, and starts its next. Jobs begin at least
-  // `spacing` apart on average. Returns when to call it again.
-  Time step(Node& node, Duration spacing, Time now);
+  // Gives the node the job that has run, if there is one, and starts its next. Jobs are spaced as
+  // `turns` says. Returns when to call it again.
+  Time step(Node& node, const Pacer& turns, Time now);
 
  private:
   std::unique_ptr<SealJob> collect();

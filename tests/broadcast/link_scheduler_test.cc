@@ -238,6 +238,19 @@ TEST_F(LinkSchedulerTest, ANodeIsCongestedOnlyIfMoreLinksAreFullThanMayLie) {
   EXPECT_TRUE(wary.is_congested(now));
 }
 
+TEST_F(LinkSchedulerTest, LongRestsAreNotTakenForAQueue) {
+  offer(storm, kEndless);
+  drain(3);
+  const size_t window_bytes = scheduler.credit(kPort).window_bytes();
+  for (int turn = 0; turn < 30; ++turn) {
+    scheduler.receive(kPort, Pong{links.last_ping[kPort.value], /*step_gap_us=*/15'000});
+    now += 14ms;
+    step();
+  }
+  EXPECT_FALSE(scheduler.is_congested(now));
+  EXPECT_GT(scheduler.credit(kPort).window_bytes(), window_bytes);
+}
+
 TEST_F(LinkSchedulerTest, CreditForWhatWasNeverReadDoesNotOverfillTheSocket) {
   offer(storm, kEndless);
   step();

@@ -5,14 +5,21 @@
 namespace toruscast {
 namespace {
 
-// The mean rest of a node that always has frames, once its savings are gone. It wakes `lateness`
-// late.
+const Shape kShape = *Shape::parse("16x16x16");
+
+Pacer make_pacer(std::optional<Duration> fixed = {}) { return {kShape, NodeId(0), fixed}; }
+
+WallTime wall_at(Time now) { return WallTime(now.time_since_epoch() + 500'000h + 77us); }
+
+// The mean time between the turns of a node that always has frames and entries, once its savings
+// are gone. It wakes `lateness` late.
 Duration busy_interval(auto&& pacer, Duration turn_cost, Duration lateness = {}) {
   Time now = std::max(pacer.next(), Time(1h));
-  Duration total{};
+  Time halfway;
   for (int turn = 1; turn <= 2000; ++turn) {
-    pacer.begin_turn(now, turn);
-    if (turn > 1000) total += pacer.next() - now;
+    pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), turn);
+    if (turn == 1000) halfway = pacer.next();
     if (pacer.next() > now + turn_cost) {
       now = pacer.next() + lateness;
       pacer.note_lateness(lateness);
@@ -20,58 +27,126 @@ Duration busy_interval(auto&& pacer, Duration turn_cost, Duration lateness = {})
       now += turn_cost;
     }
   }
-  return total / 1000;
+  return (pacer.next() - halfway) / 1000;
 }
 
-TEST(Pacer, GivesABusyNodeOneTurnAMillisecondWhateverItCosts) {
-  EXPECT_EQ(busy_interval(Pacer({}), 100us), 1ms);
-  EXPECT_EQ(busy_interval(Pacer({}), 600us), 1ms);
-  EXPECT_EQ(busy_interval(Pacer({}), 600us, 150us), 1ms);
+TEST(Pacer, GivesABusyNodeEightHundredTurnsASecondWhateverTheyCost) {
+  EXPECT_EQ(busy_interval(make_pacer(), 100us), 1250us);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us), 1250us);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 300us), 1250us);
+}
+
+// The longest that a frame waits between a node's turn and its neighbour's.
+Duration longest_hop(const Shape& shape) {
+  std::vector<Time> turns;
+  for (NodeId node; node.value < shape.nodes(); ++node) {
+    Pacer pacer(shape, node, 1200us);
+    busy_interval(pacer, 100us + 1us * node.value, 2us * node.value);
+    turns.push_back(pacer.next());
+  }
+  Duration longest{};
+  for (NodeId node; node.value < shape.nodes(); ++node) {
+    for (Port port; port.value < shape.links(); ++port) {
+      const Duration lead = turns[node.value] - turns[shape.neighbour(node, port).value];
+      longest = std::max<Duration>(longest, 1200us - (lead + 12s) % 1200us);
+    }
+  }
+  return std::chrono::round<std::chrono::microseconds>(longest);
+}
+
+TEST(Pacer, PutsNeighboursAsNearlyHalfAnIntervalApartAsTheirRingAllows) {
+  EXPECT_EQ(longest_hop(*Shape::parse("16x4x2")), 600us);
+  EXPECT_EQ(longest_hop(*Shape::parse("5x4x4")), 720us);
+  EXPECT_EQ(longest_hop(*Shape::parse("3x3x3x3")), 800us);
+}
+
+TEST(Pacer, KeepsItsPhaseWheneverAndHoweverManyFramesCome) {
+  Pacer pacer = make_pacer();
+  busy_interval(pacer, 100us);
+  const Time slot = pacer.next();
+  for (uint64_t turn = 1; turn < 1000; ++turn) {
+    const Time now = pacer.next() + 7us * turn;
+    for (int entry = 0; entry < 3; ++entry) pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), turn * turn);
+    ASSERT_GT(pacer.next(), now);
+    ASSERT_EQ((pacer.next() - slot) % 1250us, 0s);
+  }
+}
+
+TEST(Pacer, RestsNoLongerWhenTheWallClockIsSet) {
+  for (const Duration jump : std::array<Duration, 3>{-24h - 1us, 300us, 24h}) {
+    Pacer pacer = make_pacer();
+    busy_interval(pacer, 100us);
+    const Time now = pacer.next();
+    pacer.begin_turn(now, wall_at(now) + jump, 0);
+    EXPECT_GT(pacer.next(), now);
+    EXPECT_LE(pacer.next(), now + 1250us);
+  }
 }
 
 TEST(Pacer, RestsLongerOnAMachineThatIsShortOfCores) {
-  EXPECT_NEAR(busy_interval(Pacer({}), 600us, 300us) / 1us, 1800, 5);
-  EXPECT_EQ(busy_interval(Pacer({}), 900us, 20ms), 3ms);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 600us), 2500us);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1500us), 5ms);
+  EXPECT_EQ(busy_interval(make_pacer(), 900us, 18ms), 20ms);
 }
 
 TEST(Pacer, ComesBackFromLongRestsOnceThereAreCoresAgain) {
-  Pacer pacer({});
-  ASSERT_EQ(busy_interval(pacer, 600us, 20ms), 3ms);
-  EXPECT_EQ(busy_interval(pacer, 600us, 70us), 1ms);
+  Pacer pacer = make_pacer();
+  ASSERT_EQ(busy_interval(pacer, 600us, 18ms), 20ms);
+  EXPECT_FALSE(pacer.allow_interruption());
+  EXPECT_EQ(busy_interval(pacer, 600us, 70us), 1250us);
+  EXPECT_TRUE(pacer.allow_interruption());
 }
 
-TEST(Pacer, KeepsToAFixedInterval) { EXPECT_EQ(busy_interval(Pacer(5ms), 100us, 1ms), 5ms); }
+TEST(Pacer, DoesNotTakeANodeThatWaitsForACoreToBeQuiet) {
+  Pacer pacer = make_pacer();
+  Time now(1h);
+  for (int turn = 1; turn <= 100; ++turn) {
+    now += 3ms;
+    for (int entry = 0; entry < 6; ++entry) pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), turn);
+  }
+  EXPECT_GT(pacer.next(), now);
+}
 
-TEST(Pacer, GathersMessagesForTwoRestsButNoMoreThanAStretchHolds) {
-  Pacer pacer({});
+TEST(Pacer, KeepsToAFixedInterval) {
+  EXPECT_EQ(busy_interval(make_pacer(5ms), 100us, 3ms), 5ms);
+  EXPECT_EQ(busy_interval(make_pacer(0ms), 100us), 0ms);
+}
+
+TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
+  Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
-  EXPECT_EQ(pacer.seal_spacing(), 2ms);
-  busy_interval(pacer, 100us, 20ms);
-  EXPECT_EQ(pacer.seal_spacing(), 3ms);
+  EXPECT_EQ(pacer.seal_spacing(1), 2ms);
+  busy_interval(pacer, 100us, 1500us);
+  EXPECT_EQ(pacer.seal_spacing(1), 24500us);
+  EXPECT_EQ(pacer.seal_spacing(15), 3500us);
 }
 
 TEST(Pacer, NeverMakesAQuietNodeWait) {
-  Pacer pacer({});
+  Pacer pacer = make_pacer();
   Time now(1h);
   for (int turn = 0; turn < 1000; ++turn) {
     now += turn % 12 == 0 ? 50ms : 100us;
     ASSERT_LE(pacer.next(), now);
-    pacer.begin_turn(now, turn + 1);
+    if (turn % 6 == 3) pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), turn + 1);
   }
 }
 
 TEST(Pacer, NeverRestsForTurnsThatServeOnlyClients) {
-  Pacer pacer({});
+  Pacer pacer = make_pacer();
   for (Time now(1h); now < Time(1h + 1s); now += 20us) {
     ASSERT_LE(pacer.next(), now);
-    pacer.begin_turn(now, 1);
+    pacer.begin_turn(now, wall_at(now), 1);
   }
 }
 
 TEST(Pacer, AllowsOnlyAFewInterruptionsBetweenTwoTurns) {
-  Pacer pacer({});
+  Pacer pacer = make_pacer();
   for (int turn = 0; turn < 2; ++turn) {
-    pacer.begin_turn(Time(1h + turn * 1ms), turn);
+    const Time now(1h + turn * 1ms);
+    pacer.begin_turn(now, wall_at(now), turn);
     int allowed = 0;
     for (int tries = 0; tries < 100; ++tries) allowed += pacer.allow_interruption();
     EXPECT_EQ(allowed, 8);
