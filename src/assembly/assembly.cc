@@ -7,6 +7,7 @@
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
 #include "state/lookup.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -137,7 +138,7 @@ void Assembly::give_up_retired_holes() {
 // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
 bool Assembly::begin_turn(Time now, WallTime wall_time) {
   pacer_.begin_turn(now, wall_time, router_->frames_received());
-  if (pacer_.next() <= now) return false;
+  if (pacer_.next() <= now || TRIAL(ONE, 0)) return false;
   node_->relay(now);
   return true;
 }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <random>
 #include <utility>
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -28,6 +30,7 @@ constexpr int kMostInterruptions = 8;
 // A step along an axis adds half an interval. On an odd side it adds a little less, so that the
 // ring closes.
 double phase_of(const Shape& shape, NodeId node) {
+  if (TRIAL(RAND, 0)) return std::random_device()() / 0x1p32;
   double phase = 0;
   for (size_t axis = 0; axis < shape.axes(); ++axis) {
     const uint32_t steps = shape.coordinates(node)[axis] * (shape.side(axis) / 2);
@@ -61,6 +64,7 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
 // wait for others half as long as those turns delay it on its way. Full entries gain nothing by it.
 Duration Pacer::seal_spacing(size_t entries) const {
   if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
+  if (TRIAL(NOGATHER, 0)) return kBusySealSpacing;
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
   return kBusySealSpacing + delay / 2 / static_cast<int64_t>(entries);
 }

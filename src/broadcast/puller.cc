@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "broadcast/claims.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -70,9 +71,9 @@ TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   if (is_starved() && !awaits_bytes()) return TreeSet().set();
   if (is_behind() || gets_entries_whole) return {};
   // A storm would soon use up the node's cores or links, so it does not wait for that.
-  if (context_.now < storm_until_) return context_.coder.data_trees();
+  if (context_.now < storm_until_ && !TRIAL(NOSTORM, 0)) return context_.coder.data_trees();
   // planted: a-current-node-declines-parity
-  return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
+  return context_.is_congested() && !TRIAL(SIX, 0) ? context_.coder.data_trees() : TreeSet().set();
 }
 
 void Puller::fall_behind() { behind_until_ = context_.now + kHold; }
@@ -272,6 +273,7 @@ Time Puller::request_entries() {
     Request& request = requests_[place++];
     if (request.entry) continue;
     if (!request.supplier && is_sharing_a_queue() && pending >= kPullsInAQueue) break;
+    if (!request.supplier && TRIAL(PEND, 0) && pending >= size_t(TRIAL(PEND, 0))) break;
     ++pending;
     wake = std::min(wake, pursue(request));
     if (!request.supplier) break;  // then nobody can supply a later one either

@@ -1,4 +1,5 @@
 #include "broadcast/tree_family.h"
+#include "base/trial.h"
 
 namespace toruscast {
 
@@ -84,6 +85,7 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     if (vote) tally_.suspect(tree, !was_true);
     outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
+      parents_[port.value].is_waiting |= TRIAL(TELL, 0) && wanted_shards_[tree.value] && context_.coder.shard_bytes(entry.bytes().size()) > kVoteBytes;
       relay_.outdate(tree, entry.index());
     } else if (vote->shard().empty()) {
       relay_.offer_shard(tree, entry.index());

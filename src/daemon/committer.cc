@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "daemon/process.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -39,7 +40,7 @@ Committer::~Committer() { loop_.forget(returned_.get()); }
 bool Committer::is_disk_quick() const { return typical_ < kQuickCommit; }
 
 void Committer::begin(bool is_urgent) {
-  if (state_ == State::kIdle && (commit_ = core_.log().begin_commit(steady_wall_time()))) {
+  if (state_ == State::kIdle && (is_urgent || steady_clock::now() > began_ + 1us * TRIAL(COMMIT, 0)) && (commit_ = core_.log().begin_commit(steady_wall_time()))) {
     core_.trace({.event = TraceEvent::kCommitBegun});
     covered_ = core_.log().written();
     overwrite_ = !is_disk_quick() && write_.is_available() ? commit_->as_overwrite() : nullptr;

@@ -17,6 +17,7 @@ decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
 #endif
 
 #include "base/result.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -64,13 +65,14 @@ class OpenSslGcm final : public AesGcm {
 // Without VAES the library is little faster than OpenSSL, and is not used. It asks only the
 // processor, but a kernel may have turned AVX-512 off, as one mitigation of Downfall does.
 bool has_vaes() {
+  if (TRIAL(GCM, 0)) return true;
   return __builtin_cpu_supports("avx512f") &&
          (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
 }
 
 class IpsecMbGcm final : public AesGcm {
  public:
-  explicit IpsecMbGcm(const Key& key) { aes_gcm_pre_128_vaes_avx512(key.data(), &key_); }
+  explicit IpsecMbGcm(const Key& key) { (TRIAL(GCM, 0) ? aes_gcm_pre_128_avx_gen4 : aes_gcm_pre_128_vaes_avx512)(key.data(), &key_); }
   ~IpsecMbGcm() override {
     sodium_memzero(&state_, sizeof state_);
     sodium_memzero(&key_, sizeof key_);
@@ -78,7 +80,7 @@ class IpsecMbGcm final : public AesGcm {
 
   void encrypt(const Nonce& nonce, ByteSpan associated, std::span<uint8_t> text) override {
     const size_t size = text.size() - kTagBytes;
-    aes_gcm_enc_128_vaes_avx512(&key_, &state_, text.data(), text.data(), size, nonce.data(),
+    (TRIAL(GCM, 0) ? aes_gcm_enc_128_avx_gen4 : aes_gcm_enc_128_vaes_avx512)(&key_, &state_, text.data(), text.data(), size, nonce.data(),
                                 associated.data(), associated.size(), &text[size], kTagBytes);
   }
 
@@ -86,7 +88,7 @@ class IpsecMbGcm final : public AesGcm {
     const size_t size = text.size() - kTagBytes;
     // The library reports nothing if it rejects an argument. The tag then stays wrong.
     Tag tag{static_cast<uint8_t>(~text[size])};
-    aes_gcm_dec_128_vaes_avx512(&key_, &state_, plain, text.data(), size, nonce.data(),
+    (TRIAL(GCM, 0) ? aes_gcm_dec_128_avx_gen4 : aes_gcm_dec_128_vaes_avx512)(&key_, &state_, plain, text.data(), size, nonce.data(),
                                 associated.data(), associated.size(), tag.data(), kTagBytes);
     return crypto_verify_16(tag.data(), &text[size]) == 0;
   }
