@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "broadcast/claims.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -72,7 +73,7 @@ TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   // A storm would soon use up the node's cores or links, so it does not wait for that.
   if (context_.now < storm_until_) return context_.coder.data_trees();
   // planted: a-current-node-declines-parity
-  return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
+  return context_.is_congested() && !TRIAL(SIX, 0) ? context_.coder.data_trees() : TreeSet().set();
 }
 
 void Puller::fall_behind() { behind_until_ = context_.now + kHold; }
@@ -232,7 +233,7 @@ Time Puller::step() {
   // The queues behind a long timeout may go away, and no frame of this source would say so.
   wake_by(*starved_since_ + kHold);
   wake_by(std::min(gives_up_at(), now + kHold));
-  const Time pull_at = awaits_shards_since() + std::min(timeout(), kLongestWaitForShards);
+  const Time pull_at = awaits_shards_since() + std::min<Duration>(timeout(), 1ms * TRIAL(WAIT, 35));
   if (requests_.empty() && may_yet_be_rebuilt(*majority) && now < pull_at) {
     return std::min(wake, pull_at);
   }
@@ -272,6 +273,8 @@ Time Puller::request_entries() {
     Request& request = requests_[place++];
     if (request.entry) continue;
     if (!request.supplier && is_sharing_a_queue() && pending >= kPullsInAQueue) break;
+    if (!request.supplier && TRIAL(PEND, 0) && pending >= size_t(TRIAL(PEND, 0)) &&
+        size_t(std::ranges::count_if(context_.ports, [this](Port port) { return context_.links.credit(port).queueing() >= 1us * TRIAL(PQ, 0); })) > context_.settings.fault_budget) break;
     ++pending;
     wake = std::min(wake, pursue(request));
     if (!request.supplier) break;  // then nobody can supply a later one either
