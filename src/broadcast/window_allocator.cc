@@ -16,11 +16,12 @@ WindowAllocator::WindowAllocator(size_t sources, size_t least_bytes, size_t tota
 
 bool WindowAllocator::note(size_t source, size_t decided_bytes) {
   shares_[source].recent_bytes += decided_bytes;
-  if ((decided_bytes_ += decided_bytes) < least_bytes_) return false;
+  if ((decided_bytes_ += decided_bytes) < least_bytes_ / 4) return false;
   const double kept = std::exp(-1.0 * std::exchange(decided_bytes_, 0) / total_bytes_);
-  // A claim is capped, or a storm would leave next to nothing for a source that is merely busy.
+  // A claim begins before a whole lane has been decided, or a storm would need a second loop to
+  // earn it. It is capped, or a storm would leave next to nothing for a source that is merely busy.
   const auto claim = [this](const Share& share) {
-    return std::clamp(share.recent_bytes - least_bytes_, 0.0, total_bytes_ / 4.0);
+    return std::clamp(share.recent_bytes - least_bytes_ / 2, 0.0, total_bytes_ / 4.0);
   };
   double claims = 1;  // so that it is never zero
   for (const Share& share : shares_) claims += claim(share);
