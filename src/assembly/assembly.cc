@@ -216,6 +216,7 @@ void Assembly::begin_turn(Time now, WallTime wall_time) {
   pacer_.set_slow_links(node_->has_slow_links());
   pacer_.begin_turn(now, wall_time, router_->frames_received());
   node_->set_busy(pacer_.next() > now);
+  node_->set_packet_wait(pacer_.packet_wait());
 }
 
 Time Assembly::step(Time now) {

@@ -28,6 +28,8 @@ constexpr Duration kQuietSealSpacing = 500us;
 constexpr Duration kBusySealSpacing = 2ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
+// With long turns a node takes less than this part of a core, even at the peak.
+constexpr int kSlicesPerInterval = 4;
 
 Duration interval_for(Duration lateness) { return kLatenessFactor * (lateness - kUsualLateness); }
 
@@ -89,6 +91,16 @@ void Pacer::note_lateness(Duration lateness) {
   typical_lateness_ += (std::min(lateness, 2 * interval_) - typical_lateness_) / kLatenessSmoothing;
   choose_interval();
 }
+
+// Where others wait for the core, the end of a slice hands it to them. The rest of the turn then
+// waits for it again, and finds the caches cold. See journal/starved-machines.md.
+std::optional<Duration> Pacer::time_slice() const {
+  return is_short_of_cores() ? std::optional(interval_ / kSlicesPerInterval) : std::nullopt;
+}
+
+// The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
+// back.
+Duration Pacer::packet_wait() const { return is_short_of_cores() ? 2 * interval_ : Duration(); }
 
 void Pacer::set_slow_links(bool are_slow) {
   has_slow_links_ = are_slow;

@@ -90,7 +90,8 @@ void LinkScheduler::collect_credit(Time now) {
     Link& link = state_[port.value];
     const std::optional<Pong> answer = std::exchange(link.answer, std::nullopt);
     if (!answer) continue;
-    link.credit.acknowledge(answer->number, step_gap_ + 1us * answer->step_gap_us, now);
+    const Duration for_the_nodes = step_gap_ + 1us * answer->step_gap_us + packet_wait_;
+    link.credit.acknowledge(answer->number, for_the_nodes, now);
     const bool is_receiving = received_ - std::exchange(link.received, received_) >= kBusyBytes;
     if (link.credit.is_full() || (is_receiving && link.credit.has_long_queue()))
       note_full(port, now);

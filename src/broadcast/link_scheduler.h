@@ -69,6 +69,8 @@ class LinkScheduler final : public Links {
 
   // The answer to a neighbour's ping.
   void pong(Port port, uint32_t number);
+  // So much of each round trip does not count as a queue, besides the two nodes' rests.
+  void set_packet_wait(Duration wait) { packet_wait_ = wait; }
 
   const LinkCredit& credit(Port port) const { return state_[port.value].credit; }
   // Whether this node's links have lately had no room to spare. That takes more links than may have
@@ -103,6 +105,7 @@ class LinkScheduler final : public Links {
   Time congested_until_;
   Time last_step_;
   Duration step_gap_{};  // the longest recent time between two steps
+  Duration packet_wait_{};
 };
 
 }  // namespace toruscast

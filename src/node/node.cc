@@ -516,6 +516,8 @@ Result<> Node::force_recovery(std::optional<Source> source) {
 
 void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
+void Node::set_packet_wait(Duration wait) { parts_->context.links.set_packet_wait(wait); }
+
 const Tally& Node::tally(Source source) const { return parts_->find(source)->own_trees().tally(); }
 
 bool Node::has_slow_links() const {

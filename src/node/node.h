@@ -85,6 +85,8 @@ class Node final : public LinkListener {
   Time step(Time now);
   // Whether the node writes nearly all its links in each turn anyway.
   void set_busy(bool is_busy);
+  // So much of a round trip may be a wait for this machine's cores, and is no sign of a full link.
+  void set_packet_wait(Duration wait);
   // Whether its links are full, at a rate below that of a storm.
   bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.

@@ -253,6 +253,29 @@ TEST_F(LinkSchedulerTest, LongRestsAreNotTakenForAQueue) {
   EXPECT_GT(scheduler.credit(kPort).window_bytes(), window_bytes);
 }
 
+TEST_F(LinkSchedulerTest, PacketsThatWaitForACoreDoNotShrinkTheWindowButALongerQueueDoes) {
+  const auto answer_after = [&](Duration delay) {
+    for (int round = 0; round < 30; ++round) {
+      const uint32_t number = links.last_ping[kPort.value];
+      // A steady delay would be taken for the path's own.
+      for (const Time end = now + delay - round % 2 * 3ms; now < end;) step();
+      scheduler.receive(kPort, Pong{number});
+      step();
+    }
+  };
+  offer(storm, kEndless);
+  drain(3);
+  const size_t window_bytes = scheduler.credit(kPort).window_bytes();
+  scheduler.set_packet_wait(20ms);
+  answer_after(18ms);
+  EXPECT_FALSE(scheduler.is_congested(now));
+  EXPECT_GT(scheduler.credit(kPort).window_bytes(), window_bytes);
+
+  answer_after(60ms);
+  EXPECT_TRUE(scheduler.is_congested(now));
+  EXPECT_EQ(scheduler.credit(kPort).window_bytes(), LinkCredit::kLeastWindowBytes);
+}
+
 TEST_F(LinkSchedulerTest, AnAnswerOwnsUpToTheWholeRestAlthoughThatWasInterrupted) {
   for (int i = 0; i < 100; ++i) scheduler.collect_credit(now += 5ms);
   for (int i = 0; i < 4; ++i) scheduler.collect_credit(now += 100us);

@@ -36,6 +36,18 @@ TEST(Pacer, GivesABusyNodeEightHundredTurnsASecondWhateverTheyCost) {
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 300us), 1250us);
 }
 
+TEST(Pacer, LengthensTheSliceAndExcusesLatePacketsOnlyWhileCoresAreShort) {
+  Pacer pacer = make_pacer();
+  ASSERT_EQ(busy_interval(pacer, 1500us, 1500us), 10ms);
+  EXPECT_EQ(pacer.time_slice(), 2500us);
+  EXPECT_EQ(pacer.packet_wait(), 20ms);
+
+  pacer.set_slow_links(true);
+  ASSERT_EQ(busy_interval(pacer, 100us, 100us), 2500us);
+  EXPECT_EQ(pacer.time_slice(), std::nullopt);
+  EXPECT_EQ(pacer.packet_wait(), 0s);
+}
+
 // The longest that a frame waits between a node's turn and its neighbour's.
 Duration longest_hop(const Shape& shape) {
   std::vector<Time> turns;
