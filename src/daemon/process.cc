@@ -19,6 +19,8 @@
 #include "config/files.h"
 #include "daemon/passed_descriptors.h"
 
+#include "base/trial.h"
+
 namespace toruscast {
 namespace {
 
@@ -73,7 +75,7 @@ void ask_for_time_slice(std::optional<Duration> length) {
       attributes.policy != SCHED_OTHER)
     return;
   attributes.runtime_ns = slice / 1ns;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  if (TRIAL("SLICE", 1)) ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 // A pause between the two readings counts as a suspension, which errs on the safe side.
