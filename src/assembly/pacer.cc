@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace toruscast {
 namespace {
 
@@ -30,12 +28,8 @@ constexpr Duration kQuietSealSpacing = 500us;
 constexpr Duration kBusySealSpacing = 2ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
-// With long turns a node takes less than this part of a core, even at the peak.
-constexpr int kSlicesPerInterval = 4;
 
-Duration interval_for(Duration lateness) {
-  return TRIAL("FACTOR", kLatenessFactor) * (lateness - kUsualLateness);
-}
+Duration interval_for(Duration lateness) { return kLatenessFactor * (lateness - kUsualLateness); }
 
 // A step along an axis adds half an interval. On an odd side it adds a little less, so that the
 // ring closes.
@@ -73,8 +67,6 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
 // wait for others half as long as those turns delay it on its way. Full entries gain nothing by it.
 Duration Pacer::seal_spacing(size_t entries) const {
   if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
-  if (const long ms = TRIAL("GATHER_MS", -1); ms >= 0)
-    return kBusySealSpacing + Duration(1ms) * ms / static_cast<int64_t>(entries);
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
   return kBusySealSpacing + delay / 2 / static_cast<int64_t>(entries);
 }
@@ -82,8 +74,6 @@ Duration Pacer::seal_spacing(size_t entries) const {
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
 // node leaves out every other commit, which saves more for the same wait than longer turns would.
 void Pacer::note_commit() {
-  if (const long turns = TRIAL("COMMIT_TURNS", 0); turns > 0 && has_many_entries_)
-    next_commit_ = next_ + interval_ * (4 * turns - 5) / 4;
   if (has_many_entries_ && diameter_ >= kDeepDiameter && interval_ <= kUsualInterval)
     next_commit_ = next_ + interval_ * 3 / 4;
 }
@@ -100,19 +90,9 @@ void Pacer::note_lateness(Duration lateness) {
   choose_interval();
 }
 
-// Where others wait for the core, the end of a slice hands it to them. The rest of the turn then
-// waits for it again, and finds the caches cold. See journal/starved-machines.md.
-std::optional<Duration> Pacer::time_slice() const {
-  return is_short_of_cores() && TRIAL("LONG_SLICE", 1)
-             ? std::optional(interval_ / kSlicesPerInterval)
-             : std::nullopt;
-}
-
 // The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
-// back.
-Duration Pacer::packet_wait() const {
-  return is_short_of_cores() ? TRIAL("PACKET_WAIT", 2) * interval_ : Duration();
-}
+// back. See journal/starved-machines.md.
+Duration Pacer::packet_wait() const { return is_short_of_cores() ? 2 * interval_ : Duration(); }
 
 void Pacer::set_slow_links(bool are_slow) {
   has_slow_links_ = are_slow;

@@ -39,8 +39,6 @@ class Pacer {
   // The rest has ended this much later than it was meant to. A node that waits for a core takes
   // fewer turns, since more would only add to that wait.
   void note_lateness(Duration lateness);
-  // The time slice to ask the kernel for, if the shortest would end within a turn.
-  std::optional<Duration> time_slice() const;
   // For how much of a link's round trip the packets themselves may be waiting for a core.
   Duration packet_wait() const;
 

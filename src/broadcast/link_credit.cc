@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace toruscast {
 namespace {
 
@@ -91,7 +89,7 @@ void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
   const auto window = static_cast<double>(window_);
   window_ =
       std::clamp(static_cast<size_t>(window + gain * std::min(static_cast<double>(freed), window)),
-                 static_cast<size_t>(TRIAL("LINK_KIB", 32)) * KiB, kMostWindowBytes);
+                 kLeastWindowBytes, kMostWindowBytes);
 }
 
 }  // namespace toruscast

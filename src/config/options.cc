@@ -7,8 +7,6 @@
 #include "broadcast/apply_manifest.h"
 #include "wire/node_key.h"
 
-#include "base/trial.h"
-
 namespace toruscast {
 namespace {
 
@@ -24,8 +22,7 @@ Result<Settings> make_settings(const Config& config, const ManifestHistory& hist
                                HostKeys& keys) {
   Settings settings{
       .self = config.node,
-      .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes) +
-                     TRIAL("MORE_TALLY_MIB", 0) * MiB,
+      .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
       .retain_age = config.log.retain_age,
       .prefer_pull = config.prefer_pull,

@@ -134,7 +134,6 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     core_.assembly().begin_turn(now, std::chrono::system_clock::now());
-    ask_for_time_slice(pacer_.time_slice());  // in every turn, since the loop may change threads
     return advance(now, PortSet().set());
   }
 

@@ -19,8 +19,6 @@
 #include "config/files.h"
 #include "daemon/passed_descriptors.h"
 
-#include "base/trial.h"
-
 namespace toruscast {
 namespace {
 
@@ -50,20 +48,13 @@ void tame_allocator() {
   ::mallopt(M_ARENA_MAX, 1);
 }
 
-void ask_for_prompt_wake_ups() {
-  constexpr uint64_t kTimerSlackNs = 5'000;
-  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
-  ask_for_time_slice(std::nullopt);
-}
-
 // Since Linux 6.12 a thread may choose its time slice, and one with a short slice preempts one with
 // a long slice when it wakes. Its share of the CPU stays the same. Older kernels ignore the
 // request.
-void ask_for_time_slice(std::optional<Duration> length) {
-  constexpr Duration kShortSlice = 200us;
-  thread_local Duration asked_for{};
-  const Duration slice = length.value_or(kShortSlice);
-  if (std::exchange(asked_for, slice) == slice) return;
+void ask_for_prompt_wake_ups() {
+  constexpr uint64_t kTimerSlackNs = 5'000;
+  constexpr uint64_t kSliceNs = 200'000;
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
 
   struct {  // the kernel's sched_attr, which glibc 2.36 lacks
     uint32_t size, policy;
@@ -74,8 +65,8 @@ void ask_for_time_slice(std::optional<Duration> length) {
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  attributes.runtime_ns = slice / 1ns;
-  if (TRIAL("SLICE", 1)) ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  attributes.runtime_ns = kSliceNs;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 // A pause between the two readings counts as a suspension, which errs on the safe side.

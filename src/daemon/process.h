@@ -13,8 +13,6 @@ namespace toruscast {
 void tame_allocator();
 // For this thread and those that it starts. It is only a hint.
 void ask_for_prompt_wake_ups();
-// The same for a longer time slice, or for the short one again. It is free if nothing changes.
-void ask_for_time_slice(std::optional<Duration> length);
 
 // The system's time when this was first called, plus the time that has really passed since. The log
 // ages its segments by it, so that setting the system's clock neither stops nor hastens retention.
