@@ -12,3 +12,57 @@ They need a quarter of a core for each node, a deep torus, and real links and di
 3. Is the pacer's own interval now as good as a fixed 10 or 20 ms?
 4. What does each of these gain by itself: gathering for longer or not at all, fewer commits, wider windows, another allocator, and the kernel's usual time slice?
 5. Does the busiest controller recover beside dead nodes, and does a machine rejoin after a power cut now that there is a manifest?
+
+The second hire asks what the longer slice and the open windows gain, each alone and together, whether still longer turns are better, and whether the peak then holds for 60 s. It repeats the power cut.
+
+## The answers
+
+[bench/SCALE.md](../bench/SCALE.md#1024-nodes-on-32-machines) has all 27 runs. The hires lasted 9 and 10.5 minutes. Times here are p50 / p99 in ms to the last node, of **one run of 12 s** each.
+Commit 741c813 has every option behind a switch. Runs vary greatly: the same build had a p50 of 350 and of 1,557, when the worst machine lost 1.6 and 2.6 cores to its hypervisor. CPU repeats to about 2%.
+
+1. It holds it for the first seconds, and then lets go. We had 195 / 1,636, and 0cfc4eb without retention 364 / 1,789. Both took 0.14 core a node, and only our subscribers read the data.
+2. **The peak held for 60 s,** at 330 / 2,482 and 0.16 core, with every node `ready` throughout. That run's machines were kind: none lost over 1.1 cores. Its last ten seconds were slower than its middle.
+   Of a machine's time, our own code took 25%, the daemons' kernel time 14%, and libc 9%. LZ4's decoder leads with 5.7%, and `malloc` and `free` have 5% together. No other function of ours has 1%.
+3. **No.** A fixed 10 ms took 0.127 core in place of 0.159, and gave 573 / 3,656 in place of 1,736 / 11,816.
+4. The table is below.
+5. Yes to both. At 1,500 a second the machine caught up in 8.6 s, and nothing was lost. No healthy node left `ready`. A burst of 1,500 in a second was not held back at all, with the default retention.
+
+The busiest stream had up to 232 undecided entries on the three nodes that we sampled, of a window of 256. We did not try a wider one.
+
+| alone, at the peak | without | with | cores a node | |
+|---|---|---|---|---|
+| **the packet wait:** two intervals of a round trip are no queue, while cores are short | 1,452 / 9,124 | 1,526 / 6,379 | 0.160, 0.163 | **kept** |
+| ... on top of the next row | 364 / 8,510 | 350 / 5,126 | 0.157, 0.161 | |
+| a time slice of a quarter of the interval, in place of 0.2 ms | 1,452 / 9,124 | 364 / 8,510 | 0.160, 0.157 | no |
+| ... both, with another seed | 1,315 / 8,343 | 1,557 / 7,553 | 0.158, 0.157 | |
+| the kernel's usual slice, always | 1,736 / 11,816 | 361 / 3,343 | 0.159, 0.142 | not yet |
+| links' windows of at least 1 MiB, and 36 MiB more for undecided copies | 1,736 / 11,816 | 562 / 3,245 | 0.159, 0.158 | no |
+| ... only the links' windows, on top of the longer slice | 364 / 8,510 | 1,669 / 6,316 | 0.157, 0.161 | no: a slow link would queue for seconds |
+| controllers gather for 60 ms, on top of both | 1,557 / 7,553 | 347 / 2,385 | 0.157, 0.154 | not yet |
+| an interval of 12 times the lateness in place of 6, on top of both | 350 / 5,126 | 383 / 4,829 | 0.161, 0.143 | not yet |
+| ... with another seed | 1,557 / 7,553 | 698 / 7,553 | 0.157, 0.141 | |
+| jemalloc | 1,736 / 11,816 | 2,138 / 16,084 | 0.159, 0.155 | no: it takes 14 MiB more |
+
+Fewer commits were tried only together with everything else, and no gathering was not tried. Turns of 20 ms with 100 ms of gathering took 0.104 core and left 3 cores of 8 idle, yet gave 546 / 6,637.
+A round of reports then takes about a second, and back-pressure holds the busiest controller throughout.
+
+**The packet wait.** `LinkCredit` excuses the two nodes' rests, and takes any other delay for a queue. We think that on a starved machine the packets wait for a core too, so that its windows shrink when it can least afford that.
+We did not record the windows. The evidence is a lower p99 in each of three pairs, by 9 to 40%, and a backlog that was gone 1.3 to 1.6 s sooner. That is thin: in two of the pairs the base commits differ too, and one of those adds the slice. It costs up to 40 ms more of queue on a link that is full while its node also lacks cores.
+
+**The slice was our first guess, and it failed.** A turn takes about a millisecond there, by arithmetic, so a slice of 0.2 ms ends within it. The usual slice cut the daemons' kernel time from 21 to 14% of a machine. But a slice that grows with the interval saved nothing that we could measure.
+To give the short one up everywhere would lose [what it gains](when-links-are-written.md) where cores suffice, and beside jobs.
+
+## What is still wrong
+
+**A node that is too slow ever to rest never lengthens its turns.** Only a rest measures the lateness. A unit test found that by accident, after the second hire had begun, and `Pacer.ShouldLengthen...` keeps it.
+It may be why fixed turns and fixed gathering both win. One controller made 400 to 580 entries of about 680 messages by itself, and 244 to 289 with either of those.
+The plain mend counts an overrun as lateness. But a storm overruns too, on a machine with cores to spare, so that needs measuring first.
+
+**The start of a load sets most of the p99s here.** With logs of 176 MiB the busiest controller's share is 1.4 MB, and it sends only that until the first reports come. That was about 140 orders in the first second, of 750.
+Its window then grows from the little that it has sent, and takes 3 to 5 s to reach its rate. With the default retention it sent 754 in that time.
+
+## The questions for the next hire
+
+1. Does the peak hold on 4,096 nodes too, where more machines are starved?
+2. Does counting overruns gain what a fixed 10 ms or 60 ms of gathering does?
+3. Does the usual slice still gain a tenth of the CPU then?
