@@ -51,7 +51,7 @@ These are from 48 daemons with 40 controllers on four cores, which other work sh
 | p99 of delivery there, in two pairs of runs | 0.14 and 0.29 s without changes; 1.01 and 1.16 s with about one a second |
 | a wiped node has 20 later versions | 0.34 and 0.64 s after its start, and is ready after 2.6 and 2.8 s |
 
-Four cores cannot carry the peak: messages waited half a minute or more. In two such runs the median push took 2.9 and 7.5 s, and the worst 10 s. `bench/config-push` repeats this on a machine that can.
+Four cores cannot carry the peak: messages waited half a minute or more. In two such runs the median push took 2.9 and 7.5 s, and the worst 10 s. `bench/config-push` repeats this on a machine that can. On 32 cores the median push [took 0.24 s](../bench/RESULTS.md#a-change-of-the-manifest), and one a second raised the p99 of delivery from 15 to 89 ms.
 
 The simulator put 1,920 versions into force in 1,000 seeds, and 812 in 400 after the last change above, with no two of one number. All 15 planted bugs of this part are caught:
 the three false certificates by seeds 0 and 7, and the others by scripted tests.
