@@ -54,6 +54,7 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being fast**
 
+- [starved-machines.md](starved-machines.md): 1,024 nodes on 32 machines
 - [starved-cluster.md](starved-cluster.md): 4,096 daemons on 32 cores
 - [phased-turns.md](phased-turns.md): Phased turns, and fewer of everything for the same wait
 - [peak-on-4096-nodes.md](peak-on-4096-nodes.md): The peak on 4,096 nodes
