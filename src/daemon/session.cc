@@ -1,6 +1,7 @@
 #include "daemon/session.h"
 #include "daemon/first_try.h"
 #include "wire/content_hash.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 namespace {
@@ -212,7 +213,10 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.targets = *targets;
   }
   const Time now = turn.now;
-  auto seq = core_.node().check_version_is_current(now).and_then(
+  // The end of an epoch means the same under every version of the manifest.
+  tl::expected<void, Refusal> is_current;
+  if (message.topic != kEndOfEpochTopic) is_current = core_.node().check_version_is_current(now);
+  auto seq = is_current.and_then(
       [&] { return not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message); });
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
