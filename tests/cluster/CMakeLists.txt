@@ -107,3 +107,6 @@ endforeach()
 if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
   set_tests_properties(cluster/package PROPERTIES DISABLED ON)
 endif()
+
+# CTest starts these long tests first, so that none of them is left running alone at the end.
+set_tests_properties(cluster/consensus cluster/apply cluster/quorum cluster/slurm PROPERTIES COST 100)
