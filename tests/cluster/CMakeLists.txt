@@ -66,6 +66,10 @@ add_library(sync_snapshots MODULE sync_snapshots.cc)
 set_target_properties(sync_snapshots PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
 # These files take too long for one test, so each of their groups is one.
+foreach(group Restart PowerCutBesideTwoDeadNeighbours RestartedNeighbour RestoredRack RestoredBlock
+              RestoredPastRetentionOnASmallTorus RestoredPastRetention ReplacedController DeadController)
+  toruscast_python_test(consensus/${group} ${group})
+endforeach()
 foreach(group Renumbering Mishaps)
   toruscast_python_test(renumbering/${group} ${group})
 endforeach()
@@ -107,6 +111,3 @@ endforeach()
 if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
   set_tests_properties(cluster/package PROPERTIES DISABLED ON)
 endif()
-
-# CTest starts these long tests first, so that none of them is left running alone at the end.
-set_tests_properties(cluster/consensus cluster/apply cluster/quorum cluster/slurm PROPERTIES COST 100)

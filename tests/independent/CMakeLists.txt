@@ -10,4 +10,3 @@ add_test(NAME independent_service
          COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --bin $<TARGET_FILE_DIR:toruscastd>
                  --suite service --shape 3x3 --controllers 2)
 set_tests_properties(independent_service PROPERTIES LABELS cluster RUN_SERIAL ON TIMEOUT 900 SKIP_RETURN_CODE 77)
-set_tests_properties(independent PROPERTIES COST 100)  # it is long, so it starts first
