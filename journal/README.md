@@ -136,225 +136,225 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
-- [bug-stranded-on-three-sentinels.md](bug-stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
-- [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
-- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
-- [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
-- [bug-promise-outlasts-a-stolen-key.md](bug-promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
-- [bug-restart-beside-two-faults.md](bug-restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
-- [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
-- [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
-- [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
-- [bug-lock-across-the-controller.md](bug-lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
-- [bug-liar-fills-a-slow-link.md](bug-liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
-- [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
-- [bug-state-holds-trim-disk-fills.md](bug-state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
-- [bug-too-many-closing-entries.md](bug-too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [bug-slow-links-half-used.md](bug-slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
-- [bug-default-rates.md](bug-default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
+- [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
+- [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
+- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
+- [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
+- [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
+- [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
+- [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
+- [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
+- [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
+- [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [lock-across-the-controller.md](bugs/lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
+- [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
+- [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
+- [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
+- [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
+- [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
+- [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 
 **Fixed**
 
-- [bug-statements-name-trimmed-entries.md](bug-statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
-- [bug-unsettled-hole-beside-a-dead-node.md](bug-unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
-- [bug-word-outlasts-the-disk.md](bug-word-outlasts-the-disk.md): A sentinel's word outlasted its disk
-- [bug-slewed-clock-stops-settling.md](bug-slewed-clock-stops-settling.md): A slewed clock stopped settling
-- [bug-forced-quorum-of-one.md](bug-forced-quorum-of-one.md): A forced quorum of one
-- [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
-- [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
-- [bug-very-slow-links-wasted.md](bug-very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
-- [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
-- [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
-- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
-- [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
-- [bug-old-config-after-a-skip.md](bug-old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
-- [bug-old-configs-in-a-block.md](bug-old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
-- [bug-acknowledged-messages-wait-for-a-dead-controller.md](bug-acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
-- [bug-alarm-outlasts-a-revocation.md](bug-alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
-- [bug-answer-of-a-dead-peer.md](bug-answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
-- [bug-apply-arguments.md](bug-apply-arguments.md): `apply` ran its program with other arguments than it was given
-- [bug-apply-cursor-rot.md](bug-apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
-- [bug-apply-expired.md](bug-apply-expired.md): `apply` handed over an order that had expired while its node was paused
-- [bug-apply-last-orders.md](bug-apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
-- [bug-apply-late-rival.md](bug-apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
-- [bug-apply-orphan.md](bug-apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
-- [bug-apply-replays-forgotten-state.md](bug-apply-replays-forgotten-state.md): `apply` took a forgotten controller's old state for orders
-- [bug-apply-source-skips-orders.md](bug-apply-source-skips-orders.md): `apply --source` skipped another controller's waiting orders when their topic became state
-- [bug-apply-spell-of-state.md](bug-apply-spell-of-state.md): `apply` dropped waiting orders if their topic was made state and then ordered again
-- [bug-apply-state-outruns-orders.md](bug-apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
-- [bug-apply-stream-anew.md](bug-apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
-- [bug-apply-unheard-standby.md](bug-apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
-- [bug-backstop-ignores-small-disks.md](bug-backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
-- [bug-backstop-small-entries.md](bug-backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
-- [bug-backstop-waits-in-vain.md](bug-backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
-- [bug-behind-with-no-way-on.md](bug-behind-with-no-way-on.md): A node that was behind never delivered again, and `skip-gap` said that there was nothing to skip
-- [bug-bid-from-a-wrong-clock.md](bug-bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
-- [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
-- [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
-- [bug-closed-standard-descriptors.md](bug-closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
-- [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
-- [bug-config-goes-back.md](bug-config-goes-back.md): A node whose config had gone back denied keys that were in its own log
-- [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
-- [bug-controller-leaps-over-its-tail.md](bug-controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
-- [bug-cornered-between-pauses.md](bug-cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
-- [bug-costly-stamps.md](bug-costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
-- [bug-crowd-starves-a-subscriber.md](bug-crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
-- [bug-crowds-of-clients.md](bug-crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
-- [bug-empty-option.md](bug-empty-option.md): `publish --id= FILE` sent standard input instead of the file
-- [bug-entries-limit-bytes.md](bug-entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
-- [bug-evicted-history.md](bug-evicted-history.md): History that had left the page cache was served at one entry in many seconds
-- [bug-evicted-retry-refused.md](bug-evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
-- [bug-false-certificates.md](bug-false-certificates.md): False certificates took a whole core of each of a controller's neighbours
-- [bug-false-receipt.md](bug-false-receipt.md): A compromised controller got two contents for one seq across a renumbering
-- [bug-false-twin-alarm.md](bug-false-twin-alarm.md): A plain restart of a controller left a neighbour saying that it ran twice
-- [bug-fetched-ids-not-saved.md](bug-fetched-ids-not-saved.md): Publish ids that were fetched quickly were not saved
-- [bug-files-past-retain-bytes.md](bug-files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
-- [bug-folder-without-a-log.md](bug-folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
-- [bug-force-recovery-of-every-source.md](bug-force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
-- [bug-force-recovery-refused.md](bug-force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
-- [bug-foreign-topic-acknowledged.md](bug-foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
-- [bug-forgotten-source-again.md](bug-forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
-- [bug-forgotten-source-damage.md](bug-forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
-- [bug-forgotten-state-topic.md](bug-forgotten-state-topic.md): A state topic that was forgotten as `init` advised left no node ready
-- [bug-forked-controller-answers.md](bug-forked-controller-answers.md): A `forked` controller handed out the state of its backup
-- [bug-forked-controller-never-answers.md](bug-forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
-- [bug-forked-node-skips.md](bug-forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
-- [bug-format-numbers.md](bug-format-numbers.md): Logs and peers from before the countersignature were misread as damaged or lying
-- [bug-from-now-after-a-retired-controller.md](bug-from-now-after-a-retired-controller.md): `apply --from-now` exited 1 once a retired controller had been deleted from the config
-- [bug-full-disk.md](bug-full-disk.md): A node whose log had filled its disk could not start again
-- [bug-gap-of-a-quiet-controller.md](bug-gap-of-a-quiet-controller.md): `apply` said nothing of orders that retention had taken
-- [bug-gaps-in-a-row-fill-memory.md](bug-gaps-in-a-row-fill-memory.md): A compromised controller and one liar could fill their neighbours' memory, gap after gap
-- [bug-gets-fill-the-memory.md](bug-gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
-- [bug-growing-the-torus.md](bug-growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
-- [bug-guard-hung-up-on-its-group.md](bug-guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
-- [bug-healthy-nodes-named-as-slow.md](bug-healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
-- [bug-hidden-advice.md](bug-hidden-advice.md): A neighbour that needed `force-recovery` did not say so
-- [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
-- [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
-- [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
-- [bug-inherited-promise-refused.md](bug-inherited-promise-refused.md): A controller bid again and again, because its reimaged neighbours had inherited each promise before they were asked for it
-- [bug-input-that-does-not-block.md](bug-input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
-- [bug-interrupted-fence.md](bug-interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
-- [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
-- [bug-interrupted-key-switch.md](bug-interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
-- [bug-interrupted-trim-looks-like-damage.md](bug-interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
-- [bug-invented-state.md](bug-invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
-- [bug-keys-that-print-alike.md](bug-keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
-- [bug-late-end-epoch.md](bug-late-end-epoch.md): A late retry of `end-epoch` ended the new epoch
-- [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
-- [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
-- [bug-leap-drops-staged-entries.md](bug-leap-drops-staged-entries.md): Two liars made a controller's neighbours leap over acknowledged entries that only they had, and those were lost
-- [bug-liar-spends-the-detour.md](bug-liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
-- [bug-liar-steers-the-turns.md](bug-liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
-- [bug-liar-takes-every-turn.md](bug-liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
-- [bug-liar-trickles-its-turn.md](bug-liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
-- [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
-- [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
-- [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good
-- [bug-lowered-limit-false-stamp.md](bug-lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
-- [bug-many-keys.md](bug-many-keys.md): Many keys of state made an idle node deaf
-- [bug-mark-outlasts-a-stolen-key.md](bug-mark-outlasts-a-stolen-key.md): A compromised controller and two liars in turn split the nodes
-- [bug-metrics-idle-connections.md](bug-metrics-idle-connections.md): Two idle connections, from anybody, silenced the metrics endpoint
-- [bug-missing-controller-unseen.md](bug-missing-controller-unseen.md): `check --torus` said OK, although a node's config lacked a controller
-- [bug-missing-state-said-ok.md](bug-missing-state-said-ok.md): `check` said OK while all of a node's state was still missing
-- [bug-mixed-copies-of-a-log.md](bug-mixed-copies-of-a-log.md): A stale `segment-N.open` hid the whole segment, and seqs were used again
-- [bug-moved-source.md](bug-moved-source.md): Moving a source to another host silently dropped its signing keys
-- [bug-neighbours-replaced-in-turn.md](bug-neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
-- [bug-new-node-key-with-a-tail.md](bug-new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
-- [bug-new-source-inherits-a-fence.md](bug-new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
-- [bug-no-leap-after-a-skip.md](bug-no-leap-after-a-skip.md): A controller's neighbour never leapt after a skip in a burst, and beside two dead nodes the stream stopped
-- [bug-nul-in-a-json-line.md](bug-nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
-- [bug-octal-options.md](bug-octal-options.md): `get --source 010` gave the value of controller 8
-- [bug-old-config-denies-a-key.md](bug-old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
-- [bug-old-config-drops-state-again.md](bug-old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
-- [bug-old-config-drops-state.md](bug-old-config-drops-state.md): A controller that came back with an old config erased a state topic on every node
-- [bug-old-disk-then-liar.md](bug-old-disk-then-liar.md): A neighbour caught up without a lock, on the denials of an old disk and of a liar that began afterwards
-- [bug-old-disks-beside-a-leader.md](bug-old-disks-beside-a-leader.md): While the controller ran, neighbours on old disks said where its stream ended, and `get` gave a replaced value
-- [bug-old-disks-claim-an-end.md](bug-old-disks-claim-an-end.md): Neighbours on old disks said where a stream ended before they had caught up, and `get` gave a replaced value
-- [bug-old-disks-lose-a-publish.md](bug-old-disks-lose-a-publish.md): An acknowledged publish was lost when a controller's neighbours came back from backups one at a time
-- [bug-old-disks-split.md](bug-old-disks-split.md): A compromised controller split healthy nodes after two of its neighbours came back from backups
-- [bug-old-value-after-a-pause.md](bug-old-value-after-a-pause.md): A node that woke from a pause said `ready`, and `get` gave a value that had been replaced
-- [bug-old-votes-freeze-a-node.md](bug-old-votes-freeze-a-node.md): A liar that asked for old votes froze its neighbours
-- [bug-one-controller-stops-state.md](bug-one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
-- [bug-overload-loses-messages.md](bug-overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
-- [bug-pipelined-status.md](bug-pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
-- [bug-polls-in-step.md](bug-polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
-- [bug-promise-outlives-its-epoch.md](bug-promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
-- [bug-publish-timeout.md](bug-publish-timeout.md): `publish --timeout` did not hold on a paused daemon
-- [bug-publishers-dropped.md](bug-publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
-- [bug-python-connect.md](bug-python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
-- [bug-questions-on-a-full-link.md](bug-questions-on-a-full-link.md): A node that lacked state went on queueing questions on a full link
-- [bug-ready-after-a-hung-disk.md](bug-ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
-- [bug-ready-behind-slow-links.md](bug-ready-behind-slow-links.md): A node behind slow or cut cables, or on a hung disk, said `ready` and gave old values
-- [bug-ready-below-resume-after.md](bug-ready-below-resume-after.md): After a renumbering, nodes were `ready` without the old epoch's last messages, and `get` gave replaced values
-- [bug-ready-in-an-ended-epoch.md](bug-ready-in-an-ended-epoch.md): Hosts with the config of an ended epoch were `ready`, and `get` gave replaced values
-- [bug-ready-without-an-acknowledged-message.md](bug-ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
-- [bug-ready-without-state.md](bug-ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
-- [bug-reimaged-neighbour-passes-copies.md](bug-reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
-- [bug-remedy-for-lost-state.md](bug-remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
-- [bug-removed-segment.md](bug-removed-segment.md): A daemon exited when retention came to an old segment that had been removed
-- [bug-renumbering-leaves-ids-on-one-disk.md](bug-renumbering-leaves-ids-on-one-disk.md): After a renumbering, a controller called its publish ids lost while its former neighbours had them
-- [bug-reopened-windows.md](bug-reopened-windows.md): A liar that closed and reopened its windows was sent 47 MiB a second, where the documents promise 2
-- [bug-repaired-liar-copies.md](bug-repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
-- [bug-replaced-liar-still-named.md](bug-replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
-- [bug-replayed-state.md](bug-replayed-state.md): `apply` installed an old value of state after the newest
-- [bug-republished-key.md](bug-republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
-- [bug-resuming-skips.md](bug-resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
-- [bug-retired-config-key.md](bug-retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
-- [bug-retired-controller-called-a-liar.md](bug-retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
-- [bug-retired-stamp-hides-orders.md](bug-retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
-- [bug-retry-at-a-former-controller.md](bug-retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
-- [bug-retry-refused-beside-its-first-try.md](bug-retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
-- [bug-retry-refused.md](bug-retry-refused.md): A retry was refused, although its first try was delivered everywhere
-- [bug-revocation-forgets-dropped-topics.md](bug-revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
-- [bug-revoked-signing-key.md](bug-revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
-- [bug-rot-stalls-the-cluster.md](bug-rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
-- [bug-rot-stops-a-controller.md](bug-rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
-- [bug-routes-example.md](bug-routes-example.md): The routes example installed another table than was sent, and exited 0
-- [bug-routes-nhid.md](bug-routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
-- [bug-routes-rejected-table.md](bug-routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
-- [bug-segments-in-a-tight-loop.md](bug-segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
-- [bug-seqs-used-again-after-a-revocation.md](bug-seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
-- [bug-sighup.md](bug-sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
-- [bug-signing-key-left-by-a-move.md](bug-signing-key-left-by-a-move.md): `key revoke` revoked the signing key that was in use, after its source had moved
-- [bug-simulator-missed-the-signature.md](bug-simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
-- [bug-skip-keeps-planted-copies.md](bug-skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
-- [bug-skip-outlasts-a-revocation.md](bug-skip-outlasts-a-revocation.md): A skip that a compromised controller had provoked outlasted its revocation
-- [bug-skip-to-the-present.md](bug-skip-to-the-present.md): A skip gave up history that the neighbours still kept
-- [bug-slow-disk-given-up.md](bug-slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
-- [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
-- [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
-- [bug-staged-entries-dropped.md](bug-staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
-- [bug-stale-config-of-a-returning-host.md](bug-stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
-- [bug-stale-neighbours-under-overload.md](bug-stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
-- [bug-stale-promise.md](bug-stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk
-- [bug-stale-statement.md](bug-stale-statement.md): Two liars completed a certificate with the statement of a neighbour that had lost its disk and caught up
-- [bug-stand-ins-outvote-two-trees.md](bug-stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
-- [bug-starved-subscribers.md](bug-starved-subscribers.md): Retention took messages from a subscriber that read at once
-- [bug-state-asked-for-late.md](bug-state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
-- [bug-status-miscounts-lost-disks.md](bug-status-miscounts-lost-disks.md): A recovering controller said for a moment that it needed more neighbours, when it needed one seeded
-- [bug-stolen-key-roll-waits.md](bug-stolen-key-roll-waits.md): The runbook's roll for a stolen node key waited for an OK that could not come
-- [bug-stolen-signing-key.md](bug-stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
-- [bug-stop-behind-a-reload.md](bug-stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
-- [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
-- [bug-successor-false-receipt.md](bug-successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
-- [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
-- [bug-topic-in-brackets.md](bug-topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
-- [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
-- [bug-undecided-end.md](bug-undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
-- [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
-- [bug-unhelpful-errors.md](bug-unhelpful-errors.md): Two errors did not say what to do
-- [bug-unreadable-sector.md](bug-unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
-- [bug-unready-beside-a-stalled-neighbour.md](bug-unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
-- [bug-unsynced-promises-split.md](bug-unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
-- [bug-useless-promise-ends-the-bidding.md](bug-useless-promise-ends-the-bidding.md): One liar kept a controller `recovering`, with its five honest neighbours ready
-- [bug-wait-counts-a-forked-node.md](bug-wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
-- [bug-wait-hides-a-node-with-a-gap.md](bug-wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
-- [bug-waiting-publishes-fill-the-memory.md](bug-waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
-- [bug-way-back-forks.md](bug-way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
-- [bug-way-back-loses-a-key.md](bug-way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
-- [bug-without-on-odd-links.md](bug-without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
-- [bug-without-says-ok.md](bug-without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
-- [bug-witnesses-in-turn.md](bug-witnesses-in-turn.md): Two liars in turn made every node hand over a value that no entry had held
-- [bug-wrongly-absent-key.md](bug-wrongly-absent-key.md): `get` said for certain that a key had not been published, although it had
+- [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
+- [unsettled-hole-beside-a-dead-node.md](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
+- [word-outlasts-the-disk.md](bugs/word-outlasts-the-disk.md): A sentinel's word outlasted its disk
+- [slewed-clock-stops-settling.md](bugs/slewed-clock-stops-settling.md): A slewed clock stopped settling
+- [forced-quorum-of-one.md](bugs/forced-quorum-of-one.md): A forced quorum of one
+- [cornered-and-unheard.md](bugs/cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
+- [entry-signed-again.md](bugs/entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
+- [very-slow-links-wasted.md](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
+- [restored-past-retention.md](bugs/restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
+- [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [staged-entries-skipped.md](bugs/staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
+- [ready-behind-a-partition.md](bugs/ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
+- [old-config-after-a-skip.md](bugs/old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
+- [old-configs-in-a-block.md](bugs/old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
+- [acknowledged-messages-wait-for-a-dead-controller.md](bugs/acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
+- [alarm-outlasts-a-revocation.md](bugs/alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
+- [answer-of-a-dead-peer.md](bugs/answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
+- [apply-arguments.md](bugs/apply-arguments.md): `apply` ran its program with other arguments than it was given
+- [apply-cursor-rot.md](bugs/apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
+- [apply-expired.md](bugs/apply-expired.md): `apply` handed over an order that had expired while its node was paused
+- [apply-last-orders.md](bugs/apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
+- [apply-late-rival.md](bugs/apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
+- [apply-orphan.md](bugs/apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
+- [apply-replays-forgotten-state.md](bugs/apply-replays-forgotten-state.md): `apply` took a forgotten controller's old state for orders
+- [apply-source-skips-orders.md](bugs/apply-source-skips-orders.md): `apply --source` skipped another controller's waiting orders when their topic became state
+- [apply-spell-of-state.md](bugs/apply-spell-of-state.md): `apply` dropped waiting orders if their topic was made state and then ordered again
+- [apply-state-outruns-orders.md](bugs/apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
+- [apply-stream-anew.md](bugs/apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
+- [apply-unheard-standby.md](bugs/apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
+- [backstop-ignores-small-disks.md](bugs/backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
+- [backstop-small-entries.md](bugs/backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
+- [backstop-waits-in-vain.md](bugs/backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
+- [behind-with-no-way-on.md](bugs/behind-with-no-way-on.md): A node that was behind never delivered again, and `skip-gap` said that there was nothing to skip
+- [bid-from-a-wrong-clock.md](bugs/bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
+- [catching-up-trims-new-orders.md](bugs/catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
+- [clock-jump.md](bugs/clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
+- [closed-standard-descriptors.md](bugs/closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
+- [colliding-publish-ids.md](bugs/colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
+- [config-goes-back.md](bugs/config-goes-back.md): A node whose config had gone back denied keys that were in its own log
+- [controller-among-new-hosts.md](bugs/controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
+- [controller-leaps-over-its-tail.md](bugs/controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
+- [cornered-between-pauses.md](bugs/cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
+- [costly-stamps.md](bugs/costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
+- [crowd-starves-a-subscriber.md](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
+- [crowds-of-clients.md](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
+- [empty-option.md](bugs/empty-option.md): `publish --id= FILE` sent standard input instead of the file
+- [entries-limit-bytes.md](bugs/entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
+- [evicted-history.md](bugs/evicted-history.md): History that had left the page cache was served at one entry in many seconds
+- [evicted-retry-refused.md](bugs/evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
+- [false-certificates.md](bugs/false-certificates.md): False certificates took a whole core of each of a controller's neighbours
+- [false-receipt.md](bugs/false-receipt.md): A compromised controller got two contents for one seq across a renumbering
+- [false-twin-alarm.md](bugs/false-twin-alarm.md): A plain restart of a controller left a neighbour saying that it ran twice
+- [fetched-ids-not-saved.md](bugs/fetched-ids-not-saved.md): Publish ids that were fetched quickly were not saved
+- [files-past-retain-bytes.md](bugs/files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
+- [folder-without-a-log.md](bugs/folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
+- [force-recovery-of-every-source.md](bugs/force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
+- [force-recovery-refused.md](bugs/force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
+- [foreign-topic-acknowledged.md](bugs/foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
+- [forgotten-source-again.md](bugs/forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
+- [forgotten-source-damage.md](bugs/forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
+- [forgotten-state-topic.md](bugs/forgotten-state-topic.md): A state topic that was forgotten as `init` advised left no node ready
+- [forked-controller-answers.md](bugs/forked-controller-answers.md): A `forked` controller handed out the state of its backup
+- [forked-controller-never-answers.md](bugs/forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
+- [forked-node-skips.md](bugs/forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
+- [format-numbers.md](bugs/format-numbers.md): Logs and peers from before the countersignature were misread as damaged or lying
+- [from-now-after-a-retired-controller.md](bugs/from-now-after-a-retired-controller.md): `apply --from-now` exited 1 once a retired controller had been deleted from the config
+- [full-disk.md](bugs/full-disk.md): A node whose log had filled its disk could not start again
+- [gap-of-a-quiet-controller.md](bugs/gap-of-a-quiet-controller.md): `apply` said nothing of orders that retention had taken
+- [gaps-in-a-row-fill-memory.md](bugs/gaps-in-a-row-fill-memory.md): A compromised controller and one liar could fill their neighbours' memory, gap after gap
+- [gets-fill-the-memory.md](bugs/gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
+- [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
+- [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
+- [healthy-nodes-named-as-slow.md](bugs/healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
+- [hidden-advice.md](bugs/hidden-advice.md): A neighbour that needed `force-recovery` did not say so
+- [hole-everywhere.md](bugs/hole-everywhere.md): Old entries that no node had never became a gap
+- [hosts-with-many-dots.md](bugs/hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
+- [ids-of-a-new-controller.md](bugs/ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [inherited-promise-refused.md](bugs/inherited-promise-refused.md): A controller bid again and again, because its reimaged neighbours had inherited each promise before they were asked for it
+- [input-that-does-not-block.md](bugs/input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
+- [interrupted-fence.md](bugs/interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
+- [interrupted-key-change.md](bugs/interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
+- [interrupted-key-switch.md](bugs/interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
+- [interrupted-trim-looks-like-damage.md](bugs/interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
+- [invented-state.md](bugs/invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
+- [keys-that-print-alike.md](bugs/keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [late-end-epoch.md](bugs/late-end-epoch.md): A late retry of `end-epoch` ended the new epoch
+- [late-proposals-count-as-bad.md](bugs/late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
+- [late-shards-throttle-a-stream.md](bugs/late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
+- [leap-drops-staged-entries.md](bugs/leap-drops-staged-entries.md): Two liars made a controller's neighbours leap over acknowledged entries that only they had, and those were lost
+- [liar-spends-the-detour.md](bugs/liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
+- [liar-steers-the-turns.md](bugs/liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
+- [liar-takes-every-turn.md](bugs/liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
+- [liar-trickles-its-turn.md](bugs/liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
+- [lists-pin-the-memory.md](bugs/lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
+- [log-fuzzer-crash.md](bugs/log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
+- [lower-key-limit.md](bugs/lower-key-limit.md): A lower `max_state_keys` deleted current state for good
+- [lowered-limit-false-stamp.md](bugs/lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
+- [many-keys.md](bugs/many-keys.md): Many keys of state made an idle node deaf
+- [mark-outlasts-a-stolen-key.md](bugs/mark-outlasts-a-stolen-key.md): A compromised controller and two liars in turn split the nodes
+- [metrics-idle-connections.md](bugs/metrics-idle-connections.md): Two idle connections, from anybody, silenced the metrics endpoint
+- [missing-controller-unseen.md](bugs/missing-controller-unseen.md): `check --torus` said OK, although a node's config lacked a controller
+- [missing-state-said-ok.md](bugs/missing-state-said-ok.md): `check` said OK while all of a node's state was still missing
+- [mixed-copies-of-a-log.md](bugs/mixed-copies-of-a-log.md): A stale `segment-N.open` hid the whole segment, and seqs were used again
+- [moved-source.md](bugs/moved-source.md): Moving a source to another host silently dropped its signing keys
+- [neighbours-replaced-in-turn.md](bugs/neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
+- [new-node-key-with-a-tail.md](bugs/new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
+- [new-source-inherits-a-fence.md](bugs/new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
+- [no-leap-after-a-skip.md](bugs/no-leap-after-a-skip.md): A controller's neighbour never leapt after a skip in a burst, and beside two dead nodes the stream stopped
+- [nul-in-a-json-line.md](bugs/nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
+- [octal-options.md](bugs/octal-options.md): `get --source 010` gave the value of controller 8
+- [old-config-denies-a-key.md](bugs/old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
+- [old-config-drops-state-again.md](bugs/old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
+- [old-config-drops-state.md](bugs/old-config-drops-state.md): A controller that came back with an old config erased a state topic on every node
+- [old-disk-then-liar.md](bugs/old-disk-then-liar.md): A neighbour caught up without a lock, on the denials of an old disk and of a liar that began afterwards
+- [old-disks-beside-a-leader.md](bugs/old-disks-beside-a-leader.md): While the controller ran, neighbours on old disks said where its stream ended, and `get` gave a replaced value
+- [old-disks-claim-an-end.md](bugs/old-disks-claim-an-end.md): Neighbours on old disks said where a stream ended before they had caught up, and `get` gave a replaced value
+- [old-disks-lose-a-publish.md](bugs/old-disks-lose-a-publish.md): An acknowledged publish was lost when a controller's neighbours came back from backups one at a time
+- [old-disks-split.md](bugs/old-disks-split.md): A compromised controller split healthy nodes after two of its neighbours came back from backups
+- [old-value-after-a-pause.md](bugs/old-value-after-a-pause.md): A node that woke from a pause said `ready`, and `get` gave a value that had been replaced
+- [old-votes-freeze-a-node.md](bugs/old-votes-freeze-a-node.md): A liar that asked for old votes froze its neighbours
+- [one-controller-stops-state.md](bugs/one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
+- [overload-loses-messages.md](bugs/overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
+- [pipelined-status.md](bugs/pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
+- [polls-in-step.md](bugs/polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
+- [promise-outlives-its-epoch.md](bugs/promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
+- [publish-timeout.md](bugs/publish-timeout.md): `publish --timeout` did not hold on a paused daemon
+- [publishers-dropped.md](bugs/publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
+- [python-connect.md](bugs/python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
+- [questions-on-a-full-link.md](bugs/questions-on-a-full-link.md): A node that lacked state went on queueing questions on a full link
+- [ready-after-a-hung-disk.md](bugs/ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
+- [ready-behind-slow-links.md](bugs/ready-behind-slow-links.md): A node behind slow or cut cables, or on a hung disk, said `ready` and gave old values
+- [ready-below-resume-after.md](bugs/ready-below-resume-after.md): After a renumbering, nodes were `ready` without the old epoch's last messages, and `get` gave replaced values
+- [ready-in-an-ended-epoch.md](bugs/ready-in-an-ended-epoch.md): Hosts with the config of an ended epoch were `ready`, and `get` gave replaced values
+- [ready-without-an-acknowledged-message.md](bugs/ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
+- [ready-without-state.md](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
+- [reimaged-neighbour-passes-copies.md](bugs/reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
+- [remedy-for-lost-state.md](bugs/remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
+- [removed-segment.md](bugs/removed-segment.md): A daemon exited when retention came to an old segment that had been removed
+- [renumbering-leaves-ids-on-one-disk.md](bugs/renumbering-leaves-ids-on-one-disk.md): After a renumbering, a controller called its publish ids lost while its former neighbours had them
+- [reopened-windows.md](bugs/reopened-windows.md): A liar that closed and reopened its windows was sent 47 MiB a second, where the documents promise 2
+- [repaired-liar-copies.md](bugs/repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
+- [replaced-liar-still-named.md](bugs/replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
+- [replayed-state.md](bugs/replayed-state.md): `apply` installed an old value of state after the newest
+- [republished-key.md](bugs/republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
+- [resuming-skips.md](bugs/resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
+- [retired-config-key.md](bugs/retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
+- [retired-controller-called-a-liar.md](bugs/retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
+- [retired-stamp-hides-orders.md](bugs/retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
+- [retry-at-a-former-controller.md](bugs/retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
+- [retry-refused-beside-its-first-try.md](bugs/retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
+- [retry-refused.md](bugs/retry-refused.md): A retry was refused, although its first try was delivered everywhere
+- [revocation-forgets-dropped-topics.md](bugs/revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
+- [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
+- [rot-stalls-the-cluster.md](bugs/rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
+- [rot-stops-a-controller.md](bugs/rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
+- [routes-example.md](bugs/routes-example.md): The routes example installed another table than was sent, and exited 0
+- [routes-nhid.md](bugs/routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
+- [routes-rejected-table.md](bugs/routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
+- [segments-in-a-tight-loop.md](bugs/segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
+- [seqs-used-again-after-a-revocation.md](bugs/seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
+- [sighup.md](bugs/sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
+- [signing-key-left-by-a-move.md](bugs/signing-key-left-by-a-move.md): `key revoke` revoked the signing key that was in use, after its source had moved
+- [simulator-missed-the-signature.md](bugs/simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
+- [skip-keeps-planted-copies.md](bugs/skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
+- [skip-outlasts-a-revocation.md](bugs/skip-outlasts-a-revocation.md): A skip that a compromised controller had provoked outlasted its revocation
+- [skip-to-the-present.md](bugs/skip-to-the-present.md): A skip gave up history that the neighbours still kept
+- [slow-disk-given-up.md](bugs/slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
+- [slow-node-uneven-lag.md](bugs/slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
+- [small-segments-fill-a-small-disk.md](bugs/small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
+- [staged-entries-dropped.md](bugs/staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
+- [stale-config-of-a-returning-host.md](bugs/stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
+- [stale-neighbours-under-overload.md](bugs/stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
+- [stale-promise.md](bugs/stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk
+- [stale-statement.md](bugs/stale-statement.md): Two liars completed a certificate with the statement of a neighbour that had lost its disk and caught up
+- [stand-ins-outvote-two-trees.md](bugs/stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
+- [starved-subscribers.md](bugs/starved-subscribers.md): Retention took messages from a subscriber that read at once
+- [state-asked-for-late.md](bugs/state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
+- [status-miscounts-lost-disks.md](bugs/status-miscounts-lost-disks.md): A recovering controller said for a moment that it needed more neighbours, when it needed one seeded
+- [stolen-key-roll-waits.md](bugs/stolen-key-roll-waits.md): The runbook's roll for a stolen node key waited for an OK that could not come
+- [stolen-signing-key.md](bugs/stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
+- [stop-behind-a-reload.md](bugs/stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
+- [stranded-stream.md](bugs/stranded-stream.md): A stranded stream had no way out, and two seeds stalled
+- [successor-false-receipt.md](bugs/successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
+- [tests-that-depended-on-the-machine.md](bugs/tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
+- [topic-in-brackets.md](bugs/topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
+- [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
+- [undecided-end.md](bugs/undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
+- [undrained-renumbering.md](bugs/undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
+- [unhelpful-errors.md](bugs/unhelpful-errors.md): Two errors did not say what to do
+- [unreadable-sector.md](bugs/unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
+- [unready-beside-a-stalled-neighbour.md](bugs/unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
+- [unsynced-promises-split.md](bugs/unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
+- [useless-promise-ends-the-bidding.md](bugs/useless-promise-ends-the-bidding.md): One liar kept a controller `recovering`, with its five honest neighbours ready
+- [wait-counts-a-forked-node.md](bugs/wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
+- [wait-hides-a-node-with-a-gap.md](bugs/wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
+- [waiting-publishes-fill-the-memory.md](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
+- [way-back-forks.md](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
+- [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [without-on-odd-links.md](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
+- [without-says-ok.md](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
+- [witnesses-in-turn.md](bugs/witnesses-in-turn.md): Two liars in turn made every node hand over a value that no entry had held
+- [wrongly-absent-key.md](bugs/wrongly-absent-key.md): `get` said for certain that a key had not been published, although it had

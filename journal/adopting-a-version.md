@@ -2,7 +2,7 @@
 
 Policy was read once, at the start, and old entries were judged by today's config. So a new topic took a restart of every node, a retired one needed its last seq
 in every config, and `get` had five rules for guessing that a config was old. Five classes each checked an entry in their own way.
-[The design](../docs/live-changes.md) is described elsewhere. Of the options below, only those with figures or a failed test were built.
+[The design](../docs/guide/live-changes.md) is described elsewhere. Of the options below, only those with figures or a failed test were built.
 
 ## How the parts learn of a version
 

@@ -3,7 +3,7 @@
 These decisions still stand.
 
 A controller used to wait only for its neighbours. With 48 real daemons, links of 20 Mbit/s, eight controllers offering 15 MB/s and 64 MiB of
-retention, up to 14 healthy nodes fell past retention within 30 s, with no fault at all. [The design](../docs/back-pressure.md) is described elsewhere.
+retention, up to 14 healthy nodes fell past retention within 30 s, with no fault at all. [The design](../docs/design/back-pressure.md) is described elsewhere.
 
 ## How the controller learns the positions
 
@@ -72,7 +72,7 @@ These were tried and dropped:
 
 ## Not solved: the node that is a little slower
 
-[A backstop](bug-overload-loses-messages.md) has since solved this, at a price.
+[A backstop](bugs/overload-loses-messages.md) has since solved this, at a price.
 
 A node that takes 5% less than the pace-setter falls behind for as long as the overload lasts. To follow it is to follow any liar that claims the same. Three ideas were thought through, and none was built.
 
@@ -85,11 +85,11 @@ deliver about 70%. The controller's own neighbour among them delivers 48%, and i
 
 ## The rules as they stand, with their constants
 
-[The manual](../docs/back-pressure.md) has the design. A *minority* is the fault budget plus a sixteenth of the nodes. The *surplus* is the load above the declared rate, or above half of an overloaded cluster's capacity.
+[The manual](../docs/design/back-pressure.md) has the design. A *minority* is the fault budget plus a sixteenth of the nodes. The *surplus* is the load above the declared rate, or above half of an overloaded cluster's capacity.
 
-**Positions.** The controller asks every node for the last seq of its stream that the node has decided. The question travels as a [roll call](../docs/roll-call.md#positions), so liars can make another node look
+**Positions.** The controller asks every node for the last seq of its stream that the node has decided. The question travels as a [roll call](../docs/design/roll-call.md#positions), so liars can make another node look
 silent, but never slow. A node's **lag** is the bytes that were committed when the round began, and that it lacked when the call came. The call travels as far as the entries do,
-so distance does not count as lag. Nor does a slow sync, since a node decides ahead of its disk until [its backlog](../docs/rate-limits.md#the-disk-backlog-logbacklog) is full.
+so distance does not count as lag. Nor does a slow sync, since a node decides ahead of its disk until [its backlog](../docs/guide/rate-limits.md#the-disk-backlog-logbacklog) is full.
 
 **The limit.** A node's **rate** is what it has decided over the last second or less. Its **window** is 120 ms of that rate, or one round of it if that is longer, and 32 KiB. Its limit on the
 bytes that may be admitted is its position plus its window, and moves on at its rate until the next report. So under overload the node always has
@@ -130,7 +130,7 @@ These are the exact promises:
 - **Below the declared rate and the cluster's capacity, a minority costs the others no throughput,** for as long as it likes. Its nodes may lie about their positions, hang, crawl, stutter or return from a long reboot.
 - **A node that takes the declared rate never falls past retention,** at any offered load. All controllers together lead it by at most 5/16 of `retain_bytes`, which is half of
   the history that a log is sure to have, plus a second of that rate. Each may always lead by 1 MiB, so that takes 3.2 MiB of retention for each controller.
-  If the controller's disk is [too small](../docs/log-format.md#retention) for `retain_bytes`, it goes by what its log is sure to keep there.
+  If the controller's disk is [too small](../docs/reference/log-format.md#retention) for `retain_bytes`, it goes by what its log is sure to keep there.
   Nor does it count on more than 21 GiB, since a log keeps a limited number of entries. With `retain_bytes` under 1 MiB there is no backstop at all.
 - **An overloaded cluster loses nothing.** More than a minority of slow nodes are waited for at any rate, as long as they advance. A single node is safe if it takes about 60% of what nearly all others take, and its log holds a few seconds of that.
 - **Nearly all nodes stay close.** They are a fraction of a second behind, plus the time that the links' own queues add. On very slow links that is
@@ -154,8 +154,8 @@ These are their limits:
   may wait for them. A cluster that is much slower than the neighbours needs a multiple of that time to work it off.
 - **Long rounds widen the window.** Liars that drag the rounds out can raise the lag under overload from 120 ms to eight usual rounds, which is 0.56 s on 48 nodes and about 2.4 s on 4,096. The bound on bytes still holds.
 - **Hops that turn slow** are learnt from the rounds, which can hold a controller back for a few of them.
-- **A compromised controller ignores all this.** Only its [rate limit](../docs/rate-limits.md) binds it.
-- **Shares.** Each controller follows what the cluster takes of its own stream. [The scheduler](../docs/flow-control.md#the-scheduler-link_scheduler) shares a full link among the streams.
+- **A compromised controller ignores all this.** Only its [rate limit](../docs/guide/rate-limits.md) binds it.
+- **Shares.** Each controller follows what the cluster takes of its own stream. [The scheduler](../docs/design/flow-control.md#the-scheduler-link_scheduler) shares a full link among the streams.
 
 A controller within its guaranteed rate never calls, so an idle cluster has no roll calls. With room to spare it calls when half of what the last report allows is used,
 which is three to five times a second on 48 nodes and about twice on 4,096. While it is held back it calls without a break, at most 20 times a second.

@@ -4,7 +4,7 @@
 
 Each node read its policy from its own file, so a new topic took a restart of every daemon, and nodes whose files differed gave wrong answers.
 The statements carried a hash of the table of controllers, and several guards guessed from unknown sources that a config was old.
-With one signed [manifest](../docs/manifest.md), the question is when a node may apply the next version. It must never apply another version N than any other node, beside two lying sentinels and disks that are wiped or restored.
+With one signed [manifest](../docs/guide/manifest.md), the question is when a node may apply the next version. It must never apply another version N than any other node, beside two lying sentinels and disks that are wiped or restored.
 
 ## Options
 
@@ -61,7 +61,7 @@ the three false certificates by seeds 0 and 7, and the others by scripted tests.
 | a forger can | and that costs |
 |---|---|
 | send false certificates on a link | one check a second, of at most a quorum's signatures |
-| send them in handshakes | one such check for each handshake, of which [there are few](../docs/links.md#what-a-hostile-peer-can-cost) |
+| send them in handshakes | one such check for each handshake, of which [there are few](../docs/reference/links.md#what-a-hostile-peer-can-cost) |
 | ask for old versions over and over | 1 MiB a second on its link |
 | as a controller, publish false changes | one check a second and 64 KiB on each sentinel |
 | the same, with the site keys | two changes of each version in each sentinel's memory |

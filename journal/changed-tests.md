@@ -7,7 +7,7 @@ Where a test had lost something, its old form was run on the new code.
 
 | test | what it had lost | now |
 |---|---|---|
-| `AttackOnARelay.ClosingAndOpeningWindowsWithoutEnd` | It ran with a read budget of 4 MiB in place of 16 GiB. | The old form failed, which was [a bug](bug-reopened-windows.md). It is fixed, and both forms run. |
+| `AttackOnARelay.ClosingAndOpeningWindowsWithoutEnd` | It ran with a read budget of 4 MiB in place of 16 GiB. | The old form failed, which was [a bug](bugs/reopened-windows.md). It is fixed, and both forms run. |
 | `ShardsWithout.TwoNodes…`, once `ParityWithout` | Slow nodes were allowed spare copies. | No node is. |
 | `Shards.AreNotNeededByAnAcceptor…` | It asked for the shards of 49 messages. | It asks for those of all 50. |
 | `ShardsBesideASlowTree` | Its messages had grown from 256 bytes to 1 KiB. | It runs with both. |
@@ -20,10 +20,10 @@ Where a test had lost something, its old form was run on the new code.
 
 ## Looser, and shown by a test that is expected to fail
 
-- **`FullLinks` and the credit's test** did not exist at a9480c5. They are looser than in a version that was withdrawn, and [the stricter limits fail](bug-slow-links-half-used.md).
+- **`FullLinks` and the credit's test** did not exist at a9480c5. They are looser than in a version that was withdrawn, and [the stricter limits fail](bugs/slow-links-half-used.md).
 - **The model's `progress-with-dead-and-wiped`** is back, in both sizes, and holds. But its wiped acceptor goes on at once, which the code now does only when it is forced. If it must catch up, the check fails, as
-  `locked-with-dead-and-a-later-wipe`, and [so does the code](bug-lock-beside-a-reimaged-neighbour.md).
-- **The test of `Release`** no longer restarts an acceptor just as two others fail. That is [a restart beside two faults](bug-restart-beside-two-faults.md).
+  `locked-with-dead-and-a-later-wipe`, and [so does the code](bugs/lock-beside-a-reimaged-neighbour.md).
+- **The test of `Release`** no longer restarts an acceptor just as two others fail. That is [a restart beside two faults](bugs/restart-beside-two-faults.md).
 
 ## Different, because the behaviour was changed on purpose
 
@@ -33,7 +33,7 @@ Where a test had lost something, its old form was run on the new code.
 - **The traffic meter, `ParityInLightTraffic` and `ParityBesideFalseWarnings`** went with the meter and the warning that they tested. `Shards` asks for no delay at all beside two faults, in any traffic, where the parity tests allowed one.
   Every other parity test has a successor there with the same faults and bounds.
 - **An idle link is pinged once a second,** so two tests of round trips count those pings, exactly. The parity timeout is gone, and the spares' timeout that is checked instead moves at a shorter round trip.
-- **`HostileTest`** no longer demands a refusal for a key that only another controller has published, [while one is unheard](../docs/readiness.md).
+- **`HostileTest`** no longer demands a refusal for a key that only another controller has published, [while one is unheard](../docs/design/readiness.md).
 - **The independent check** waits for the scrub after rot that a start no longer reads, and revokes with `unused_seqs_after_fence = 0`. `PastTheFence` covers the default.
 - **A neighbour that asks for the whole log** is served 32 entries in three turns and not in one, because of the read budget's share.
 
@@ -95,16 +95,16 @@ A reader who had written none of them went through every removed or changed line
 
 - **One test had become looser.** In the rotation of a node key, the tag now changes at every start in mid-replacement, on purpose. So the test no longer showed that `key finish` itself changes it, and passed with that line of the code taken out. It now takes that step once more, and fails without the line.
 - **Stricter:** the window allocator's two bounds, and two expected failures that are now required to pass: the plane with an old config, and the rival whose table is being fetched.
-- **Different, because the behaviour was changed on purpose.** The tests of renumbering wait for the controller's own source to be `ready`, and take no reason for the node not to be but [another source's end](bug-ready-in-an-ended-epoch.md). They also give `end-epoch` its epoch.
-  The log [keeps the staged entries after a leap](bug-leap-drops-staged-entries.md), where a test required it to drop them and own up. A new test still requires that of a chain that has lost its first entry.
+- **Different, because the behaviour was changed on purpose.** The tests of renumbering wait for the controller's own source to be `ready`, and take no reason for the node not to be but [another source's end](bugs/ready-in-an-ended-epoch.md). They also give `end-epoch` its epoch.
+  The log [keeps the staged entries after a leap](bugs/leap-drops-staged-entries.md), where a test required it to drop them and own up. A new test still requires that of a chain that has lost its first entry.
 - **As strict as before.** The killed run of the routes example still dies after one route in the live table. The fuzzer cuts a proof at any length. The model has rollbacks in every check that had them. Three planted bugs plant the same errors in code that has changed.
   The new groups in CMake leave out no test. The rest are imports, helpers that have moved, and new parameters whose defaults are the old values.
 
 Other readers took the later changes, up to ee9b1e7.
 
 - **The tests of `apply`** that were expected to fail now ask for exact lists, and pass. The test of a lost right has one more wait, and the same assertions.
-- **`sim_known_issue` has another seed.** The old one, 1000000402157, came to pass by a change of timing, and is now required to. Its cause is not fixed, and no seed in CI shows it any more. The new one misses the same bound, for [another cause](bug-cornered-and-unheard.md).
-- **The simulator's check of order** now follows the hashes over a node's own leap. [The old check had hidden a loss](bug-staged-entries-skipped.md) by failing first.
+- **`sim_known_issue` has another seed.** The old one, 1000000402157, came to pass by a change of timing, and is now required to. Its cause is not fixed, and no seed in CI shows it any more. The new one misses the same bound, for [another cause](bugs/cornered-and-unheard.md).
+- **The simulator's check of order** now follows the hashes over a node's own leap. [The old check had hidden a loss](bugs/staged-entries-skipped.md) by failing first.
 
 ## With the quorum, after 0cfc4eb
 
@@ -166,5 +166,5 @@ A model that had written none of these changes read the tests that were changed 
 
 **As strict.** The storm's new wait for an empty entry, for seed 171, is itself held to the usual bound, and only makes true what the ledger then assumes. The rest are changes of set-up, of wording, and of figures that follow the new index.
 
-**The rule for [holes that sentinels have trimmed](bug-unsettled-hole-beside-a-dead-node.md)** was checked by reading only. A leap does not raise a log's floor, so a sentinel that merely lacks an entry does not call it trimmed. Two liars still need one honest sentinel whose floor has passed it, and three refusals are still needed.
+**The rule for [holes that sentinels have trimmed](bugs/unsettled-hole-beside-a-dead-node.md)** was checked by reading only. A leap does not raise a log's floor, so a sentinel that merely lacks an entry does not call it trimmed. Two liars still need one honest sentinel whose floor has passed it, and three refusals are still needed.
 That sentinel need never have held the entry, since trimming what follows a hole passes the hole too. We found no way to lose an entry by that within the budget.

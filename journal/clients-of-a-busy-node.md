@@ -17,7 +17,7 @@ A review of a9480c5 found four ways in which a node failed its own clients with 
 
 **Bytes stay in the kernel.** The daemon reads 512 bytes ahead, which tells it the size of a request, and reads the rest when its turn comes.
 It makes a reply only when `SIOCOUTQ` says that the socket will take it. So a blocked publisher and a stalled subscriber hold no buffer, the shared buffers
-shrank from 4 MiB to 1.5, and the saving pays for 1,024 connections, whose fixed parts are now inside [the bound](../docs/memory.md).
+shrank from 4 MiB to 1.5, and the saving pays for 1,024 connections, whose fixed parts are now inside [the bound](../docs/design/memory.md).
 
 Waiting until a request is whole in the socket would need no shared buffers at all, but it can deadlock: Linux wakes a blocked writer only when its
 socket is down to a quarter, and a client may have a socket that is smaller than a request. So unfinished requests are still read, into a part of the buffers.
@@ -47,9 +47,9 @@ The shorter sleep was chosen because it is the time that copying for four subscr
 was measured while the machine was busiest, so the choice deserves another look on an idle one. A thread for subscribers would avoid the sleep, but the log is not safe to read from one.
 
 **A newcomer always gets a connection.** Any finite number of descriptors forces a choice between keeping every publisher and letting `check` in, because a caller has to be accepted before it can say
-what it wants. We chose `check`. A publisher is closed only while more than 768 are connected and all 1,024 connections are in use. [The rules](../docs/client-protocol.md#limits) say who goes first.
+what it wants. We chose `check`. A publisher is closed only while more than 768 are connected and all 1,024 connections are in use. [The rules](../docs/reference/client-protocol.md#limits) say who goes first.
 
-**A limit on entries still limits bytes.** At 2 entries a second a controller sent 125 KB a second although it was allowed 2 MB, and docs/rate-limits.md denied that this could happen.
+**A limit on entries still limits bytes.** At 2 entries a second a controller sent 125 KB a second although it was allowed 2 MB, and docs/guide/rate-limits.md denied that this could happen.
 An entry cannot grow, so the only way to reach the byte rate is to send more entries than the limit says. That would make the limit and the least retention time untrue. The document was corrected instead,
 and `toruscast init` and the daemon warn of such a pair of rates.
 

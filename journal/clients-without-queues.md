@@ -35,7 +35,7 @@ acknowledgement. With the budget halved to 4 MiB, a test met this by chance. A c
 
 **Publishers.**
 
-When [the cluster is slower](../docs/back-pressure.md) than a publisher, the daemon stops reading, and the client's send blocks.
+When [the cluster is slower](../docs/design/back-pressure.md) than a publisher, the daemon stops reading, and the client's send blocks.
 It is not disconnected. Connections that wait share the controller equally by bytes, in the order of
 [weighted fair queueing](../src/daemon/fair_queue.h), so a small order on a connection of its own passes the large
 messages that are waiting. It does not pass those that the controller has already admitted, which are at most 4 MiB. While the controller has no majority of its neighbours,
@@ -82,6 +82,6 @@ with requests that are unfinished, and publishers five eighths. A request that h
 stalled for a second is disconnected. Stalled means that it does not finish its request, does not read its answers, or is an idle subscriber with such a list. If those lists then take more than a quarter, subscribers that have one are disconnected too, idle or not, beginning with the user who has most. Values that a Get has found, and that wait for the disk, are kept only within three quarters.
 
 **Descriptors.** A client may not pass any (`SCM_RIGHTS`), since closing one can block for as long as its sender likes. From Linux 6.16 on, the
-send fails. On older kernels the daemon hangs up, and closes that connection on another thread. There a reader [can still keep new clients out](bug-passed-descriptors.md).
+send fails. On older kernels the daemon hangs up, and closes that connection on another thread. There a reader [can still keep new clients out](bugs/passed-descriptors.md).
 
 **Time.** Requests other than Publish are taken from the clients in rotation, for about half a millisecond in each turn.

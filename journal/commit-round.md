@@ -27,7 +27,7 @@ on a quiet 32-vCPU AMD EPYC VM with logs on tmpfs, a liar and a paused node. Tra
 
 **Ed25519 is most of the gain.** It had lost before because [catching up was slow](seal-macs.md). A node that is far behind pulls whole entries, many at once, so it now checks only the newest signature of each chain.
 On 27 nodes of a busy machine, after 4 s away, it caught up at 11,862 messages a second (11,035 at worst of three). Checking every seal it managed 7,377, and with RSA 10,191.
-The default also had to wait for [an entry that cannot be signed again](bug-entry-signed-again.md).
+The default also had to wait for [an entry that cannot be signed again](bugs/entry-signed-again.md).
 
 **The second tree of MACs** takes the share of checked entries from about 23% to 3% on 48 nodes, and to 1% on 27, counting all checks against the seconds with faults. Two faults on different axes beside a controller still leave up to a quarter of a large torus
 checking that one source. The tree cost a block behind slow links two points of their rate in the simulator, from 75.5% to 73.3%. So a neighbour that is catching up gets no MACs, which gives 76.9%.

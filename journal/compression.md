@@ -2,7 +2,7 @@
 
 At peak every node logs 2.7 TB a day, and real orders are text. So a controller now compresses each
 message once, and the entry stays that way on the links, in the log and in the state's files.
-[The format](../docs/wire-format.md#compression) has the rules.
+[The format](../docs/reference/wire-format.md#compression) has the rules.
 
 ## zstd or LZ4
 

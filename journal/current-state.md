@@ -54,7 +54,7 @@ core. After it, unconfigured (1071273): 20.2, 19.7 and 18.9 ms, at 0.33, 0.33 an
 
 ## The finer rules, and their reasons
 
-[The manual](../docs/current-state.md) has the design.
+[The manual](../docs/guide/current-state.md) has the design.
 
 **After a revocation.**
 
@@ -73,14 +73,14 @@ For the same reason, a key that is missing from a table that was taken over is n
 **Fetching and files.**
 
 After a gap a node's table lacks rows, and the first entry shows it: the fingerprints differ. The node
-asks all its neighbours at once for their rows, and takes them once two [witnesses](../docs/current-state.md#witnesses) have given answers that give the table the stamp's
+asks all its neighbours at once for their rows, and takes them once two [witnesses](../docs/guide/current-state.md#witnesses) have given answers that give the table the stamp's
 fingerprint. So a neighbour that answers slowly or falsely delays nothing. While the table is not whole, each
 neighbour is asked again in 0.5 to 4.6 s, by the size of the answer. It asks all neighbours for the messages, and takes each only if it has its row's hash.
 Each is asked for up to 31 at a time, and for fewer if they are large. It hands over as many values as it has keys, and then 64 MiB more, before it limits the asker's rate. So a reimage takes time in proportion to the state.
 
 A message that has been the newest for a second or two is copied from the log to a file beside it,
-`state-SOURCE-HASH`. The log is not trimmed past it until that is synced. On [a small disk](../docs/log-format.md#retention) it may be copied sooner. A log with no
-limit on its size or age keeps the messages itself, and has no such files until it outgrows [the end that a start scans](../docs/log-format.md#a-start). A file that does not match
+`state-SOURCE-HASH`. The log is not trimmed past it until that is synced. On [a small disk](../docs/reference/log-format.md#retention) it may be copied sooner. A log with no
+limit on its size or age keeps the messages itself, and has no such files until it outgrows [the end that a start scans](../docs/reference/log-format.md#a-start). A file that does not match
 its name or cannot be read, then or at a start, is fetched again. The scrub does not read these files, so damage to one is found only when it is asked for, or at a start.
 
 A node deletes a file once a newer message for its key, or its deletion, is on disk, or its topic has been dropped. Any other file that
@@ -89,8 +89,8 @@ it cannot use may be a last copy. So it stays until the table has the controller
 A reimaged controller gets its table back in the same way. Meanwhile it repeats its last stamp,
 publishes its other topics, and holds back or refuses the state topics, and any that this stamp still calls retired.
 
-The successor of a [revoked controller](../docs/runbook.md#revoking-a-compromised-controller) takes the
-table over [only if it is told to](../docs/current-state.md#after-a-revocation). A compromised controller's stamp can vouch for rows that were never sent, so its successor
+The successor of a [revoked controller](../docs/guide/runbook.md#revoking-a-compromised-controller) takes the
+table over [only if it is told to](../docs/guide/current-state.md#after-a-revocation). A compromised controller's stamp can vouch for rows that were never sent, so its successor
 otherwise keeps every topic only from its own first entry on, and the operator publishes the keys again. It goes on naming the topics that used to be state, so that `apply` does not replay their values.
 
 **Witnesses.**
@@ -102,12 +102,12 @@ that a healthy node has was once in a delivered entry**. Under a false stamp its
 
 Inside a reimaged block that is two planes thick, a node has only one neighbour that knows the rows. So a node that has heard them from one
 witness passes them on as *hearsay*, and names that witness. Hearsay rests on both nodes, and two answers are independent if they
-rest on no common node. They must also stand at the same time, so that [liars in turn](bug-witnesses-in-turn.md) do not add up. Two adjacent nodes that have the state, other than its controller, are thus enough for a whole torus.
+rest on no common node. They must also stand at the same time, so that [liars in turn](bugs/witnesses-in-turn.md) do not add up. Two adjacent nodes that have the state, other than its controller, are thus enough for a whole torus.
 
 **Costs.**
 
 - Lowering `max_state_keys` deletes nothing. A node notes the highest limit so far in the name of an empty file in its data folder, `max-state-keys-N`.
-- Single keys can be [deleted](../docs/transactions.md). **Taking a topic out of `state_topics` or `topics` drops its keys on every node.**
+- Single keys can be [deleted](../docs/guide/transactions.md). **Taking a topic out of `state_topics` or `topics` drops its keys on every node.**
   The stamp goes on naming a dropped topic, if the 12 have room for it, so that `apply` never replays its old values.
 
 - The files come on top of `retain_bytes`: at most 68 KiB a key, and a replaced one stays for about

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The backstop](bug-overload-loses-messages.md) obeyed the single slowest node. With the shipped retention, the liar of `bench/real-orders.toml` held the busiest controller to 64 KiB/s after about 10 s.
+[The backstop](bugs/overload-loses-messages.md) obeyed the single slowest node. With the shipped retention, the liar of `bench/real-orders.toml` held the busiest controller to 64 KiB/s after about 10 s.
 So did a disk that hung, for 66 s, and a node that came back from a reboot longer than retention, for 68 s, although its messages were gone already. The benchmarks missed all three, because the lab turned retention off.
 
 With bounded logs, no rule both ignores one node's claim to be slow and loses nothing for a node of any slowness. Something has to say which nodes are faults.
@@ -16,7 +16,7 @@ With bounded logs, no rule both ignores one node's claim to be slow and loses no
 | Only a declared rate. | A cluster that takes less than it would leave its slightly slower nodes behind, with no fault at all. |
 | **A declared rate, and half of the measured capacity under overload.** | Chosen. |
 
-Only the last was built. [The manual](../docs/back-pressure.md#the-rule) has the rule.
+Only the last was built. [The manual](../docs/design/back-pressure.md#the-rule) has the rule.
 
 ## What it took
 

@@ -18,9 +18,9 @@ send 250 MB/s, and the slowest sent 25. Sixteen nodes at the peak need about 220
 **What is checked.** Sixteen logs on one such disk keep their last 416 MiB each, which is 13 s of the peak. That part is compared byte for byte. Of the
 rest, each message's identity, seq and order were checked as it was delivered.
 
-**The floor** is [one copy down one tree](../docs/lab-fleet.md#the-floor) on the same machines, with the same writes, no cryptography and no faults.
+**The floor** is [one copy down one tree](../docs/development/lab-fleet.md#the-floor) on the same machines, with the same writes, no cryptography and no faults.
 Runs that are compared took turns on one hire. Each name links to its report, which has the commit, the machines and the command;
-[the lab on several machines](../docs/lab-fleet.md) says how to repeat it. [Another page](round-trips.md) tells what broke on the way.
+[the lab on several machines](../docs/development/lab-fleet.md) says how to repeat it. [Another page](round-trips.md) tells what broke on the way.
 
 ## 128 nodes on 8 machines
 
@@ -153,7 +153,7 @@ One machine's nodes are paused for 3 s, and later another's power is cut. The tw
 The longest wait was 1.16 s, on the machine with the most stolen time, while the one that had lost power was catching up.
 
 **On 128 nodes** a machine is a whole plane of a thin torus. Together with the two faults it stalls some nodes for as long as it is away, as
-[the model](../docs/tail-stalls.md) predicts. In `outages-128-before` the lab also read every restarted log out again. That slowed the machine so much that three nodes fell behind retention.
+[the model](../docs/design/tail-stalls.md) predicts. In `outages-128-before` the lab also read every restarted log out again. That slowed the machine so much that three nodes fell behind retention.
 Sources share a slow catch-up about evenly, so the busiest falls further behind until the others are done. Keep logs for the outage and the catching up together.
 
 ## A storm

@@ -78,7 +78,7 @@ The least retention time is the least of these:
 
 | limit | seconds | why |
 |---|---|---|
-| `retain_bytes` | (`retain_bytes` − 4 segments − 4.5 MiB) / (B + 12288 E) − 0.2 | Two segments are the open one and a spare, and trimming takes a whole one, which may have overrun by a commit. The fourth is room to [rewrite young entries](../docs/log-format.md#retention). At worst an entry takes three commits, each padded to 4 KiB. |
+| `retain_bytes` | (`retain_bytes` − 4 segments − 4.5 MiB) / (B + 12288 E) − 0.2 | Two segments are the open one and a spare, and trimming takes a whole one, which may have overrun by a commit. The fourth is room to [rewrite young entries](../docs/reference/log-format.md#retention). At worst an entry takes three commits, each padded to 4 KiB. |
 | the index | 10,937,856 / E − 0.2 | It holds 11,200,000 entries, and trimming takes at most 262,144. |
 | `retain_age_s` | `retain_age_s` | |
 

@@ -2,7 +2,7 @@
 
 **The problem.** The networks of rented machines stall, so a p99 measured on them says little about
 the broadcast. The floor for one machine has no network, and cannot tell the two apart.
-[`host --floor`](../docs/lab-fleet.md#the-floor) sends one copy down one shortest-path tree over the
+[`host --floor`](../docs/development/lab-fleet.md#the-floor) sends one copy down one shortest-path tree over the
 same links, and makes the same durable writes. The product is judged by its ratio to that floor, so
 anything slow in the floor would flatter the product.
 

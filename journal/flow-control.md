@@ -112,7 +112,7 @@ Of 14,000 further seeds four stalled, for three reasons. Nodes that had skipped 
 caught up. Our first fixes for the last two were broader, and each cost a test of goodput its margin, so those two tests are close to their bounds.
 
 **Two tests are looser than in the first version.** One source on links of 2 MB/s was to get 75% of them. It gets 50 to 75%, depending on the moment, so that test now asks for half, and 75% is asked of six sources on links of 12.5 MB/s.
-And the credit's test allows a queue of two least windows on a slow link, because such a link takes its own queue for a longer path. Both are now [shown by tests that are expected to fail](bug-slow-links-half-used.md).
+And the credit's test allows a queue of two least windows on a slow link, because such a link takes its own queue for a longer path. Both are now [shown by tests that are expected to fail](bugs/slow-links-half-used.md).
 
 **An outage held the controllers back.** On real daemons at ab4708b, `bench/rack.toml` had a p99 of 413 ms while a plane was paused, against 61 at a9480c5. The time went before the acknowledgement. A plane hides about half of 6x6x6 from the
 roll call, and back-pressure took more than a third for reports stuck in queues. It now also asks whether the nodes that did answer are lagging. In the simulator the p99 fell from 808 to 70 ms. On real daemons that mended the paused plane, but a slow block still costs 393 ms. No test had combined an outage with a load above the guaranteed rate.
@@ -124,7 +124,7 @@ and 129 without (worst 122, 590970f). On a faster VM both carried the whole load
 
 ## The rules as they stand, with their constants
 
-[The manual](../docs/flow-control.md) has the design.
+[The manual](../docs/design/flow-control.md) has the design.
 
 **The scheduler.**
 
@@ -150,7 +150,7 @@ A node is **congested** for a second after three of its links were full together
 |---|---|---|--:|---|
 | keeping up | otherwise | six shards | 1.5 | no time |
 | short of room | the node is congested; or the source storms, with 4 MiB in 128 ms | the four data shards, and six votes | 1.0 | a timeout of up to 35 ms |
-| behind | the controller is being held back; or an entry of a storm had to be pulled; or three neighbours are 64 entries ahead; or the node is [outpaced](../docs/flow-control.md#a-node-that-cannot-keep-up-lag_balancer) | six votes, and it pulls the entry | 1.0 | a timeout, if it was the supplier |
+| behind | the controller is being held back; or an entry of a storm had to be pulled; or three neighbours are 64 entries ahead; or the node is [outpaced](../docs/design/flow-control.md#a-node-that-cannot-keep-up-lag_balancer) | six votes, and it pulls the entry | 1.0 | a timeout, if it was the supplier |
 
 A controller is held back by back-pressure while the nodes have lagged for two rounds, or once 192 KiB are uncommitted while its proposals wait for three links that have a queue. It then marks its next entry as **backlogged**. So all nodes begin to pull that source at the same entry, and go on taking the shards of the others.
 While it lasts, the controller keeps its batches to about 16 KiB, since a pulled entry waits at each hop until all of it has come. A much smaller batch waits until the earlier ones are committed.
@@ -162,7 +162,7 @@ While it lasts, the controller keeps its batches to about 16 KiB, since a pulled
 - A controller's neighbour gets each entry whole. It takes only votes, and cuts its children's shards from the entry that it has staged. If it lags while the source is pulled, the controller leaves out what it is pulling anyway.
 - A node that has just skipped takes all shards, since its neighbours may have skipped too.
 - A node that is behind takes no shards for its children, and sends theirs once it has decided.
-- A node that does not take all six shards takes only votes from its [spare trees](../docs/spare-trees.md), so opening them in vain costs little.
+- A node that does not take all six shards takes only votes from its [spare trees](../docs/design/spare-trees.md), so opening them in vain costs little.
 
 **Pulls.**
 
@@ -186,9 +186,9 @@ makes the node take all six shards, however full its links are. So a node stalls
 - **It falls behind on all sources alike, in time,** and catches up alike after an outage. While it is congested, a source decides nothing if another, on which the node is outpaced, is over 300 ms further behind.
   No source waits for one that has a lower `weight`, or has decided nothing for half a second and a round trip. Each may always use a quarter of its guaranteed rate, so a quiet one stays up to date.
   A controller and its neighbours never hold its stream back.
-- **It says how long it has left.** Once its lag has grown for 3 s, `check`, `status` and [the metrics](../docs/monitoring.md) estimate when retention will pass it. Until the neighbours
+- **It says how long it has left.** Once its lag has grown for 3 s, `check`, `status` and [the metrics](../docs/guide/monitoring.md) estimate when retention will pass it. Until the neighbours
   begin to trim, that assumes that they have the same limits as this node, and errs on the early side.
-- **If it cannot take the declared rate, it then stops, or [skips](../docs/protocol.md#gaps-gap_policy)** if it may.
+- **If it cannot take the declared rate, it then stops, or [skips](../docs/design/protocol.md#gaps-gap_policy)** if it may.
 
 So on such a node, and only there, a controller that floods also delays the other busy sources. [The journal](slow-nodes.md) has figures.
 

@@ -70,7 +70,7 @@ went from 2.5 to 4.8. There four nodes lose a race with their parents' trimming,
 
 ## The finer rules of the broadcast, and their reasons
 
-[The manual](../docs/protocol.md) has the design.
+[The manual](../docs/design/protocol.md) has the design.
 
 **Shards.**
 
@@ -91,8 +91,8 @@ same queues as a copy, and for the same turns. A node also probes a link every 2
 
 | what follows | | bounds |
 |---|---|---|
-| the timeout of a [pull](../docs/flow-control.md#pulling-puller-pull_server) | at least four round trips | from 4 ms |
-| the [spares' least timeout](../docs/spare-trees.md#opening-spare_trees-overdue_timer) | 6 round trips for each hop | 10 to 400 ms |
+| the timeout of a [pull](../docs/design/flow-control.md#pulling-puller-pull_server) | at least four round trips | from 4 ms |
+| the [spares' least timeout](../docs/design/spare-trees.md#opening-spare_trees-overdue_timer) | 6 round trips for each hop | 10 to 400 ms |
 | how long a controller gathers messages for one seal | two rests | up to 3 ms, or 8 where there are queues |
 
 So the spares' timeout grows with the torus. With a round trip of 1 ms it is 36 ms at 4x4x4, and 144 ms at 16x16x16.
@@ -108,7 +108,7 @@ other.
 Work that a neighbour could have done over and over is paid for from an **allowance** (`base/rate_limit`):
 reading the log for it, passing on undecided copies, and making promises. Each decided entry earns
 three times what it costs, so live traffic never waits for one. Each neighbour also has
-[a bounded share of every turn](../docs/work-budgets.md), for its frames and for reads of the log.
+[a bounded share of every turn](../docs/design/work-budgets.md), for its frames and for reads of the log.
 
 **Steps.**
 
@@ -128,9 +128,9 @@ attacker has taken over another node. A false `Retract` reaches only the nodes b
 
 Each tree also carries an **extent**: where it believes the stream ends, and the oldest entry that it can still supply. Extents go out five times a second.
 The **head** is the highest end that three trees name, so two liars cannot raise it. It shows how far a node lags, and bounds a gap.
-Extents never decide a delivery, never trim a log, and never make a node `ready`: [that takes the quorum](../docs/readiness.md).
+Extents never decide a delivery, never trim a log, and never make a node `ready`: [that takes the quorum](../docs/design/readiness.md).
 
-A tree's extent begins at the controller's neighbour. It names what the neighbour has decided, or, while its link to the controller is up, has known to be [committed](../docs/consensus.md) since the tick before last.
+A tree's extent begins at the controller's neighbour. It names what the neighbour has decided, or, while its link to the controller is up, has known to be [committed](../docs/design/consensus.md) since the tick before last.
 It takes more from the controller's own claim only where other trees bear that out.
 
 **Gaps.**
@@ -140,12 +140,12 @@ The node is then `behind-retention`, and waits to be told to skip. A tree that i
 liars cannot cause a skip however long other parents stall. The node first waits a second for the entry, unless three of its neighbours have themselves gone past it.
 
 It skips only entries of which three trees say so, that is, up to the third highest floor, so liars cannot widen the gap. The first entry after it needs a majority and a signature like any other,
-and brings the [current state](../docs/current-state.md) back.
-It skips only entries that have [settled](../docs/quorum.md#retention), and leaps over the rest of the gap, since the controller's neighbours may have the last copies of those.
+and brings the [current state](../docs/guide/current-state.md) back.
+It skips only entries that have [settled](../docs/design/quorum.md#retention), and leaps over the rest of the gap, since the controller's neighbours may have the last copies of those.
 
 The consent lasts until the node has decided the entry at which the gap ends, and has reached the head while four trees are heard.
 It outlasts a gap or a pause by at least 300 ms, because the heads that the node has heard of may be out of date.
-A compromised controller and one liar can cause a skip in that controller's stream. [Its revocation](../docs/consensus.md#revocation) takes that back.
+A compromised controller and one liar can cause a skip in that controller's stream. [Its revocation](../docs/design/consensus.md#revocation) takes that back.
 
 Two trees may still lack that entry, and then one dead parent would stop the node. So a node that has consent, and has decided nothing for a second, **leaps** to the next floor, but never past the head.
 A leap gives nothing up: it leaves a hole, which is filled as below. It spans at most a window, or a quarter of what the node lacks, unless the node is **cornered**: it has heard
@@ -159,7 +159,7 @@ until that hole is closed. It offers them to the others, and fills its own hole 
 **Holes.**
 
 Damage to old history leaves a **hole** in the log, whether a start, a read or
-[the scrub](../docs/log-format.md#damage-while-the-node-runs) finds it. The window stays at the stream's end, so live
+[the scrub](../docs/reference/log-format.md#damage-while-the-node-runs) finds it. The window stays at the stream's end, so live
 delivery does not notice. The entry after a hole was decided by a majority, and names the hash of
 the entry before it. So the node asks all its neighbours for the missing entries, newest first, and
 checks each against the next. One neighbour that has them is enough, and a liar can forge nothing.

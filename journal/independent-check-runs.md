@@ -131,11 +131,11 @@ overload had ended, and did not turn to the spares. The episode `stutter` now ov
 it failed in two of four plays with that ring, and not in one with a plane. Once, five nodes were still that far behind after
 36 s, and mostly said `catching-up`.
 
-Since 4f270ab a long wait [probes the spares](../docs/spare-trees.md#opening-spare_trees-overdue_timer). **At ed4589c, with that fix and with compression, all six suites of
+Since 4f270ab a long wait [probes the spares](../docs/design/spare-trees.md#opening-spare_trees-overdue_timer). **At ed4589c, with that fix and with compression, all six suites of
 `all.py --seed 11` held,** including three plays of `stutter`. That took 11 minutes.
 
 The first four checks also fail on the daemons of 2edac19, which have no spares. `publish --wait` and `torus` are
-[not promised](../docs/spare-trees.md#limits) to reach every node during an outage, and are not asked to.
+[not promised](../docs/design/spare-trees.md#limits) to reach every node during an outage, and are not asked to.
 
 ## The data path
 
@@ -199,7 +199,7 @@ Each suite takes about 50 s. `real-disk` has 24 MiB of spares and of retention o
 | With the defaults the sum fits `memory_bytes`, on a controller or beside one; a node with a higher sum says so | memory | `index` | `bounds_fit_or_are_told` | held (8) |
 | The resident size stays within `memory_bound_bytes` | memory | every suite | `resident_within_bounds` | held (7,400 in these three) |
 
-The last check is stricter than [the document](../docs/memory.md#outside-the-sum), which leaves some memory out of the sum. These runs stayed under 31 MiB, so they come nowhere near the bounds.
+The last check is stricter than [the document](../docs/design/memory.md#outside-the-sum), which leaves some memory out of the sum. These runs stayed under 31 MiB, so they come nowhere near the bounds.
 
 The kernel is the witness for asynchronous I/O: the check reads the position of each daemon's ring of completions from `/proc`. Five
 hangs also caught a submitted write, and the sixth caught the call itself. Only the three nodes whose disks hang run with the preloaded library.
@@ -241,7 +241,7 @@ Any sync also saved all creations and renames, so a missing sync of the director
 
 ## Timeouts that follow the round trip
 
-Timeouts, rests and lanes now follow the [round trip](../docs/protocol.md#round-trips-round_trips). Somebody who wrote none of that ran `all.py --seed 13` on a
+Timeouts, rests and lanes now follow the [round trip](../docs/design/protocol.md#round-trips-round_trips). Somebody who wrote none of that ran `all.py --seed 13` on a
 32-vCPU AMD EPYC (Zen 5) VM, and again after a fix to how lanes are shared. Each time, ten of the eleven runs held, and one check of `macs` failed.
 
 | commit | what **failed** | what was seen | MiB |
@@ -335,8 +335,8 @@ but `spares` and `macs` had no other beside them. The arguments are those of `al
 
 In that episode a controller showed one entry to four neighbours and a rival to two, and one of the four was reimaged just then. Three whole statements and
 a half are no certificate, and after the controller's honest restart they were no `Release` for the other two. So it stayed `recovering` with all six neighbours up, and the reimaged
-one went on saying `forgot`. Started again from the kept folders, it named the two locked nodes in `status`. That was a price of half votes, which [catching up](../docs/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll) has since replaced,
-and is a [stated limit](../docs/fault-model.md#when-a-restart-waits). The episode was wrong to demand a recovery without a revocation.
+one went on saying `forgot`. Started again from the kept folders, it named the two locked nodes in `status`. That was a price of half votes, which [catching up](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll) has since replaced,
+and is a [stated limit](../docs/design/fault-model.md#when-a-restart-waits). The episode was wrong to demand a recovery without a revocation.
 Its second form, with a repaired liar, was not reached. A first try of the last row left out `backlog`, so the check found nothing to damage and broke off without a verdict.
 
 Someone who wrote neither the half votes nor the old episode replaced it. It still restarts the controller honestly and waits 30 s. It revokes the controller only in the form with a reimaged
@@ -354,7 +354,7 @@ These ran at 0aa382e with `--seed 11`, on three cores of a busy machine, with th
 | suite | verdict |
 |---|---|
 | `macs --rate 300` | held |
-| `service-long` | **`revocation_is_clean` failed.** A neighbour that caught up after the fence raised an alarm about the revoked key's two values, and kept it. That is [fixed](bug-alarm-outlasts-a-revocation.md). All else held. |
+| `service-long` | **`revocation_is_clean` failed.** A neighbour that caught up after the fence raised an alarm about the revoked key's two values, and kept it. That is [fixed](bugs/alarm-outlasts-a-revocation.md). All else held. |
 | `nodes --rate 400` | **`catches_up` failed,** which ended the run. A wiped node advanced steadily through about 400 MB, and was ready after 31 s, where 30 are allowed. |
 | `data-path --rate 300` | **`catches_up` failed** likewise, with a wiped node halfway there after 30 s. It was stopped before it had everything, so `never_lost` and `all_or_none` failed for that node too. |
 | `nodes --rate 60`; `data-path --rate 50` | held, in every episode. These lighter runs do not replace the two above. |
@@ -410,7 +410,7 @@ revocation, floods and `force-recovery` need commands or settings that it lacks.
 - The index at its limit of 2,097,152 entries, or with retention; any bound on memory when it is reached.
 - Torn writes.
 
-[The fault model](../docs/fault-model.md) names the other tests.
+[The fault model](../docs/design/fault-model.md) names the other tests.
 
 ## Where the check itself was wrong
 

@@ -2,7 +2,7 @@
 
 **The problem.** Once a [scheduler](flow-control.md) set each source's share of a link, the lanes only had to bound memory. Their allocator still timed laps, looked for givers,
 slowed its clock for crowded lanes and read the round trip. It had been corrected four times. It now divides the shared memory by what each source has lately decided,
-as [windows.md](../docs/windows.md) describes.
+as [windows.md](../docs/design/windows.md) describes.
 
 Each figure is one **simulated** run of `toruscast-lab replay --without-faults`, with the load cut to the time shown. Times are p99 in ms.
 
@@ -35,7 +35,7 @@ Each figure is one **simulated** run of `toruscast-lab replay --without-faults`,
 
 ## Allowances
 
-The allowance for reopened windows went, since pulling the same entries over and over already costs a liar only its read budget. It has [since come back](bug-reopened-windows.md). Proposals are no longer charged, since each goes out once on a connection.
+The allowance for reopened windows went, since pulling the same entries over and over already costs a liar only its read budget. It has [since come back](bugs/reopened-windows.md). Proposals are no longer charged, since each goes out once on a connection.
 `RateLimit` replaced `TokenBucket`. It says when work may go on, so one time to retry replaced two flags and a poll every 10 ms.
 
 One budget for each neighbour is not enough. An honest neighbour passes on a liar's undecided copies and detours, and a common budget would let that liar stop all else on the link.

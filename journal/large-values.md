@@ -1,7 +1,7 @@
 # Large values
 
 **The problem.** A table with one route for each of 4,096 nodes has 110 KB, and a message could have 64 KiB. The aim was 1 GiB, with 64 MiB reaching
-27 nodes at four fifths of what one controller sustains, while small orders stay within twice their calm p99. [The manual](../docs/large-values.md) has the result.
+27 nodes at four fifths of what one controller sustains, while small orders stay within twice their calm p99. [The manual](../docs/guide/large-values.md) has the result.
 
 ## In the stream, or beside it
 

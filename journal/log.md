@@ -38,13 +38,13 @@ particular steps; `AnUnsyncedDirectoryEntryIsNeverTakenForAMissingSegment` was a
 
 ## The finer rules of the log, and their reasons
 
-[The manual](../docs/log-format.md) has the format and the main rules.
+[The manual](../docs/reference/log-format.md) has the format and the main rules.
 
 **Earlier formats, and references.**
 
-The format is 15. Format 14 is read too: its messages have no [attributes](../docs/wire-format.md#attributes). So is format 13, in which also no checkpoint takes a skip back. So is format 12, which also has no message that [ends an epoch](../docs/renumbering.md), and no tag. So is format 11,
+The format is 15. Format 14 is read too: its messages have no [attributes](../docs/reference/wire-format.md#attributes). So is format 13, in which also no checkpoint takes a skip back. So is format 12, which also has no message that [ends an epoch](../docs/guide/renumbering.md), and no tag. So is format 11,
 which also has no record of type 10 and zeros for the epoch, and is taken to be of the config's. A start in another epoch, or with another node key, begins a new segment.
-The tag is four bytes of a digest of the node's public key. A [new key](../docs/keys.md) begins a new segment. A mark of a [complete disk](../docs/consensus.md), or a note of a certified entry, counts only in a segment that has the present tag.
+The tag is four bytes of a digest of the node's public key. A [new key](../docs/guide/keys.md) begins a new segment. A mark of a [complete disk](../docs/design/consensus.md), or a note of a certified entry, counts only in a segment that has the present tag.
 
 A controller's neighbour writes a reference in place of a decided record when the same bytes are
 staged in the same segment. The entry is then held only while both records are intact: damage to
@@ -91,19 +91,19 @@ If the kernel refuses asynchronous I/O, as when `fs.aio-max-nr` is used up, the 
 **A start.**
 
 An older segment is scanned after all if its summary is missing or damaged, if its file is too short, if a source's newest entry in it
-cannot be read, or if both checkpoints of the next segment are damaged. Other damage to it is found [later](../docs/log-format.md#damage-while-the-node-runs).
+cannot be read, or if both checkpoints of the next segment are damaged. Other damage to it is found [later](../docs/reference/log-format.md#damage-while-the-node-runs).
 If an entry is logged twice, the later copy counts. `toruscast log dump` always scans everything.
 
 A start then goes on writing in the last segment, so a node that keeps crashing does not leave a file each time. Its first group
 there is a checkpoint, or a seal if entries are staged. It begins a new segment
 if the last is damaged or of an earlier format, has remains of a torn write, or is well filled or old; if something is to be trimmed; if a checkpoint has to
-record that a promise may be lost, that staged entries were dropped, or that a skip [past a fence](../docs/consensus.md#revocation) was taken back; or if `spare_bytes` is set and the last segment is no spare.
+record that a promise may be lost, that staged entries were dropped, or that a skip [past a fence](../docs/design/consensus.md#revocation) was taken back; or if `spare_bytes` is set and the last segment is no spare.
 
 **Damage.**
 
 | damaged | repair |
 |---|---|
-| an entry | It becomes a [hole](../docs/protocol.md#holes-backfill), which is fetched from the neighbours and written to the last segment. |
+| an entry | It becomes a [hole](../docs/design/protocol.md#holes-backfill), which is fetched from the neighbours and written to the last segment. |
 | a source's newest entry | It is written again from memory. |
 | anything in the last segment, which may be a promise or a staged entry | The next segment begins early, and its opening repeats those from memory. Nothing is marked `forgot`, unless the node stops before that. |
 | an index page | Its run is rebuilt from the segment's records, while the readers of those entries wait. |
@@ -117,19 +117,19 @@ forgotten, and is then found again in the same way.
 **The scrub** finds damage that nobody reads. It is a chore that goes through the log from the newest segment to the oldest, and reads
 `scrub_bytes_per_s` once a second. At the default of 4 MiB, a pass over 40 GiB takes about three hours. A pass begins at most once a
 minute, and the first a minute after the start. The scrub drops what it has read from the page cache. A log that is written faster than it is
-scrubbed is only sampled, and its entries are soon trimmed anyway. `status` and the [metrics](../docs/monitoring.md) show the scrub's progress
+scrubbed is only sampled, and its entries are soon trimmed anyway. `status` and the [metrics](../docs/guide/monitoring.md) show the scrub's progress
 and what has been found.
 
 **Retention.**
 
 **Young entries are rewritten first.** A node that catches up writes a quiet source's newest entries before a busy source's old ones.
 So when a segment begins, the log looks at those that the next trim will take. An entry there may be younger than
-[the least retention time](../docs/rate-limits.md#the-least-retention-time) if its segment is, and if no more of its source has followed it than the source's rate
+[the least retention time](../docs/guide/rate-limits.md#the-least-retention-time) if its segment is, and if no more of its source has followed it than the source's rate
 allows in that time. Such entries are written again, in pieces of at most 512 KiB, and the node appends nothing else meanwhile. A copy's age counts
 from when it is written. A node that keeps up rewrites nothing, since its oldest segments are older than that. If a segment is due before its turn has come, as after a restart, it stays until
 the next one begins, and no spare is kept. At most two stay in this way, and none at a start on a full disk.
 
-**So are entries that are not [settled](../docs/quorum.md#retention),** the newest first, up to a share for each source. The shares add up to 5/16 of what the limit leaves beside four segments and 4.5 MiB, and none is over 64 MiB.
+**So are entries that are not [settled](../docs/design/quorum.md#retention),** the newest first, up to a share for each source. The shares add up to 5/16 of what the limit leaves beside four segments and 4.5 MiB, and none is over 64 MiB.
 The limit on age takes them all the same.
 
 **Age** is measured by the log's own clock, which is monotonic, so setting the system's clock has no effect on a running node.

@@ -32,4 +32,4 @@ callers, which are unwound from DWARF tables. That is dear, so only five nodes a
 
 **How we know that it is right.** The median of the stages' sum must be that of `last_node_ms`, which comes
 from the subscribers. The tests delay the controller's links, a far node's links and every disk, and look for
-the delay in its own stages. See [stages.md](../docs/stages.md).
+the delay in its own stages. See [stages.md](../docs/development/stages.md).

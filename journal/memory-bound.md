@@ -5,7 +5,7 @@ The totals here are from before [the MACs](seal-macs.md), which add 0.1 to 0.2 M
 **The problem.** A node had stayed near 64 MiB in every run, but [nobody had added up its bounds](lanes.md). We wanted the
 sum to be 64 MiB. When we first added them, after cutting a link's queue from 5 MiB to 1.25 and passing backfill replies on at once,
 they came to 121 MiB for a relay, 146 beside a controller and 170 on one. They now come to 50.7, 63.0 and 63.8.
-[docs/memory.md](../docs/memory.md) has the table.
+[docs/design/memory.md](../docs/design/memory.md) has the table.
 
 **Why we did not just shrink the constants.** That would have taken windows that lose the storm's rate, or an index that
 keeps less history than is promised. Most of the gain came from holding things once, or not in memory.
@@ -71,23 +71,23 @@ These figures are in MiB, for 16x16x16 with a controller at every hundredth node
 | the program | 14 | always. It is measured, and not enforced: see below |
 | the tallies: shards and votes | 12.8 | every lane of every source is full |
 | the children's cursors and pulls | 0.7 | every child in all four families has been sent 256 entries |
-| [MACs](../docs/seal-macs.md) | 0.1 | always |
-| [the log's index](../docs/log-format.md#the-index) | 1.5 | the log holds 11,200,000 entries, and eight readers of each source are far behind. Each further 40 GiB of `retain_bytes` adds 0.2, so the sums stay within 64 up to 120 GiB. Beyond that, raise `segment_bytes` in proportion |
+| [MACs](../docs/design/seal-macs.md) | 0.1 | always |
+| [the log's index](../docs/reference/log-format.md#the-index) | 1.5 | the log holds 11,200,000 entries, and eight readers of each source are far behind. Each further 40 GiB of `retain_bytes` adds 0.2, so the sums stay within 64 up to 120 GiB. Beyond that, raise `segment_bytes` in proportion |
 | the log's backlog, newest entries and cache | 7.5 | there is any load: the cache takes what the other two leave |
 | the write buffer | 2 | the log has written 4 MiB |
 | links | 6.0 | no neighbour reads |
-| [clients](../docs/client-protocol.md#limits) | 4.4 | 1,024 subscribe, and others fill the shared buffers |
+| [clients](../docs/reference/client-protocol.md#limits) | 4.4 | 1,024 subscribe, and others fill the shared buffers |
 | delivery times | 0.8 | after 46,000 deliveries |
 | the roll call | 0.1 | all controllers call at once. It depends on how many nodes lie below this one in their trees, and is at most 0.16 for each controller |
-| [the quorum](../docs/quorum.md) | 0.3 | two lying sentinels each name 256 streams that the manifest lacks |
+| [the quorum](../docs/design/quorum.md) | 0.3 | two lying sentinels each name 256 streams that the manifest lacks |
 | **a relay** | **50.3** | |
 
 | in addition | | |
 |---|--:|---|
 | for each neighbouring controller: proposals and staged entries | 9.6 | it proposes rivals of all that is staged, while this node fetches a long trail of committed entries, and keeps the digests of five peers' chains |
 | on a controller: recovering or leading | 8.6 | it leads, seals at its full rate, and fetches entries that it has trimmed. Recovery takes 6.4 at most |
-| ... its own roll calls, [back-pressure](../docs/back-pressure.md), and its keys for MACs | 1.3 | |
-| for either: [publish ids](../docs/publish-ids.md) | 3.3 | the controller has used 65,536 ids. Each further one adds 3 |
+| ... its own roll calls, [back-pressure](../docs/design/back-pressure.md), and its keys for MACs | 1.3 | |
+| for either: [publish ids](../docs/guide/publish-ids.md) | 3.3 | the controller has used 65,536 ids. Each further one adds 3 |
 | **the neighbour of one controller** | **63.3** | |
 | **a controller that has none beside it** | **63.6** | |
 
@@ -99,8 +99,8 @@ These are outside the sum:
 
 - The kernel's socket buffers, which Linux by default lets grow to 4 MiB out and 6 MiB in for each link, and the page cache.
   A client's socket holds about 200 KiB each way, and up to 4 MiB of deliveries once it has shown that it reads them at once.
-- Entries that are being [pulled](../docs/flow-control.md#pulling-puller-pull_server) although some of their shards have come. The lanes keep room for one or the other, so the excess is at most two thirds of the tallies, and usually nothing.
-- At a controller's neighbour that has [leapt](../docs/protocol.md#gaps-gap_policy), the staged entries in its hole, until that is filled: at most one more chain, of 4.5 MiB.
+- Entries that are being [pulled](../docs/design/flow-control.md#pulling-puller-pull_server) although some of their shards have come. The lanes keep room for one or the other, so the excess is at most two thirds of the tallies, and usually nothing.
+- At a controller's neighbour that has [leapt](../docs/design/protocol.md#gaps-gap_policy), the staged entries in its hole, until that is filled: at most one more chain, of 4.5 MiB.
   Gaps in a row, with nothing decided between them, can pass two chains, and both may stay until their holes are filled. The node then stages nothing more until it has decided an entry.
 - The allocator's headers, and free memory that it keeps.
 - The fixed part of each proposal, with its proofs.
@@ -109,9 +109,9 @@ These are outside the sum:
 - Scratch buffers, handshakes and the threads' stacks beyond what an idle node has.
 - The scrub's buffer of 256 KiB. While it checks a segment that is damaged, also 8 bytes for each entry there, which is about 2 MiB at most.
 - A busy log's first write buffer, for the few milliseconds in which a chore makes the huge page that replaces it.
-- [Results](../docs/results.md#limits), if they are used: 2.0 MiB on a node that runs `apply`, and while a controller asks, 1.1 on each node and 8.1 on itself.
-- [Large values](../docs/large-values.md), if any are sent: 3.8 MiB of chunks under way, 0.5 for uploads and readers, and 250 bytes for each value that the node keeps, which is 1.3 MiB at most beside the state's.
-- [Current state](../docs/current-state.md#limits), if controllers keep any: about 1 MiB for each one's 4,096 keys, and 2 MiB in all for values.
+- [Results](../docs/guide/results.md#limits), if they are used: 2.0 MiB on a node that runs `apply`, and while a controller asks, 1.1 on each node and 8.1 on itself.
+- [Large values](../docs/guide/large-values.md), if any are sent: 3.8 MiB of chunks under way, 0.5 for uploads and readers, and 250 bytes for each value that the node keeps, which is 1.3 MiB at most beside the state's.
+- [Current state](../docs/guide/current-state.md#limits), if controllers keep any: about 1 MiB for each one's 4,096 keys, and 2 MiB in all for values.
 
 While a node opens its log, it holds the slots of any index pages that are damaged, which come to 85 MiB if all are. It writes
 them out again before it has tallies or links.

@@ -1,6 +1,6 @@
 # When a mended fault meets a new one
 
-The first two decisions here stand. The half weights and the nonce in an entry have since been replaced: [every acceptor catches up at every start](bug-old-disks-split.md).
+The first two decisions here stand. The half weights and the nonce in an entry have since been replaced: [every acceptor catches up at every start](bugs/old-disks-split.md).
 
 **The problem.** A review of a9480c5 showed two ways in which a compromised controller could make healthy nodes deliver different
 bytes, without the attacker ever owning more than one other node.

@@ -3,7 +3,7 @@
 **The problem.** The errors in this protocol need an exact order of events. A promise that yields passed
 30,000 seeds and [was wrong](source-recovery.md). Locks and Releases added a second argument for safety,
 and new ways to wait for ever. So the protocol was modelled for Spin while it was being built.
-[The tests' page](../docs/testing.md#the-model) has what is checked, and the numbers.
+[The tests' page](../docs/development/testing.md#the-model) has what is checked, and the numbers.
 
 ## Six acceptors, or fewer?
 
@@ -47,7 +47,7 @@ changes nothing until the third restart. So random tests will seldom depend on o
 
 ## Amnesiacs
 
-The half weights of this section have since been [replaced](bug-old-disks-split.md), in the code and in the model.
+The half weights of this section have since been [replaced](bugs/old-disks-split.md), in the code and in the model.
 
 [Half a voice and a nonce](mended-faults.md#half-a-voice-and-a-nonce) were attacked on paper and in the model while they were being built.
 
@@ -89,10 +89,10 @@ Messages may be lost, late, reordered or replayed for ever, and any acceptors ma
   plain copies of everything.
 - A **liar** says anything to anybody, and offers any chain that was ever signed.
 - A **lost disk** comes back empty, or as it was when it vouched for some entry, any number of times. It does not know that.
-- With **disks in turn**, every acceptor may lose its disk in that way, once the one before has [caught up](../docs/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). It sees all its peers at one moment, as the code makes sure of, and the
+- With **disks in turn**, every acceptor may lose its disk in that way, once the one before has [caught up](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). It sees all its peers at one moment, as the code makes sure of, and the
   statements that its new nonce makes useless are taken away then. [A second model](../tests/model/nonces.pml) checks the exchange of nonces behind that, with replays and restarts on both sides.
-  A restarting controller counts only [promises that stand at one moment](../docs/consensus.md#promises-of-one-moment).
-- [A third model](../tests/model/restart.pml) has a controller and all its neighbours come back from one backup, and checks [what it asks of the sentinels](../docs/consensus.md#the-sentinels-word-restart_check).
+  A restarting controller counts only [promises that stand at one moment](../docs/design/consensus.md#promises-of-one-moment).
+- [A third model](../tests/model/restart.pml) has a controller and all its neighbours come back from one backup, and checks [what it asks of the sentinels](../docs/design/consensus.md#the-sentinels-word-restart_check).
 - A **late liar** is honest at first, and begins to lie at any moment when that makes no more than two faults.
 
 | assertion | says |
@@ -154,7 +154,7 @@ as well. [checks.py](../tests/model/checks.py) has the switches.
 | `progress` when all restart after disks in turn, and one stays dead | | | 1, 1 | 38,098 |
 
 Some searches were given up after three or four minutes, and are not in the list: disks in turn with two entries of an honest controller, with `fault_budget = 1`, and with a disk that is put back on six links; and two disks at a time that are also lost after the restart leads.
-That an acceptor [sees its peers at one moment](bug-old-disk-then-liar.md) is assumed. The one honest tree that [a stale statement](bug-stale-statement.md) can still mislead is left out, and so is a promise that is inherited on the strength of a bid.
+That an acceptor [sees its peers at one moment](bugs/old-disk-then-liar.md) is assumed. The one honest tree that [a stale statement](bugs/stale-statement.md) can still mislead is left out, and so is a promise that is inherited on the strength of a bid.
 
 ### What it finds
 
@@ -195,7 +195,7 @@ It must also find these limits of the protocol as it is.
 | `forced-with-two-lost-disks` | A forced recovery can fork the stream if two acceptors have forgotten. |
 | `lying-controller-and-two-faults` | So can a lying controller with both a liar and an old disk that goes on without catching up, as a forced one may. |
 | `lying-controller-and-three-old-disks` (large) | So can a lying controller with three acceptors that catch up on old disks at once. |
-| `locked-with-dead-and-a-later-loss`, `locked-with-dead-and-a-later-wipe` (large) | [A stream waits](bug-lock-beside-a-reimaged-neighbour.md) if one acceptor is locked on an entry that has lost, a second is dead, and a third has yet to catch up. |
+| `locked-with-dead-and-a-later-loss`, `locked-with-dead-and-a-later-wipe` (large) | [A stream waits](bugs/lock-beside-a-reimaged-neighbour.md) if one acceptor is locked on an entry that has lost, a second is dead, and a third has yet to catch up. |
 | `power-cut-with-two-dead` | After a power cut, nobody catches up beside two dead acceptors. |
 | `locked-with-two-dead` | A restart waits if the acceptor that did not answer is locked, and two that did answer then die. |
 | `locked-with-dead-and-rolled-back` | It waits beside one dead acceptor, if a backup leaves two others locked on an abandoned entry. |

@@ -1,6 +1,6 @@
 # How an operator's consent reaches five nodes
 
-**The problem.** After a power cut beside two dead neighbours of a controller, the other four neighbours and the controller each wait, and [no safe rule avoids that](bug-restart-beside-two-faults.md).
+**The problem.** After a power cut beside two dead neighbours of a controller, the other four neighbours and the controller each wait, and [no safe rule avoids that](bugs/restart-beside-two-faults.md).
 Each took its own `force-recovery`, on its own host, in the right order. The consent gives up a promise, so no compromised node or controller may be able to give it.
 
 **Options.**

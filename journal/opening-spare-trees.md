@@ -3,7 +3,7 @@
 ## The problem
 
 With its own trees alone, one paused plane of 8x8x8 stalled 320 of the 448 healthy nodes. A model showed that three
-[spare families](../docs/spare-trees.md) bring every such outage to zero. It left open when they run. Always
+[spare families](../docs/design/spare-trees.md) bring every such outage to zero. It left open when they run. Always
 would be four times the bytes, and the network is what runs out first at full size.
 
 Figures are from a 32-vCPU AMD VM with logs on tmpfs.
@@ -114,10 +114,10 @@ The timeout is at least 10 ms and at most 2 s. Within those bounds it is the lon
 | | |
 |---|---|
 | for each source and port | Twice the longest recent wait. It doubles when it fires in vain, and halves every 2 s. A liar that invents entries lengthens only the timeout of its own tree. |
-| for the node | From two to six [round trips](../docs/protocol.md#round-trips-round_trips) for each hop of the torus's diameter, up to 400 ms. It is two while a round trip takes under 1.3 ms, and six from 4 ms on. On an overloaded cluster everything is late, and spares would add to the load. Where one round trip for each hop exceeds 400 ms on most of the node's links, it is that long. |
+| for the node | From two to six [round trips](../docs/design/protocol.md#round-trips-round_trips) for each hop of the torus's diameter, up to 400 ms. It is two while a round trip takes under 1.3 ms, and six from 4 ms on. On an overloaded cluster everything is late, and spares would add to the load. Where one round trip for each hop exceeds 400 ms on most of the node's links, it is that long. |
 
 Whatever the first says, a wait of 100 ms, or of the second figure if that is longer, opens the spares as a **probe**, if that source's have not been tried for 4 s.
-An entry that has its votes and lacks only its bytes is left to the [pulls](../docs/flow-control.md#pulling-puller-pull_server) for a second.
+An entry that has its votes and lacks only its bytes is left to the [pulls](../docs/design/flow-control.md#pulling-puller-pull_server) for a second.
 
 A family is of use to an entry if its majority came first, and a single lane is if the node passed its copy
 on. After a trial of 50 ms, each stays open while it is of use to about two entries in three.

@@ -62,7 +62,7 @@ itself, since it needs only the newest entry and the ids to go on. Its subscribe
 the other controllers' streams it waits for `skip-gap` like any node, and publishes meanwhile.
 
 A full history is 3 MiB in memory and as much on disk, for a node's own source and for each
-neighbouring controller. The memory is part of [the sum](../docs/memory.md), and the file comes on top of `retain_bytes`. The file is written
+neighbouring controller. The memory is part of [the sum](../docs/design/memory.md), and the file comes on top of `retain_bytes`. The file is written
 about twice in the time that the log takes to turn over, and first when the log is half way to a limit. It is also written about once for each 128 MiB of log, because
-[a start](../docs/log-format.md#a-start) must scan back to the first id that is in no file. Every entry is 32 bytes longer, and every
+[a start](../docs/reference/log-format.md#a-start) must scan back to the first id that is in no file. Every entry is 32 bytes longer, and every
 node computes two short hashes for each id. A message with an id is 8 bytes longer, and its controller hashes its data once more.

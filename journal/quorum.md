@@ -1,7 +1,7 @@
 # The sentinels' quorum, for one hash a second
 
 **The problem.** Nothing carried a promise from a controller's corner to the torus as a whole. So a block that came back from one backup, or a node behind two liars, could not tell that the rest
-had gone on. [docs/quorum.md](../docs/quorum.md) describes the answer: 16 sentinels state what their disks hold, and 11 make a quorum. This page is about making that cheap.
+had gone on. [docs/design/quorum.md](../docs/design/quorum.md) describes the answer: 16 sentinels state what their disks hold, and 11 make a quorum. This page is about making that cheap.
 The limits were 0.004 core for an idle relay beside 40 controllers, 4,096 daemons on one machine, and 25 ms for a lone state publish.
 
 ## What an idle node pays
@@ -122,9 +122,9 @@ Five failed at once. The test of heartbeats had recorded another sentinel's, and
 
 ## Statements, gossip and dating, with their constants
 
-A statement names each stream's last entry on disk by index and digest, gives the sentinel's version of [the manifest](../docs/manifest.md) and its ballot for the next, and says whether it has [caught up](../docs/readiness.md#the-rule) since its start.
+A statement names each stream's last entry on disk by index and digest, gives the sentinel's version of [the manifest](../docs/guide/manifest.md) and its ballot for the next, and says whether it has [caught up](../docs/design/readiness.md#the-rule) since its start.
 A sentinel that is fetching entries which it has leapt over vouches only for those before the hole, unless the hole is settled.
-It also names the last entry that it has trimmed without knowing it to be settled, so that a node beside dead neighbours can [give up its hole](../docs/protocol.md#holes-backfill).
+It also names the last entry that it has trimmed without knowing it to be settled, so that a node beside dead neighbours can [give up its hole](../docs/design/protocol.md#holes-backfill).
 
 Once a second, a sentinel signs a new statement if its disk has more. Otherwise it sends a **heartbeat**: the next link of a hash chain whose end is in the last statement.
 Idle sentinels speak as the wall clock's second begins, so that a node wakes once for all of them, and busy ones take turns. Clocks that differ cost only those wake-ups.
@@ -142,7 +142,7 @@ It asks all its neighbours while the news is 1.4 s old, or while an awaited entr
 | withhold or delay news | up to 0.4 s of age, or 60 ms of settling |
 | swallow challenges | one timeout at the start of a node behind it |
 | forge statements | one signature check a second for each link and sentinel |
-| as a sentinel, sign without end | 60 checks a second for each link; its neighbours spend their [work account](../docs/work-budgets.md) |
+| as a sentinel, sign without end | 60 checks a second for each link; its neighbours spend their [work account](../docs/design/work-budgets.md) |
 | as a sentinel, date its statements ahead | up to 20 challenges a second from each node, and a check of each response |
 | as a sentinel, state anything | one voice of the quorum |
 

@@ -13,7 +13,7 @@ Each earlier fix had added a rule: hearsay, firmness, stand-ins, delays along th
 
 ## The rule
 
-A node is ready when a quorum of sentinels has lately confirmed its log. `Readiness` gives one `Verdict` for each stream. [docs/readiness.md](../docs/readiness.md) has the rule.
+A node is ready when a quorum of sentinels has lately confirmed its log. `Readiness` gives one `Verdict` for each stream. [docs/design/readiness.md](../docs/design/readiness.md) has the rule.
 
 ## Options and wrong guesses
 

@@ -1,6 +1,6 @@
 # Replacing a key in one step
 
-**Problem.** A node key took four steps and a signing key three, each with restarts: 8,193 of them for one signing key on 4,096 nodes. The steps existed so that an old and a new key were valid side by side, and several bugs came from that time ([one](bug-mark-outlasts-a-stolen-key.md), [another](bug-interrupted-key-switch.md)).
+**Problem.** A node key took four steps and a signing key three, each with restarts: 8,193 of them for one signing key on 4,096 nodes. The steps existed so that an old and a new key were valid side by side, and several bugs came from that time ([one](bugs/mark-outlasts-a-stolen-key.md), [another](bugs/interrupted-key-switch.md)).
 
 **Choice.** A version of the manifest names one key for each use. The overlap is in the host's own key file, which holds both secrets. That deletes `last_seq`, `former_node_keys`, `node_key_revision` and `replacing_node_key`.
 Nodes adopt a version some milliseconds apart, and each part has to get through that time.

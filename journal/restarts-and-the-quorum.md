@@ -1,9 +1,9 @@
 # A controller asks the sentinels at every start
 
-**The problem.** A block that came back from one backup, and ran before it had met the rest, [acknowledged seqs that were taken](bug-restored-block.md). On 4x4x4 it gave out seq 2 while the rest had 7.
-Its 27 nodes can decide by themselves, and see just what they would after a power cut. A [wait of 0.7 s](bug-restored-past-retention.md) for the rest to dial helped only if the rest was up and quick.
+**The problem.** A block that came back from one backup, and ran before it had met the rest, [acknowledged seqs that were taken](bugs/restored-block.md). On 4x4x4 it gave out seq 2 while the rest had 7.
+Its 27 nodes can decide by themselves, and see just what they would after a power cut. A [wait of 0.7 s](bugs/restored-past-retention.md) for the rest to dial helped only if the rest was up and quick.
 
-**The rule.** A controller seals nothing until a quorum have named nothing outside the chain that it would adopt, and takes no publishes until its closing entry has settled. [The manual](../docs/consensus.md#the-sentinels-word-restart_check) has the details.
+**The rule.** A controller seals nothing until a quorum have named nothing outside the chain that it would adopt, and takes no publishes until its closing entry has settled. [The manual](../docs/design/consensus.md#the-sentinels-word-restart_check) has the details.
 
 ## What each part is for
 

@@ -1,6 +1,6 @@
 # The way back for an order's results
 
-[docs/results.md](../docs/results.md) describes what was built.
+[docs/guide/results.md](../docs/guide/results.md) describes what was built.
 
 ## The problem
 

@@ -58,7 +58,7 @@ At first three versions of a report confirmed that a node had a message. That is
 | option | |
 |---|---|
 | A majority of the trees | Chosen. It is one line, and two faults always leave four paths. |
-| A MAC on each report, under the key of the [seal MACs](../docs/seal-macs.md) | One path would then be enough. But that key follows from the controller's signing key, which these liars had. And those MACs are optional, so a second rule would still be needed. |
+| A MAC on each report, under the key of the [seal MACs](../docs/design/seal-macs.md) | One path would then be enough. But that key follows from the controller's signing key, which these liars had. And those MACs are optional, so a second rule would still be needed. |
 | A MAC under a key that the two nodes' own keys give | It would stand against these liars, and confirm more nodes beside an outage than three versions did. It needs a new key on the wire and a longer report. Not built. |
 
 The price is paid beside an outage. These are the healthy nodes of 16x16x16 that have too few unbroken paths to the controller, computed from the trees for 200 random placements of each outage.

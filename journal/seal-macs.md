@@ -12,7 +12,7 @@ Stretches do not help at peak, where 3,000 messages make 2,560 entries a second.
 5. *One MAC for each node.* We first dismissed this, because 4,096 MACs are larger than the entry. But a node needs only those of its subtree, which on average are twelve.
    And they need not survive a fault, since the signature is still there. So one plain tree will do, and the tally knows nothing of it.
 
-We built the last. [docs/seal-macs.md](../docs/seal-macs.md) describes it.
+We built the last. [docs/design/seal-macs.md](../docs/design/seal-macs.md) describes it.
 
 **Two things that it forced.** A MAC proves nothing to a third party, so a lying controller could have had an entry with a bad signature delivered at only some nodes. The acceptors
 now check the signature before they stage. The planted bug `acceptors-check-no-signature` shows that a test notices if they do not. And the key for MACs must go when its signing key goes, so its

@@ -2,7 +2,7 @@
 
 A controller's recovery was reasoned on paper only, and the failures that break such reasoning need
 five or six events in the right order. Real processes reach that about never. So the daemon's own
-`Node` and `Log` run in a [deterministic simulator](../docs/testing.md), written apart from them.
+`Node` and `Log` run in a [deterministic simulator](../docs/development/testing.md), written apart from them.
 
 ## Bugs in the system
 
@@ -138,7 +138,7 @@ stages before it decides. A second test looks at nodes that only deliver.
 
 ## What the seeds do, and past sweeps
 
-It leaves out TLS, sockets, threads and the client protocol, which the [lab](../docs/lab.md) tests on real
+It leaves out TLS, sockets, threads and the client protocol, which the [lab](../docs/development/lab.md) tests on real
 processes. One seed in eight signs with RSA or Ed25519, under [fixed keys](../lab/sim/test_keys.h), and
 the others with a keyed checksum. The acceptors' MACs are always real. In one seed in eight the messages are also kept as state.
 No seed checks the state's own values. All times here are simulated.
@@ -169,7 +169,7 @@ left out where retention is short or keys are stolen.
   equivocates, takes back what it has committed, withholds and replays certificates and releases,
   replaces plain copies, claims false ranges, plants entries and numbers, floods, signs flawed entries and stretches,
   and sends any frame with any field changed.
-- **Then it is revoked.** Another controller pushes [the revocation](../docs/revocation.md) while the attack goes on, or it is installed in a stop.
+- **Then it is revoked.** Another controller pushes [the revocation](../docs/guide/revocation.md) while the attack goes on, or it is installed in a stop.
   All the while the accomplice offers the attacker's entries and certificates. No node may have decided an entry past the sentinels' fence, so no node is left `forked`.
 
 About half of the seeds then **lose a box** for as long as the checks take, with as many liars elsewhere
@@ -262,7 +262,7 @@ controller's. Such copies are now [retracted](mended-faults.md).
 - **Retention must outlast a difference between a controller's neighbours.** A controller that was
   down for longer than retention comes back by itself if a majority of its neighbours have decided
   its last entry. But it needs the entries on which they differ, and if the few that had those have
-  trimmed them, it stays `recovering` until the operator [seeds its neighbours](../docs/runbook.md#toruscastcontrollerrecovering).
+  trimmed them, it stays `recovering` until the operator [seeds its neighbours](../docs/guide/runbook.md#toruscastcontrollerrecovering).
   The simulator checks safety up to there, and counts the run as *stranded*.
   If it is stranded only while lasting faults are present, the run counts as *excused*.
 - **About one in a thousand of the seeds with a short retention misses a bound on time.** That was 1 of the 2,000 from 1000000400000 on, and none broke another promise. In those and in earlier sweeps we saw these kinds:
@@ -270,18 +270,18 @@ controller's. Such copies are now [retracted](mended-faults.md).
   - Beside two faulty neighbours, a controller says for a moment that too few have answered it (1000000403955). The cause is not established.
   - A client's backlog of large messages drains at the guaranteed rate, while nodes skip again and again (1000000200257). That seed passes, but failed under small changes of timing.
 
-  Changes of timing move these from seed to seed. `sim_known_issue` runs seed 1000000400875, in which a controller on a ring of five answers its client too late, and is expected to fail. Three of its five sentinels have lost their disks, which leaves too few to [end their doubt](../docs/quorum.md#a-sentinel-that-has-lost-its-disk).
+  Changes of timing move these from seed to seed. `sim_known_issue` runs seed 1000000400875, in which a controller on a ring of five answers its client too late, and is expected to fail. Three of its five sentinels have lost their disks, which leaves too few to [end their doubt](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk).
 - **A message may wait over 100 ms just after an outage.** Seed 3430 did so at 7ed0818, and has not since. Its controller had probably been held back by a round of back-pressure that began during the outage.
-- **The storms do not reach [the backstop](../docs/back-pressure.md#what-is-promised).** Their logs keep either everything or less than 1 MiB. The worlds in `tests/sim/back_pressure_test.cc` do.
+- **The storms do not reach [the backstop](../docs/design/back-pressure.md#what-is-promised).** Their logs keep either everything or less than 1 MiB. The worlds in `tests/sim/back_pressure_test.cc` do.
 - **To a node that is behind, a neighbour that has trimmed is a fault.** If that takes its faults past the budget, the node
-  [asks to leap](../docs/protocol.md#gaps-gap_policy) after 3.5 s. The simulator then allows it three times the usual bound, and does not excuse it.
+  [asks to leap](../docs/design/protocol.md#gaps-gap_policy) after 3.5 s. The simulator then allows it three times the usual bound, and does not excuse it.
 - **A neighbour that has restarted is a fault** until it has heard from four of the other five. Beside two lasting faults the stream need not move. If it waits after two neighbours have been down, lied
   or lost their memory in that storm, or one where it needs all the others or the budget is one, the simulator forces it as an operator would, and counts the run.
-- **A promise that a compromised controller leaves with a few neighbours** can keep the others from catching up. This is [an open bug](bug-promise-that-few-have.md), which the simulator does not excuse.
+- **A promise that a compromised controller leaves with a few neighbours** can keep the others from catching up. This is [an open bug](bugs/promise-that-few-have.md), which the simulator does not excuse.
   At c5938a5 it stalled seeds 2071 and 4663, both with five links, and no other seed from 2001 to 12000 failed. Nodes now stay `ready` beside such a promise, and both seeds pass.
-- **Rival locks that a compromised controller leaves** keep restarted neighbours from catching up, [as they must](../docs/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). If that silences too many trees, the simulator does not ask that nodes are `ready`, but only that they have every message.
+- **Rival locks that a compromised controller leaves** keep restarted neighbours from catching up, [as they must](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). If that silences too many trees, the simulator does not ask that nodes are `ready`, but only that they have every message.
   It asks no more where too many neighbours hold an entry that may have been acknowledged. Its summary counts the runs that stopped waiting on either excuse, and those that needed the first.
-- **A former liar can stay locked.** See [when a restart waits](../docs/fault-model.md#when-a-restart-waits). If a
+- **A former liar can stay locked.** See [when a restart waits](../docs/design/fault-model.md#when-a-restart-waits). If a
   lock can be neither released nor done without, and its node has lied or lost its memory in that storm, the
   simulator seeds the node as an operator would, and counts the run.
 

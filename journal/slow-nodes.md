@@ -1,11 +1,11 @@
 # A node that cannot keep up
 
-Back-pressure does not wait for the slowest sixteenth of the nodes, until [retention is about to pass them](bug-overload-loses-messages.md), so such a node must look after itself. Unless it says otherwise, each figure
+Back-pressure does not wait for the slowest sixteenth of the nodes, until [retention is about to pass them](bugs/overload-loses-messages.md), so such a node must look after itself. Unless it says otherwise, each figure
 is one **simulated** run of `bench/overload/block.toml`, in which eight nodes may receive half of the load for 8 s.
 
 ## Skipping to the present
 
-**This was undone,** because it [lost messages](bug-skip-to-the-present.md). Only the last paragraph of this section still stands.
+**This was undone,** because it [lost messages](bugs/skip-to-the-present.md). Only the last paragraph of this section still stands.
 
 A node used to skip to the oldest entry that a majority of its trees still kept, which is the next to be trimmed. Under load it fell off again at once.
 It now skips to the third highest head, which two liars cannot have invented.

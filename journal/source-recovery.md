@@ -59,12 +59,12 @@ a bad clock, it can recover without that neighbour under a lower number, and is 
 
 ## The finer rules of consensus, and their reasons
 
-[The manual](../docs/consensus.md) has the design. These rules were added to it, most of them after a bug.
+[The manual](../docs/design/consensus.md) has the design. These rules were added to it, most of them after a bug.
 
 **Sealing.**
 
 Every entry costs every node some work, so a controller that has lately sealed more than once in 2 ms gathers messages in between (`assembly/seal_pacer`). Where turns are long it gathers for longer, by half of what they add to the way across the torus.
-When 16 are waiting, publishers wait too. Unsealed entries count against the controller's [rate](../docs/rate-limits.md) and its window.
+When 16 are waiting, publishers wait too. Unsealed entries count against the controller's [rate](../docs/guide/rate-limits.md) and its window.
 
 From here on each entry is on its own. The acceptors may commit the first part of a stretch and never the rest.
 
@@ -76,8 +76,8 @@ The controller also sends ordinary copies of what it has logged, to an acceptor 
 acceptor counts such a copy in its own tally, but passes it on only when **two other trees** agree with
 it. If the controller lies, at most one of those two trees does, and an honest tree carries only committed
 entries. There is no exception, not even for an acceptor that has lost its disk: a reimaged rack gets its history from the
-nodes around it, on the [spare trees](../docs/spare-trees.md). The two trees must agree now, and not merely have done so once, which is why a
-copy is [retracted](../docs/protocol.md#retraction-tree_family) when a link on its path falls.
+nodes around it, on the [spare trees](../docs/design/spare-trees.md). The two trees must agree now, and not merely have done so once, which is why a
+copy is [retracted](../docs/design/protocol.md#retraction-tree_family) when a link on its path falls.
 
 The controller's claim about where its stream ends is confirmed in the same way. Here there is one exception. An acceptor that has lost its
 disk, and has not caught up since, passes the claim on, marked as second-hand, or a rack of such nodes would tell each other that the stream is empty.
@@ -85,12 +85,12 @@ A second-hand claim confirms nothing, and a claim never decides a delivery.
 
 **Tails, closing entries and locks.**
 
-2. Once five answers [have stood at one moment](../docs/consensus.md#promises-of-one-moment), it adopts the best chain: highest incarnation, then longest. The decided part
+2. Once five answers [have stood at one moment](../docs/design/consensus.md#promises-of-one-moment), it adopts the best chain: highest incarnation, then longest. The decided part
    comes back by majority, as for any node. The undecided tail comes from whoever has it. All tails share 6 MiB, which
    is enough for any one. If they differ by more, the acceptors take turns, and a liar that withholds its tail wastes a turn of 11 s.
    If retention has made the controller skip, it may hold no decided entry for a tail to follow. It then takes the best tail that reaches down
    to the gap, and counts only those answers whose last entry is no better, wherever that entry lies.
-3. Once [the sentinels](../docs/consensus.md#the-sentinels-word-restart_check) name nothing outside that chain, it seals an empty **closing entry** on top, and proposes to each acceptor all that it lacks. The acceptors
+3. Once [the sentinels](../docs/design/consensus.md#the-sentinels-word-restart_check) name nothing outside that chain, it seals an empty **closing entry** on top, and proposes to each acceptor all that it lacks. The acceptors
    stage entries of older incarnations without vouching for them. Those are committed along
    with the closing entry. This is Raft's rule for entries of earlier terms.
    If the tail already has 64 empty entries, it sends the closing entry only once four acceptors have shown that they hold the tail. So starts that cannot succeed do not fill the acceptors' window.
@@ -105,11 +105,11 @@ lying controller that wants to take back a committed entry.
 **Countersignatures.**
 
 A thief could also sign a true entry again, which would give it another digest. The countersignature cannot cover the signature, since that covers it. So it covers the signature's **commitment**:
-the key that is about to sign, and with Ed25519 the first half of the signature. That leaves [only one signature](bug-entry-signed-again.md).
+the key that is about to sign, and with Ed25519 the first half of the signature. That leaves [only one signature](bugs/entry-signed-again.md).
 
 Other nodes do not check the countersignature: they have a majority. Whoever has both keys can take the controller's place on its links, and so is a compromised controller.
 
-Acceptors that are new after a [renumbering](../docs/renumbering.md) cannot speak for the past, so the controller first ends the epoch with a last message, and the new config carries the receipt for it. A start that finds that message at the end of the best chain does not lead in the old epoch.
+Acceptors that are new after a [renumbering](../docs/guide/renumbering.md) cannot speak for the past, so the controller first ends the epoch with a last message, and the new config carries the receipt for it. A start that finds that message at the end of the best chain does not lead in the old epoch.
 
 **Catching up.**
 
@@ -133,7 +133,7 @@ Three rules keep locks from spreading, or from coming back.
 - Once an acceptor that has caught up knows that a majority had its promise at one moment, it marks its disk as **complete below** that incarnation. Every later run inherits that promise, on whatever disk. So this disk can never
   lack a lock of an earlier incarnation, and need not cover one. A thief of its key is no such run, so a new node key voids the mark.
   A controller that goes on without a neighbour first waits 300 ms, and then sends one more `Recheck`, which an acceptor answers only once a mark that it has made is synced.
-  If the acceptors cannot reach each other in that time, they have no mark yet, and a power cut can still [spread a lock](bug-lost-lock-spreads.md).
+  If the acceptors cannot reach each other in that time, they have no mark yet, and a power cut can still [spread a lock](bugs/lost-lock-spreads.md).
 - A lock that only one peer has, and that is older than the acceptor's promise, may be on an entry that has lost. It is inherited only after a second's wait for another answer. To keep that rare, an
   acceptor notes no bid until it has caught up, unless it forgot or needs a higher promise.
 - After a start, an acceptor no longer says `Accepted` of an undecided entry that is older than its promise. It may have disowned that entry while it ran on another copy of its disk.
@@ -148,7 +148,7 @@ An acceptor grants a restarting controller nothing until it has caught up. Only 
   a power cut took.
 - An acceptor without a leader that sees three statements about an entry, and has not vouched for it, joins them (`late_accept`). If it has inherited a lock on the entry, it needs no statement, and joins as soon as it has caught up. It fetches the chain, and does just what it would have done
   had the controller's `Lead` and `Accept`s come late. So it keeps its promises and its locks, and the argument for safety is the same. On a disk from a backup that entry may have lost, so it first waits until a quorum of the sentinels, since its start, have named nothing outside its log and that chain. The last entry must bear the controller's
-  [countersignature](../docs/consensus.md#a-stolen-signing-key), or three liars with its signing key could have a forgery delivered.
+  [countersignature](../docs/design/consensus.md#a-stolen-signing-key), or three liars with its signing key could have a forgery delivered.
 - With three links, two acceptors on one axis are a majority, so the third passes on what they send.
 - An acceptor that has a certificate and lacks the entries fetches them from the others, checks them
   against the certificate by their hash chain, and votes.
@@ -160,7 +160,7 @@ Two cases are left, in which the last entries may stay undecided, at all nodes o
 
 - The controller began a restart, got promises, and died again before it had committed anything. For all that the acceptors know that run is alive, so they may not vouch for older entries.
   Those that had vouched before they promised still finish the entry, if four of them have not restarted since. Otherwise it takes the votes of four that have noted it as certified.
-  Every acknowledged entry has four such, so it waits only [while one of them is down or lies, or if one has lost its disk](bug-promise-strands-acknowledged-messages.md).
+  Every acknowledged entry has four such, so it waits only [while one of them is down or lies, or if one has lost its disk](bugs/promise-strands-acknowledged-messages.md).
 - The controller is compromised, and has left the others locked on a rival or bound by a promise, or has left out its countersignature. Signed statements in place of MACs would help against
   its accomplice, but [cost too much](lying-controllers.md).
 
@@ -177,7 +177,7 @@ Two cases are left, in which the last entries may stay undecided, at all nodes o
 
 **After a revocation.**
 
-- The old controller may have made nodes [skip or leap](../docs/protocol.md#gaps-gap_policy) over void entries. So a node that learns of the fence takes back a gap that reaches past the fence, unless an entry of the present generation follows it.
+- The old controller may have made nodes [skip or leap](../docs/design/protocol.md#gaps-gap_policy) over void entries. So a node that learns of the fence takes back a gap that reaches past the fence, unless an entry of the present generation follows it.
   And a node that has the fence takes an extent that reaches past it for silence, if the sender lacks the fence or is `forked`.
 
 - Honest trees may still hold votes for void entries. So those raise no alarm, and in the first window

@@ -9,7 +9,7 @@ All figures are from a 32-vCPU AMD VM with logs on tmpfs, and are single runs un
 ## The format
 
 An entry must stay checkable alone: a restarted controller checks a lone tip, a node checks the first entry after a gap, and a
-lane may hold only one entry. We built [the last](../docs/wire-format.md#stretches) of these, and ruled out the others on paper.
+lane may hold only one entry. We built [the last](../docs/reference/wire-format.md#stretches) of these, and ruled out the others on paper.
 
 | option | |
 |---|---|

@@ -96,9 +96,9 @@ second, and reads its sockets before it calls anyone silent.
 | callers yet to send a whole record | 32, of 2 KiB and 5 s each; the oldest gives way |
 | handshakes with a port's knock | 1 at a time, 10 a second |
 | handshakes without one | 4 at a time, 5 a second |
-| reading one link | 0.6 ms of work a turn; a tenth of the time, and what decided entries earn. See [work budgets](../docs/work-budgets.md) |
+| reading one link | 0.6 ms of work a turn; a tenth of the time, and what decided entries earn. See [work budgets](../docs/design/work-budgets.md) |
 | key updates and tickets | 8 records in one read, each counting as 64 records |
-| queued for one link | the protocol usually stops at its [credit](../docs/flow-control.md#credit-link_credit), and always at 512 KiB, or at 720 KiB with the batch that a thread is sending; at 804 KiB the link is dropped |
+| queued for one link | the protocol usually stops at its [credit](../docs/design/flow-control.md#credit-link_credit), and always at 512 KiB, or at 720 KiB with the batch that a thread is sending; at 804 KiB the link is dropped |
 | log read out for one link | 1 MiB a turn; 16 GiB or twice the retention; then 4 MiB a second and three times the live traffic |
 | undecided copies of one source passed on to one link | 2 MiB, each counting 1 KiB extra; then 256 KiB a second and three times the live traffic |
 | copies sent again because a neighbour closed a window and opened it again | 4 MiB, each counting 1 KiB extra; then 2 MiB a second |

@@ -36,7 +36,7 @@ That took the second neighbour's vote, which took a certificate, which took the 
 It looked at first like the known limit of retention, which the simulator calls *stranded*. The simulator had not excused it only because the entries
 held no messages. But nothing was lost here: every entry that anybody needed was at hand. So we left the simulator alone.
 
-The [argument for safety](../docs/consensus.md#why-it-is-safe) does not use the controller's log. It needs only a chain that is at least as good as the last entry of each of five neighbours.
+The [argument for safety](../docs/design/consensus.md#why-it-is-safe) does not use the controller's log. It needs only a chain that is at least as good as the last entry of each of five neighbours.
 So after a gap the controller now adopts the best chain that reaches down to the gap. Two things had relied on the old rule:
 
 - A neighbour whose last entry lay below the controller's next was taken to be no better than the controller's own log. After a gap that

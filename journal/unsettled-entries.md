@@ -1,9 +1,9 @@
 # What has not settled is neither skipped nor trimmed
 
-**The problem.** A controller acknowledges what four neighbours have staged. If so many nodes were down that nothing was delivered, and its log trimmed those entries, [nodes with consent skipped them](bug-staged-entries-skipped.md)
+**The problem.** A controller acknowledges what four neighbours have staged. If so many nodes were down that nothing was delivered, and its log trimmed those entries, [nodes with consent skipped them](bugs/staged-entries-skipped.md)
 although the neighbours still had them. Two special rules protected the holders themselves: a floor that they did not pass on, and a leap in place of a skip if they had the whole gap. The other nodes still lost the messages, beside two liars.
 
-**The rule** is in [the manual](../docs/quorum.md#retention). Its three parts gain different things.
+**The rule** is in [the manual](../docs/design/quorum.md#retention). Its three parts gain different things.
 
 | part | what it gains by itself | the test that fails without it |
 |---|---|---|

@@ -49,7 +49,7 @@ most that we saw is 5, among the cases that the induction leaves. With a limit o
 that delivered everything and stayed `catching-up`. It showed that only when the two faults were dead, because the
 simulator's liars pass those claims on truthfully.
 
-[The tables](../docs/tail-stalls.md) have the results for the roots that we chose.
+[The tables](../docs/design/tail-stalls.md) have the results for the roots that we chose.
 
 ## Who stalls, in full
 
@@ -64,7 +64,7 @@ three rules, of which the daemon follows the last:
 |---|---|
 | without healing | A node only passes each tree's copy on. |
 | own trees | A node that has decided speaks in all six of the source's trees. |
-| with spares | It also speaks in three [spare families](../docs/trees.md#spare-families), each with its own tally. |
+| with spares | It also speaks in three [spare families](../docs/design/trees.md#spare-families), each with its own tally. |
 
 A stalled node relays only the 256 entries of its window, so in the long run it is missing too. The last
 two rules are counted for the long run. The first is counted for one entry, which flatters it. *Any* is the
@@ -162,7 +162,7 @@ one more stalled node can spread along a whole face. With eight links there is m
 
 ## The simulator agrees
 
-The [simulator](../docs/testing.md) runs the daemon's own code on 4,096 nodes. It plays a sample of each row, and
+The [simulator](../docs/development/testing.md) runs the daemon's own code on 4,096 nodes. It plays a sample of each row, and
 each row's worst cases. Each box is played three times: dead, paused, and running with its outer cables cut.
 The liars collude, and have the source's key. In each case:
 

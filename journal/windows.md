@@ -46,7 +46,7 @@ One thing is unexplained: the original record says that twice the memory did not
 
 ## The storm
 
-One controller sends 3,000 messages of 64 KiB a second, and 39 others are configured. [docs/windows.md](../docs/windows.md) has the sums.
+One controller sends 3,000 messages of 64 KiB a second, and 39 others are configured. [docs/design/windows.md](../docs/design/windows.md) has the sums.
 All that follows is **simulated**, with `toruscast-lab replay`. To fit in memory, a temporary patch divided all sizes and bounds by 16.
 We did not run 16x16x16, which would take too long; 44x3x3 has the same 24 hops.
 
@@ -108,7 +108,7 @@ against 27 in one calm run.
 
 Those are sums. In the simulator, on 396 and 512 nodes, the storm kept up at hops of up to 1 ms, and about nine tenths of it at hops of 2 ms.
 With slower hops the storm's rate falls in proportion, and its publisher waits. The other controllers have windows
-of their own, so the storm's full windows do not stop them. They share its links [by their weights](../docs/flow-control.md#the-scheduler-link_scheduler).
+of their own, so the storm's full windows do not stop them. They share its links [by their weights](../docs/design/flow-control.md#the-scheduler-link_scheduler).
 
 **Lanes follow the load** (`window_allocator`). With 40 controllers each has 34 KiB for good, and 683 KiB are shared.
 

@@ -1,6 +1,6 @@
 # A bounded share of a turn for each neighbour
 
-This decision still stands. [The design](../docs/work-budgets.md) has the budgets and the prices.
+This decision still stands. [The design](../docs/design/work-budgets.md) has the budgets and the prices.
 
 **The problem.** A review found three cheap ways to buy work: false certificates, windows that ask
 for old votes only, and stamps that change the state topics. The limits of the time counted frames
@@ -73,12 +73,12 @@ cost 2% more processor time.
 ## Every frame's price
 
 An honest neighbour passes on what a liar further away has sent. That must not use up its budgets, so two kinds of frame have limits of their own:
-undecided copies, for each source and child, and the detours, for each source, pair of acceptors and way between them. [Current state](../docs/current-state.md) also has its own allowance, since it is not read from the log.
+undecided copies, for each source and child, and the detours, for each source, pair of acceptors and way between them. [Current state](../docs/guide/current-state.md) also has its own allowance, since it is not read from the log.
 All of them are a `base/rate_limit`, and the next table has their rates.
 
 Every read costs 2 µs, and 0.5 µs for each TLS record and each KiB. The price below comes on top, and
 "by size" means 0.5 µs more for each KiB. The first column is the `form` of the lab's
-[`frame-flood`](../docs/lab.md) fault.
+[`frame-flood`](../docs/development/lab.md) fault.
 
 | frame | dearest form | price, µs | what else bounds it |
 |---|---|---|---|
@@ -112,9 +112,9 @@ Every read costs 2 µs, and 0.5 µs for each TLS record and each KiB. The price 
 | `roll-answer` | any | 0.5 | it is only copied |
 | `rows-wanted`, `value-wanted` | a full page; the largest value | 25 | one of each waits; 4 MiB a second after 64 MiB; no wait for the disk |
 | `rows-sent`, `value-sent` | the largest, with a false hash; or pages that trickle | by size | one is looked at for each question; all neighbours are asked at once; only the paths to rows that the table lacks are hashed |
-| [statements and responses](../docs/quorum.md#spreading-them-gossip) (no form) | a lying sentinel's, each newer than the last | 50, and by size | one bad signature a second for each link and sentinel; 60 statements a second go on; a response is checked only if it was asked for |
+| [statements and responses](../docs/design/quorum.md#spreading-them-gossip) (no form) | a lying sentinel's, each newer than the last | 50, and by size | one bad signature a second for each link and sentinel; 60 statements a second go on; a response is checked only if it was asked for |
 | heartbeats and challenges (no form) | a false preimage; another token each time | 5; 0.5 | 20 challenges a second go on towards each sentinel |
-| `reconnect` | hangs up as soon as the link is up | | [10 handshakes a second](../docs/links.md#what-a-hostile-peer-can-cost) |
+| `reconnect` | hangs up as soon as the link is up | | [10 handshakes a second](../docs/reference/links.md#what-a-hostile-peer-can-cost) |
 
 An entry costs every node, so it must cost in proportion to what its source's rate is charged for it.
 

@@ -1,4 +1,4 @@
-// Many keys of a state topic at once. See docs/transactions.md.
+// Many keys of a state topic at once. See docs/guide/transactions.md.
 #pragma once
 
 #include "toruscast/client.h"

@@ -1,5 +1,5 @@
 // The results of orders: how a program says what became of one, and how a publisher learns that.
-// See docs/results.md.
+// See docs/guide/results.md.
 #pragma once
 
 #include <string_view>

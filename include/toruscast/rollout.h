@@ -1,4 +1,4 @@
-// Changes a key of a state topic in stages, with a way back. See docs/rollouts.md.
+// Changes a key of a state topic in stages, with a way back. See docs/guide/rollouts.md.
 #pragma once
 
 #include "toruscast/results.h"

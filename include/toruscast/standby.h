@@ -1,4 +1,4 @@
-// Moving a state topic to a standby controller. See docs/standby.md.
+// Moving a state topic to a standby controller. See docs/guide/standby.md.
 #pragma once
 
 #include "toruscast/client.h"

@@ -1,4 +1,4 @@
-// A value that is in a file, so that it need not be in memory. See docs/large-values.md.
+// A value that is in a file, so that it need not be in memory. See docs/guide/large-values.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// What a `frame-flood` fault can send. docs/work-budgets.md describes each form.
+// What a `frame-flood` fault can send. docs/design/work-budgets.md describes each form.
 #pragma once
 
 #include <array>

@@ -11,7 +11,7 @@
 namespace toruscast::lab {
 
 struct HostUse {
-  std::map<std::string, double> figures;  // docs/lab-fleet.md defines them
+  std::map<std::string, double> figures;  // docs/development/lab-fleet.md defines them
   std::vector<double> rss_mib;            // of its largest node, after each tenth of the load
   std::string processor;                  // its model name
 };

@@ -1,4 +1,4 @@
-// The parts of a report that follow from the waits. docs/lab.md defines each figure.
+// The parts of a report that follow from the waits. docs/development/lab.md defines each figure.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

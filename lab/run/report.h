@@ -1,4 +1,4 @@
-// The outcome of a run or of its floor. docs/lab.md defines each figure.
+// The outcome of a run or of its floor. docs/development/lab.md defines each figure.
 #pragma once
 
 #include "lab/check/waits.h"

@@ -1,4 +1,5 @@
-// Which faults a storm may deal without leaving the promises. docs/testing.md gives the reasons.
+// Which faults a storm may deal without leaving the promises. docs/development/testing.md gives the
+// reasons.
 //
 // Crashes, power loss, pauses, cuts, and liars with no signed entry to tell are free: any number
 // may cost time, never a right answer. So is any damage to a disk that is not beside a controller.

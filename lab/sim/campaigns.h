@@ -16,7 +16,7 @@ constexpr Duration kDeliveryBound = 100ms;
 struct Outcome {
   std::string setting;
   std::string violation;  // empty if every promise held
-  bool stranded = false;  // it ended at the known limit of retention: see docs/testing.md
+  bool stranded = false;  // it ended at the limit of retention: see docs/development/testing.md
   bool excused = false;   // a stream met a limit of retention while faults lasted
   bool seeded = false;    // a restart waited until a neighbour that had lied was seeded
   bool forced = false;    // a neighbour of a controller caught up only with force-recovery

@@ -28,7 +28,7 @@ struct CpuCosts {
   }
 };
 
-// Roughly what a daemon pays on one core of a current server. See docs/testing.md.
+// Roughly what a daemon pays on one core of a current server. See docs/development/testing.md.
 constexpr CpuCosts kDaemonCosts{.step = 30us, .frame = 1us, .kib = 1500ns};
 
 // The cores of one computer, which one or more nodes share. Work is done in the order in which it

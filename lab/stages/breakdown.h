@@ -1,4 +1,5 @@
-// Where the time of a run's messages went, stage by stage. docs/stages.md defines each figure.
+// Where the time of a run's messages went, stage by stage. docs/development/stages.md defines each
+// figure.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

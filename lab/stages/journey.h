@@ -7,7 +7,7 @@
 
 namespace toruscast::lab {
 
-// Each stage begins where the one before ends. docs/stages.md defines them.
+// Each stage begins where the one before ends. docs/development/stages.md defines them.
 enum Stage : uint8_t {
   kAdmit,
   kSeal,

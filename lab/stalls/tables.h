@@ -1,5 +1,5 @@
-// The tables of docs/tail-stalls.md. Each function prints some, and returns the cases that the
-// simulator should confirm: a sample of each row, and the worst.
+// The tables of docs/design/tail-stalls.md. Each function prints some, and returns the cases that
+// the simulator should confirm: a sample of each row, and the worst.
 #pragma once
 
 #include "lab/stalls/rehearsal.h"

@@ -1,4 +1,4 @@
-# For the metrics of `toruscast metrics --listen`. See docs/monitoring.md, and docs/runbook.md for
+# For the metrics of `toruscast metrics --listen`. See docs/guide/monitoring.md, and docs/guide/runbook.md for
 # what to do about each. One faulty node is a warning, since the cluster outvotes it; what stalls
 # other nodes, or shows that the promises are at stake, is critical.
 groups:

@@ -1,4 +1,4 @@
-"""Telling a node what a program does with its messages. See docs/results.md."""
+"""Telling a node what a program does with its messages. See docs/guide/results.md."""
 
 from __future__ import annotations
 

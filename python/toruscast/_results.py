@@ -1,4 +1,4 @@
-"""Asking a controller what became of a message. See docs/results.md."""
+"""Asking a controller what became of a message. See docs/guide/results.md."""
 
 from __future__ import annotations
 

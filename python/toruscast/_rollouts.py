@@ -76,7 +76,8 @@ def rollout(topic: str, key: str, data: Value, path: SocketPath = None, *, stage
             exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: OnProgress = None) -> RolloutResult:
     """Tries `data` as the key's value in stages, each a hostlist or a share such as "5%", and then on all nodes.
 
-    `data` is as for publish_large(). A value that fails raises nothing: look at the outcome. See docs/rollouts.md.
+    `data` is as for publish_large(). A value that fails raises nothing: look at the outcome.
+    See docs/guide/rollouts.md.
     """
     with open(data, "rb") if isinstance(data, os.PathLike) else tempfile.TemporaryFile() as file:
         if file.writable():

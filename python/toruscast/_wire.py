@@ -1,4 +1,4 @@
-"""The frames of docs/client-protocol.md. Nothing here does I/O."""
+"""The frames of docs/reference/client-protocol.md. Nothing here does I/O."""
 
 from __future__ import annotations
 

@@ -50,7 +50,7 @@ void LargeValues::note_value(Source source, const state::Value& value) {
   note_message({source, *ref}, value.index, value.seq, key);
 }
 
-// See "A disk that is too small" in docs/log-format.md.
+// See "A disk that is too small" in docs/reference/log-format.md.
 void LargeValues::note_log(const Log& log, const LogLimits& limits) {
   constexpr uint64_t kLeastSegments = 5;  // with a spare
   const uint64_t segment = Retention(limits).segment_bytes();

@@ -1,4 +1,5 @@
-// Joins the blobs to the log, the state, the quorum and the controller. See docs/large-values.md.
+// Joins the blobs to the log, the state, the quorum and the controller. See
+// docs/guide/large-values.md.
 #pragma once
 
 #include "blobs/outbox.h"

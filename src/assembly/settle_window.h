@@ -1,5 +1,5 @@
 // Keeps a controller from running so far ahead of the quorum that logs would trim what is not
-// settled. See "Retention" in docs/quorum.md.
+// settled. See "Retention" in docs/design/quorum.md.
 #pragma once
 
 #include <deque>

@@ -33,7 +33,7 @@ constexpr size_t kMaxNodesWithMacs = 16384;
 // Undecided entries that a node keeps for each source.
 constexpr size_t kWindowEntries = 256;
 // Bytes of copies that a node keeps for one tree of one source, however much memory it is given.
-// It holds 20 ms of the highest rate. docs/windows.md has the rate that each window allows.
+// It holds 20 ms of the highest rate. docs/design/windows.md has the rate that each window allows.
 constexpr size_t kMaxLaneBytes = 1 * MiB;
 // What a copy counts for in its lane, with its shard or without: the shard, and all that it takes
 // to keep a vote. Parent and child must count alike, so this is part of the protocol.
@@ -70,7 +70,7 @@ constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
 // Seqs that the successor of a revoked controller may leave out. The roll call compares 32 bits.
 constexpr uint64_t kMostUnusedSeqs = 1'000'000'000;
-// No healthy node has delivered this many seqs past a fence. See docs/consensus.md.
+// No healthy node has delivered this many seqs past a fence. See docs/design/consensus.md.
 constexpr uint64_t kSafeUnusedSeqs = 100'000;
 
 // Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this

@@ -1,4 +1,4 @@
-// What neighbours say to each other about blobs. See docs/large-values.md.
+// What neighbours say to each other about blobs. See docs/guide/large-values.md.
 #pragma once
 
 #include "blobs/chunks.h"

@@ -1,5 +1,5 @@
 // When a stream goes past entries that some of its trees no longer keep. See "Gaps" in
-// docs/protocol.md.
+// docs/design/protocol.md.
 #pragma once
 
 #include "broadcast/head_tracker.h"

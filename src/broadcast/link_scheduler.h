@@ -1,4 +1,5 @@
-// The one way out of a node: it decides what each link carries next. See docs/flow-control.md.
+// The one way out of a node: it decides what each link carries next. See
+// docs/design/flow-control.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// How a controller's MACs reach the nodes. See docs/seal-macs.md.
+// How a controller's MACs reach the nodes. See docs/design/seal-macs.md.
 #pragma once
 
 #include "base/limits.h"

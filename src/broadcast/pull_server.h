@@ -1,4 +1,4 @@
-// Answers the neighbours' pulls for one source. See docs/flow-control.md.
+// Answers the neighbours' pulls for one source. See docs/design/flow-control.md.
 #pragma once
 
 #include "broadcast/relay.h"

@@ -1,4 +1,4 @@
-// How a node that is behind gets each entry's bytes only once. See docs/flow-control.md.
+// How a node that is behind gets each entry's bytes only once. See docs/design/flow-control.md.
 #pragma once
 
 #include "broadcast/spare_trees.h"

@@ -1,5 +1,5 @@
 // What a node knows of the torus as a whole, from the signed statements of the sentinels.
-// src/quorum implements it, and docs/quorum.md explains it. It never decides a delivery.
+// src/quorum implements it, and docs/design/quorum.md explains it. It never decides a delivery.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// How much of the log one neighbour may have read on its behalf. See docs/work-budgets.md.
+// How much of the log one neighbour may have read on its behalf. See docs/design/work-budgets.md.
 #pragma once
 
 #include <utility>

@@ -26,7 +26,7 @@ enum class Sending {
 // A child that asks for votes only is sent either of these without its shard, unless that is tiny.
 //
 // The source may lie too. So where the parent is the source, an undecided copy goes on only if it
-// is this node's own certified vote, or once other trees confirm it. See docs/consensus.md.
+// is this node's own certified vote, or once other trees confirm it. See docs/design/consensus.md.
 class Relay {
  public:
   Relay(Context& context, Source source, Family family, NodeId root, const Routes& routes);

@@ -56,7 +56,7 @@ struct Settings {
   bool skip_gaps = false;
 
   // For a controller.
-  // What every healthy node can take, of all streams together. See docs/back-pressure.md.
+  // What every healthy node can take, of all streams together. See docs/design/back-pressure.md.
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   std::shared_ptr<const Signer> signer;
   // The key that it shares with each node, in the order of shortest_path_preorder(); or null.

@@ -7,7 +7,7 @@
 namespace toruscast {
 
 // Two token buckets that may run into debt. Each is kept as the time at which its debt will be
-// paid, as in the generic cell rate algorithm. See docs/rate-limits.md.
+// paid, as in the generic cell rate algorithm. See docs/guide/rate-limits.md.
 class SourceLimiter {
  public:
   // A controller holds itself to this part of its rate and to half the burst, so that its entries

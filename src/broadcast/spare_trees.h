@@ -9,7 +9,7 @@ namespace toruscast {
 
 // An outage can cut three of the six paths of whole slabs of healthy nodes. Other roots' trees give
 // them other paths, to nodes that have decided. A spare only spreads a decision, and costs nothing
-// until an entry is overdue. See docs/spare-trees.md.
+// until an entry is overdue. See docs/design/spare-trees.md.
 class SpareTrees {
  public:
   SpareTrees(Context& context, const Controller& controller, const TreeFamily& own);

@@ -1,4 +1,4 @@
-// The controllers among which a state topic changes hands. See docs/standby.md.
+// The controllers among which a state topic changes hands. See docs/guide/standby.md.
 #pragma once
 
 #include <map>

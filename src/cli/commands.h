@@ -115,7 +115,7 @@ struct MetricsOptions {
   std::string listen;
   // Shows which controller's stream lags; there is no gain to measure. It is off because 40
   // controllers on 4,096 nodes add 655,000 series. Turn it on for a few nodes. No journal entry
-  // covers it: see docs/monitoring.md.
+  // covers it: see docs/guide/monitoring.md.
   bool per_source = false;
 };
 Result<> metrics(const MetricsOptions& options);

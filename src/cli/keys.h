@@ -1,4 +1,4 @@
-// The subcommands for many keys of a state topic. See docs/transactions.md.
+// The subcommands for many keys of a state topic. See docs/guide/transactions.md.
 #pragma once
 
 #include "cli/commands.h"

@@ -1,4 +1,4 @@
-// The options of `config sign` and `init` that revoke controllers. See docs/revocation.md.
+// The options of `config sign` and `init` that revoke controllers. See docs/guide/revocation.md.
 #pragma once
 
 #include "cli/site_commands.h"

@@ -1,4 +1,4 @@
-// See docs/standby.md.
+// See docs/guide/standby.md.
 #pragma once
 
 #include "base/result.h"

@@ -1,4 +1,5 @@
-// The requests that are only for `toruscast apply` and rollouts. See docs/client-protocol.md.
+// The requests that are only for `toruscast apply` and rollouts. See
+// docs/reference/client-protocol.md.
 #pragma once
 
 #include "toruscast/client.h"

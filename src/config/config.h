@@ -1,4 +1,4 @@
-// One node's config.toml. See docs/configuration.md.
+// One node's config.toml. See docs/reference/configuration.md.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// What a controller's neighbour does for it. See docs/consensus.md.
+// What a controller's neighbour does for it. See docs/design/consensus.md.
 #pragma once
 
 #include <deque>

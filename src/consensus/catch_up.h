@@ -1,5 +1,5 @@
 // What an acceptor does at every start, before it vouches, disowns or promises anything. See
-// docs/consensus.md.
+// docs/design/consensus.md.
 #pragma once
 
 #include "consensus/peer_poll.h"

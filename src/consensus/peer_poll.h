@@ -1,5 +1,5 @@
 // How the acceptors of one source learn each other's nonces, and what each has promised and locked.
-// See docs/consensus.md.
+// See docs/design/consensus.md.
 #pragma once
 
 #include "consensus/acceptor_log.h"

@@ -1,5 +1,5 @@
 // The leading controller's side of its links: proposals out, and the acceptors' statements carried
-// from each to the others. See docs/consensus.md.
+// from each to the others. See docs/design/consensus.md.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,5 @@
-// What a controller asks of the sentinels at every start. See "Restarting" in docs/consensus.md.
+// What a controller asks of the sentinels at every start. See "Restarting" in
+// docs/design/consensus.md.
 #pragma once
 
 #include "broadcast/stream.h"

@@ -7,7 +7,7 @@
 namespace toruscast {
 
 // They talk by Detour frames, which may be dropped on the way, so everything is repeated until it
-// has had its effect. See docs/consensus.md.
+// has had its effect. See docs/design/consensus.md.
 class Termination {
  public:
   // A longer trail is followed in parts, each from the certificate again.

@@ -1,4 +1,4 @@
-// The files of the blobs, in the data folder beside the log. See docs/large-values.md.
+// The files of the blobs, in the data folder beside the log. See docs/guide/large-values.md.
 #pragma once
 
 #include <filesystem>

@@ -7,7 +7,8 @@
 namespace toruscast {
 
 // The local socket. It shares the connections, a bounded amount of memory, a bounded part of each
-// turn and the controller among its clients. docs/client-protocol.md says what they may expect.
+// turn and the controller among its clients. docs/reference/client-protocol.md says what they may
+// expect.
 class ClientServer {
  public:
   // What all clients together can make a node hold, if it knows this many sources.

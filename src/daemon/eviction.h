@@ -1,5 +1,5 @@
 // Which client to disconnect when a node has run out of connections, or of memory for clients.
-// See "Limits" in docs/client-protocol.md.
+// See "Limits" in docs/reference/client-protocol.md.
 #pragma once
 
 #include <sys/types.h>

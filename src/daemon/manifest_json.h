@@ -6,7 +6,7 @@
 
 namespace toruscast {
 
-// The part of the status that is under "manifest". See docs/client-protocol.md.
+// The part of the status that is under "manifest". See docs/reference/client-protocol.md.
 inline nlohmann::ordered_json describe_manifest(const Core& core) {
   const reconfig::ManifestService& service = core.assembly().manifests();
   const ManifestVersion certified = service.newest_version();

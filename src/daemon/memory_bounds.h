@@ -1,4 +1,4 @@
-// What a node's memory can come to, part by part. See docs/memory.md.
+// What a node's memory can come to, part by part. See docs/design/memory.md.
 #pragma once
 
 #include "broadcast/settings.h"

@@ -6,7 +6,7 @@
 
 namespace toruscast {
 
-// The part of the status that is under "quorum". See docs/monitoring.md.
+// The part of the status that is under "quorum". See docs/guide/monitoring.md.
 inline nlohmann::ordered_json describe_quorum(const quorum::QuorumStatus& status) {
   using Json = nlohmann::ordered_json;
   Json sentinels = Json::array();

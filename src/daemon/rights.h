@@ -1,4 +1,5 @@
-// What each local client may ask of the daemon. See "Who may do what" in docs/configuration.md.
+// What each local client may ask of the daemon. See "Who may do what" in
+// docs/reference/configuration.md.
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-// A client's request for many keys as of one moment. See docs/transactions.md.
+// A client's request for many keys as of one moment. See docs/guide/transactions.md.
 #pragma once
 
 #include "daemon/client_socket.h"

@@ -4,7 +4,7 @@
 
 namespace toruscast {
 
-// One line. docs/client-protocol.md lists its fields.
+// One line. docs/reference/client-protocol.md lists its fields.
 std::string status_json(const Core& core, Time now);
 
 }  // namespace toruscast

@@ -1,4 +1,4 @@
-// The event trace: when each entry passed each point of this node. See docs/stages.md.
+// The event trace: when each entry passed each point of this node. See docs/development/stages.md.
 #pragma once
 
 #include <filesystem>

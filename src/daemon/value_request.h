@@ -1,4 +1,4 @@
-// A client's request about a large value, which takes many turns. See docs/large-values.md.
+// A client's request about a large value, which takes many turns. See docs/guide/large-values.md.
 #pragma once
 
 #include "daemon/client_socket.h"

@@ -1,4 +1,4 @@
-// Where one source's entries are on disk. See "The index" in docs/log-format.md.
+// Where one source's entries are on disk. See "The index" in docs/reference/log-format.md.
 #pragma once
 
 #include <deque>

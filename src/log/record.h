@@ -1,5 +1,5 @@
 // The bytes of a segment file: its header, and the frame around each record. See
-// docs/log-format.md.
+// docs/reference/log-format.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// What a start does with a log that was written in another epoch. See docs/renumbering.md.
+// What a start does with a log that was written in another epoch. See docs/guide/renumbering.md.
 #pragma once
 
 #include "log/recovery.h"

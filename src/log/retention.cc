@@ -156,7 +156,7 @@ uint64_t Retention::least_history_bytes() const {
   return std::min(kIndexedBytes, least_limit() - std::min(least_limit(), 3 * segment));
 }
 
-// docs/rate-limits.md explains each term.
+// docs/guide/rate-limits.md explains each term.
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   double seconds = kKeptEntries / std::max<double>(1, total.entries_per_s);
   if (limits_.retain_bytes) {

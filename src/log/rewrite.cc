@@ -3,7 +3,7 @@
 // hold entries that are younger than the least retention time. Those are written again before it
 // goes, and so are entries that are not settled, since one stream that is stuck must neither lose
 // them to the others' traffic nor hold up the trimming of all. See "Retention" in
-// docs/log-format.md.
+// docs/reference/log-format.md.
 #include "log/segmented_log.h"
 
 namespace toruscast {

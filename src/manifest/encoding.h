@@ -1,5 +1,5 @@
 // The bytes of manifests and changes. Each value has one encoding, and any bytes are safe to
-// decode. See docs/wire-format.md.
+// decode. See docs/reference/wire-format.md.
 #pragma once
 
 #include "manifest/history.h"

@@ -1,4 +1,4 @@
-// The manifest: all that must be the same on every node. See docs/manifest.md.
+// The manifest: all that must be the same on every node. See docs/guide/manifest.md.
 #pragma once
 
 #include "manifest/controller.h"
@@ -28,7 +28,7 @@ struct SitePolicy {
   uint32_t level = 1;
   std::vector<NodeKeyBytes> site_keys;  // Ed25519, in the same form as node keys
   uint32_t signatures_needed = 1;
-  // What every healthy node can take, of all streams together. See docs/back-pressure.md.
+  // What every healthy node can take, of all streams together. See docs/design/back-pressure.md.
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   uint64_t max_state_keys = kDefaultStateKeys;  // of each controller
   uint64_t max_state_value_bytes = 4096 * MiB;  // of each controller's large values

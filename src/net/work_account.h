@@ -1,4 +1,5 @@
-// How much of this node's time one neighbour may take by what it sends. See docs/work-budgets.md.
+// How much of this node's time one neighbour may take by what it sends. See
+// docs/design/work-budgets.md.
 #pragma once
 
 #include "base/bytes.h"

@@ -11,7 +11,7 @@ class Proposer;
 // The rule: a node is ready on a stream while it has all that was settled kMaxReadyAge ago, and has
 // not lacked for kMaxLag an entry that is known to be on its way. No controller and no neighbour of
 // one has a say in that, so a stream that has stopped leaves every node ready that has what there
-// is. docs/readiness.md has the argument.
+// is. docs/design/readiness.md has the argument.
 class Readiness {
  public:
   explicit Readiness(const Context& context) : context_(context), started_(context.now) {}

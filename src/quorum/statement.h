@@ -1,4 +1,4 @@
-// What a sentinel signs, and how it is encoded. See docs/wire-format.md.
+// What a sentinel signs, and how it is encoded. See docs/reference/wire-format.md.
 #pragma once
 
 #include <bitset>

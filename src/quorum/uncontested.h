@@ -1,4 +1,4 @@
-// Orders the entries of one stream against those of a few others. See docs/standby.md.
+// Orders the entries of one stream against those of a few others. See docs/guide/standby.md.
 #pragma once
 
 #include "quorum/stream_tracker.h"

@@ -1,4 +1,4 @@
-// What the sentinels tell each other while they agree on a fence. See docs/revocation.md.
+// What the sentinels tell each other while they agree on a fence. See docs/guide/revocation.md.
 #pragma once
 
 #include "manifest/change.h"

@@ -1,4 +1,4 @@
-// A sentinel's part in agreeing on a fence. docs/revocation.md gives the argument.
+// A sentinel's part in agreeing on a fence. docs/guide/revocation.md gives the argument.
 #pragma once
 
 #include "reconfig/fence_gossip.h"

@@ -1,4 +1,4 @@
-// The frames with which neighbours hand each other certified versions. See docs/manifest.md.
+// The frames with which neighbours hand each other certified versions. See docs/guide/manifest.md.
 #pragma once
 
 #include "wire/quorum_frames.h"

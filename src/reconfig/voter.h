@@ -1,4 +1,4 @@
-// A sentinel's part in certifying the next version. docs/manifest.md gives the argument.
+// A sentinel's part in certifying the next version. docs/guide/manifest.md gives the argument.
 #pragma once
 
 #include "quorum/quorum_service.h"

@@ -1,4 +1,4 @@
-// The frames that ask for an order's results and bring them back. See docs/results.md.
+// The frames that ask for an order's results and bring them back. See docs/guide/results.md.
 #pragma once
 
 #include "base/rate_limit.h"

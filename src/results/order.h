@@ -1,4 +1,4 @@
-// An order, and what one node says became of it. See docs/results.md.
+// An order, and what one node says became of it. See docs/guide/results.md.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
 // How an order's results get back to its controller. It has no sockets, threads or clock, and sends
-// no result until a controller asks. See docs/results.md.
+// no result until a controller asks. See docs/guide/results.md.
 #pragma once
 
 #include "broadcast/service.h"

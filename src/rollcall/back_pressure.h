@@ -1,5 +1,5 @@
 // Keeps a controller from running further ahead than the cluster can follow. It has no sockets,
-// files, threads or clock. See docs/back-pressure.md.
+// files, threads or clock. See docs/design/back-pressure.md.
 #pragma once
 
 #include <deque>

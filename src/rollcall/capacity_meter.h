@@ -8,7 +8,7 @@ namespace toruscast::rollcall {
 
 // Measures what the cluster takes of all streams together while it is overloaded. That can be seen
 // only while nothing but the cluster itself holds the controller back. So a measurement expires,
-// which releases the controller until the next one is made. See docs/back-pressure.md.
+// which releases the controller until the next one is made. See docs/design/back-pressure.md.
 class CapacityMeter {
  public:
   // The cluster as a whole has made a message wait.

@@ -1,5 +1,5 @@
 // One node's share of every roll call. It has no sockets, files, threads or clock, and until a
-// controller calls it holds nothing and sends nothing. See docs/roll-call.md.
+// controller calls it holds nothing and sends nothing. See docs/design/roll-call.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The token buckets of back-pressure. See docs/back-pressure.md.
+// The token buckets of back-pressure. See docs/design/back-pressure.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The one file in which an operator describes a cluster. See docs/install.md.
+// The one file in which an operator describes a cluster. See docs/guide/install.md.
 #pragma once
 
 #include <set>

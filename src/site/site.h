@@ -1,4 +1,4 @@
-// The folder around an inventory. See docs/install.md.
+// The folder around an inventory. See docs/guide/install.md.
 //
 //     hosts/HOST/       that host's files. Its secrets need not stay here once it has them
 //     keys/HOST.toml    its public keys

@@ -1,4 +1,5 @@
-// Who owns each topic that has standbys, as far as this node's tables show. See docs/standby.md.
+// Who owns each topic that has standbys, as far as this node's tables show. See
+// docs/guide/standby.md.
 #pragma once
 
 #include "quorum/quorum_service.h"

@@ -1,4 +1,4 @@
-// One controller's part in one topic that has standbys. See docs/standby.md.
+// One controller's part in one topic that has standbys. See docs/guide/standby.md.
 #pragma once
 
 #include "node/node.h"

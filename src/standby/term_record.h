@@ -1,4 +1,4 @@
-// What a controller says about its part in a topic that has standbys. See docs/standby.md.
+// What a controller says about its part in a topic that has standbys. See docs/guide/standby.md.
 //
 // The record is the value of a reserved key of that topic, in the controller's own table. So it
 // outlives retention and comes back after a reimage as all state does.

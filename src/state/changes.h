@@ -1,4 +1,4 @@
-// What has happened to a topic's keys, deletions included. See docs/transactions.md.
+// What has happened to a topic's keys, deletions included. See docs/guide/transactions.md.
 #pragma once
 
 #include "broadcast/settings.h"

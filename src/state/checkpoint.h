@@ -1,4 +1,4 @@
-// Since when a node has built a table from entries alone. See docs/current-state.md.
+// Since when a node has built a table from entries alone. See docs/guide/current-state.md.
 //
 // After a gap, only a stamp says that the table lacks no update, and a compromised controller can
 // stamp an older table. So a node records the last stamp that it had to believe: its checkpoint. If

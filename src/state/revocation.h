@@ -1,4 +1,4 @@
-// Which rows of a revoked controller's table a node hands over. See docs/current-state.md.
+// Which rows of a revoked controller's table a node hands over. See docs/guide/current-state.md.
 //
 // The rule reads nothing but a row's place and the fences in the node's own config. So no stamp,
 // whether the attacker's or the clean controller's, can bring a withheld value back into force.

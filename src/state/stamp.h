@@ -1,4 +1,5 @@
-// What a controller that keeps state writes at the end of each entry. See docs/current-state.md.
+// What a controller that keeps state writes at the end of each entry. See
+// docs/guide/current-state.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Which nodes are the sentinels of a shape. See docs/quorum.md.
+// Which nodes are the sentinels of a shape. See docs/design/quorum.md.
 #pragma once
 
 #include <vector>

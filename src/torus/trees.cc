@@ -1,4 +1,4 @@
-// The woven rule. docs/trees.md explains it, in the same words as the names here.
+// The woven rule. docs/design/trees.md explains it, in the same words as the names here.
 #include "torus/trees.h"
 
 #include <algorithm>

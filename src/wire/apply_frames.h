@@ -1,4 +1,5 @@
-// The requests and replies that `toruscast apply` has to itself. See docs/client-protocol.md.
+// The requests and replies that `toruscast apply` has to itself. See
+// docs/reference/client-protocol.md.
 #pragma once
 
 #include <tuple>

@@ -1,5 +1,5 @@
 // How the log names a blob: the bytes of a value that is too large for an entry, and that travel
-// and are stored beside the log. See docs/large-values.md.
+// and are stored beside the log. See docs/guide/large-values.md.
 #pragma once
 
 #include <optional>

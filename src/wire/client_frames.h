@@ -1,4 +1,4 @@
-// What a local client and its daemon say to each other. See docs/client-protocol.md.
+// What a local client and its daemon say to each other. See docs/reference/client-protocol.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// A message's data as it is signed, sent and logged. See docs/wire-format.md.
+// A message's data as it is signed, sent and logged. See docs/reference/wire-format.md.
 #pragma once
 
 #include "base/bytes.h"

@@ -1,4 +1,4 @@
-// Tells a retry from another message that has the same publish id. See docs/publish-ids.md.
+// Tells a retry from another message that has the same publish id. See docs/guide/publish-ids.md.
 #pragma once
 
 #include "wire/entry.h"

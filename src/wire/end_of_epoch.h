@@ -1,5 +1,5 @@
 // The message with which a controller ends an epoch, and the receipt for it, which lets its source
-// begin the next. See docs/renumbering.md.
+// begin the next. See docs/guide/renumbering.md.
 #pragma once
 
 #include "wire/entry.h"

@@ -112,9 +112,10 @@ struct Header {
   // The version under which the entry was sealed, and by which it is judged for ever.
   ManifestVersion manifest = kFirstManifest;
 
-  // A publisher has had to wait for the cluster since the entry before. See docs/flow-control.md.
+  // A publisher has had to wait for the cluster since the entry before. See
+  // docs/design/flow-control.md.
   static constexpr uint8_t kBacklogged = 1;
-  // A publisher waits for this entry to settle. See docs/quorum.md.
+  // A publisher waits for this entry to settle. See docs/design/quorum.md.
   static constexpr uint8_t kAwaited = 2;
   // Sealing sets this unless `manifest` is the first version, which then takes no bytes. So the
   // entries from before there was a manifest belong to the first version.
@@ -165,7 +166,7 @@ struct Draft {
 //
 // A controller signs a stretch of consecutive entries at once. Each of them carries the same seal:
 // the digest of the entry before the stretch, a hash of each header, and two signatures over those.
-// So each can be checked alone. See docs/wire-format.md.
+// So each can be checked alone. See docs/reference/wire-format.md.
 class Entry {
   struct Key {
     explicit Key() = default;

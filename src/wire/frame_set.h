@@ -1,4 +1,4 @@
-// How frames are numbered, encoded and dispatched. See docs/wire-format.md.
+// How frames are numbered, encoded and dispatched. See docs/reference/wire-format.md.
 //
 // A kind of frame is a struct with a constant `kType`, which is its first byte, and a function
 // `fields()`, which ties the fields that follow that byte. A number is never used again.

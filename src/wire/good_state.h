@@ -1,4 +1,5 @@
-// The receipt that keeps a revoked controller's earlier state in force. See docs/current-state.md.
+// The receipt that keeps a revoked controller's earlier state in force. See
+// docs/guide/current-state.md.
 #pragma once
 
 #include "wire/entry.h"

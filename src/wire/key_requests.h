@@ -1,4 +1,5 @@
-// The client protocol's frames for reading many keys at once. See docs/client-protocol.md.
+// The client protocol's frames for reading many keys at once. See
+// docs/reference/client-protocol.md.
 #pragma once
 
 #include "wire/entry.h"

@@ -1,4 +1,4 @@
-// The frames that spread and date the sentinels' statements. See docs/quorum.md.
+// The frames that spread and date the sentinels' statements. See docs/design/quorum.md.
 #pragma once
 
 #include "wire/frame_set.h"

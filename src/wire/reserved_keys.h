@@ -1,5 +1,5 @@
 // The keys of a state topic in which rollouts and standby controllers keep their own data. See
-// docs/rollouts.md and docs/standby.md.
+// docs/guide/rollouts.md and docs/guide/standby.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// The client protocol's requests and replies about the results of orders. See docs/results.md.
+// The client protocol's requests and replies about the results of orders. See
+// docs/guide/results.md.
 #pragma once
 
 #include <string_view>

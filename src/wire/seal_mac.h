@@ -1,5 +1,5 @@
 // A controller's MAC of a seal, for one node. It tells that node what the signature would, at a
-// thousandth of the cost, but proves nothing to anybody else. See docs/seal-macs.md.
+// thousandth of the cost, but proves nothing to anybody else. See docs/design/seal-macs.md.
 #pragma once
 
 #include "wire/hash.h"

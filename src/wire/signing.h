@@ -14,7 +14,7 @@ namespace toruscast {
 
 // A signature's commitment is known before the statement is, and together with the statement it
 // leaves only one signature that any key could make. The countersignature cannot cover the
-// signature, which covers it, so it covers the commitment. See journal/bug-entry-signed-again.md.
+// signature, which covers it, so it covers the commitment. See journal/bugs/entry-signed-again.md.
 class Signer {
  public:
   using MakeStatement = std::function<Bytes(ByteSpan commitment)>;

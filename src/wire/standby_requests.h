@@ -1,4 +1,4 @@
-// The client protocol's frames for standby controllers. See docs/client-protocol.md.
+// The client protocol's frames for standby controllers. See docs/reference/client-protocol.md.
 #pragma once
 
 #include "wire/codec.h"

@@ -1,4 +1,4 @@
-// The nodes that an order is for. See docs/wire-format.md.
+// The nodes that an order is for. See docs/reference/wire-format.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Puts and deletions in one state topic that take effect together. See docs/transactions.md.
+// Puts and deletions in one state topic that take effect together. See docs/guide/transactions.md.
 //
 // A publisher sends them as one request. The controller makes a message of each, and puts them all
 // into one entry, which every node logs whole or not at all.

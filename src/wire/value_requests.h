@@ -1,4 +1,4 @@
-// The client protocol's frames for large values. See docs/client-protocol.md.
+// The client protocol's frames for large values. See docs/reference/client-protocol.md.
 #pragma once
 
 #include "wire/blob_ref.h"

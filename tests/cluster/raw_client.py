@@ -1,4 +1,4 @@
-"""The client protocol as docs/client-protocol.md has it, for tests that the library cannot do."""
+"""The client protocol as docs/reference/client-protocol.md has it, for tests that the library cannot do."""
 
 import collections
 import socket

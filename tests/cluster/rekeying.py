@@ -1,4 +1,4 @@
-"""The steps of docs/keys.md and docs/revocation.md, for the tests of both."""
+"""The steps of docs/guide/keys.md and docs/guide/revocation.md, for the tests of both."""
 
 import json
 import signal

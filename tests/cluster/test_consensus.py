@@ -1,4 +1,4 @@
-"""What docs/consensus.md promises of a controller that dies, restarts or is rolled back."""
+"""What docs/design/consensus.md promises of a controller that dies, restarts or is rolled back."""
 
 import json
 import re

@@ -106,7 +106,7 @@ class Contents(unittest.TestCase):
             self.assertRegex(page, rf"\.TP\n(\.B |\\fB){command}\b")
         docs = USR / "share/doc/toruscast"
         self.assertEqual(set(re.findall(r"alert: (\w+)", (docs / "prometheus/alerts.yml").read_text())),
-                         set(re.findall(r"### (Toruscast\w+)", (docs / "docs/runbook.md").read_text())))
+                         set(re.findall(r"### (Toruscast\w+)", (docs / "docs/guide/runbook.md").read_text())))
 
 
 class Libraries(ClusterTest):

@@ -1,4 +1,4 @@
-"""The procedure of docs/renumbering.md. `self.nodes` stays in the order of the old ids."""
+"""The procedure of docs/guide/renumbering.md. `self.nodes` stays in the order of the old ids."""
 
 import random
 import signal

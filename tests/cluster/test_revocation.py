@@ -1,4 +1,4 @@
-"""The procedures of docs/revocation.md: one signed change under traffic, and a revocation that root installs."""
+"""The procedures of docs/guide/revocation.md: one signed change under traffic, and a revocation that root installs."""
 
 import hashlib
 import json

@@ -1,4 +1,4 @@
-"""`config sign`, `config cosign` and `key make`, as docs/install.md and docs/signing.md have them."""
+"""`config sign`, `config cosign` and `key make`, as docs/guide/install.md and docs/guide/signing.md have them."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""The procedures of docs/install.md and docs/runbook.md, on a cluster that `init` has written."""
+"""The procedures of docs/guide/install.md and docs/guide/runbook.md, on a cluster that `init` has written."""
 
 import hashlib
 import json

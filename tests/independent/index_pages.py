@@ -1,4 +1,4 @@
-"""Finds the index pages in a node's segments, as docs/log-format.md describes them."""
+"""Finds the index pages in a node's segments, as docs/reference/log-format.md describes them."""
 
 import collections
 import re

@@ -1,4 +1,4 @@
-"""Replaces keys and revokes controllers as docs/keys.md and docs/revocation.md say."""
+"""Replaces keys and revokes controllers as docs/guide/keys.md and docs/guide/revocation.md say."""
 
 import base64
 import hashlib

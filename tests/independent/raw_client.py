@@ -1,4 +1,4 @@
-"""The client protocol on a bare socket, as docs/client-protocol.md describes it.
+"""The client protocol on a bare socket, as docs/reference/client-protocol.md describes it.
 
 The `toruscast` command would need a process for each connection, and would hide when a send blocks.
 """

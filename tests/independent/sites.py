@@ -1,4 +1,4 @@
-"""A cluster that is set up as docs/install.md says, so that the runbook's commands work on it."""
+"""A cluster that is set up as docs/guide/install.md says, so that the runbook's commands work on it."""
 
 import random
 import shutil

@@ -1,5 +1,5 @@
-/* A model of docs/consensus.md, for the model checker Spin. checks.py lists the configurations, and
- * docs/testing.md says what is checked and what is left out.
+/* A model of docs/design/consensus.md, for the model checker Spin. checks.py lists the configurations, and
+ * docs/development/testing.md says what is checked and what is left out.
  *
  * There are no message queues. Whatever has been said stays available for ever, and anybody may act
  * on it at any later time or never. That covers loss, delay, reordering, replay and any number of

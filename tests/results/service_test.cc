@@ -372,7 +372,7 @@ TEST(Results, ASuccessIsASuccessWhateverElseItsNodeSays) {
   EXPECT_EQ(inquiry->groups(torus.now).size(), 1);
 }
 
-// A change to any bound belongs in docs/results.md too.
+// A change to any bound belongs in docs/guide/results.md too.
 TEST(Results, TakeTheMemoryThatTheDocumentSays) {
   Settings settings{.shape = *Shape::parse("16x16x16"), .controllers = {{Source(0), NodeId(0)}}};
   EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 8.5, 0.05);

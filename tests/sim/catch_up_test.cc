@@ -450,7 +450,7 @@ TEST_F(LiarThatSteersTheTurns, CannotEarnALongTurnWhileItIsAlone) {
 
 using KnownIssueOfALockAcrossTheController = CatchUpTest;
 
-// See journal/bug-lock-across-the-controller.md.
+// See journal/bugs/lock-across-the-controller.md.
 TEST_F(KnownIssueOfALockAcrossTheController, AnAcceptorAbstainsUntilItsDeadPeerIsBack) {
   controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
   publish(1);
@@ -506,7 +506,7 @@ TEST_F(LiarThatAsksForAnOldEntry, CannotUseUpTheWayThroughTheController) {
 
 using KnownIssueOfALiarThatFillsASlowLink = LiarThatAsksForAnOldEntry;
 
-// See journal/bug-liar-fills-a-slow-link.md.
+// See journal/bugs/liar-fills-a-slow-link.md.
 TEST_F(KnownIssueOfALiarThatFillsASlowLink, AnAcceptorAbstainsUntilTheLiarStops) {
   for (Port port : world.ports()) {
     world.network().set_rate(kController, port, 2'500'000);

@@ -299,7 +299,7 @@ TEST_F(LocksOfDeadStarts, AreReleasedAtAnAcceptorThatHasRestartedAndCaughtUp) {
 
 using KnownIssueOfARestartBesideTwoFaults = LocksOfDeadStarts;
 
-// See journal/bug-restart-beside-two-faults.md.
+// See journal/bugs/restart-beside-two-faults.md.
 TEST_F(KnownIssueOfARestartBesideTwoFaults, TheStreamWaitsUntilOneOfThemEnds) {
   leave_two_locks([&] { acceptor(0).lose_power(); });
   acceptor(0).start();
@@ -314,7 +314,7 @@ TEST_F(KnownIssueOfARestartBesideTwoFaults, TheStreamWaitsUntilOneOfThemEnds) {
 }
 
 // The controller dies in the middle of a restart, when only a few acceptors have had its Prepare.
-// Then the power fails. See journal/bug-promise-that-few-have.md.
+// Then the power fails. See journal/bugs/promise-that-few-have.md.
 class PromiseThatFewHave : public ScriptedWorld {
  protected:
   using ScriptedWorld::ScriptedWorld;
@@ -401,7 +401,7 @@ TEST_F(PromiseThatFewOfSixHave, DoesSoEvenIfThoseWhoNotedItKeepRunning) {
 
 using KnownIssueOfALonePromise = PromiseThatFewOfSixHave;
 
-// See journal/bug-promise-that-few-have.md.
+// See journal/bugs/promise-that-few-have.md.
 TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourTheOthersAbstainUntilItIsBack) {
   cut_power_after_promises_of(1);
   for (Port port : world.ports()) acceptor(port.value).lose_power();
@@ -415,7 +415,7 @@ TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourTheOthersAbstainUntilItIsBa
 }
 
 // The controller and its first three neighbours have lost their disks. Those hear of each promise
-// from the other three before they get its Prepare. See journal/bug-inherited-promise-refused.md.
+// from the other three before they get its Prepare. See journal/bugs/inherited-promise-refused.md.
 class OvertakenPrepare : public ScriptedWorld {
  protected:
   OvertakenPrepare() : ScriptedWorld("3x3x3") {}
@@ -564,7 +564,7 @@ TEST_F(RivalLocksAndSlowDisks, TheControllerRestartsBesideADeadNeighbour) {
 
 // Only the first acceptor has the controller's last entry, and misses its restart. It is back when
 // the closing entry goes out, but by then one neighbour is dead and another has been reimaged.
-// See journal/bug-lock-beside-a-reimaged-neighbour.md.
+// See journal/bugs/lock-beside-a-reimaged-neighbour.md.
 class KnownIssueOfALockBesideAReimagedNeighbour : public ScriptedWorld {
  protected:
   KnownIssueOfALockBesideAReimagedNeighbour() : ScriptedWorld("3x3x3") {}
@@ -614,7 +614,7 @@ TEST_F(KnownIssueOfALockBesideAReimagedNeighbour, OrUntilTheReimagedOneIsForced)
   EXPECT_TRUE(goes_on());
 }
 
-// See journal/bug-lost-lock-spreads.md.
+// See journal/bugs/lost-lock-spreads.md.
 class KnownIssueOfALostLock : public ScriptedWorld {
  protected:
   KnownIssueOfALostLock() : ScriptedWorld("3x3x3") {}

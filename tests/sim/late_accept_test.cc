@@ -224,7 +224,7 @@ TEST_F(ThreeHoldersAndAPromise, GetAMessageDeliveredThatWasOnlyJustAcknowledged)
 
 using KnownIssueOfADeadController = ThreeHoldersAndAPromise;
 
-// See journal/bug-promise-strands-acknowledged-messages.md.
+// See journal/bugs/promise-strands-acknowledged-messages.md.
 TEST_F(KnownIssueOfADeadController, ItsLastMessagesWaitForItOrForTheFourthHolder) {
   acknowledge_on_four_acceptors(3);
   cut_the_power_and_get_promises();

@@ -198,7 +198,7 @@ TEST_F(FullLinks, CarryOverHalfOfTheirRateForOneSourceAndEachByteOnce) {
 
 using KnownIssueOfSlowLinks = FullLinks;
 
-// See journal/bug-slow-links-half-used.md.
+// See journal/bugs/slow-links-half-used.md.
 TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
   set_rates(kBytesPerS);
   storm(1s);

@@ -1,4 +1,4 @@
-// What the windows allow, in simulated time. See docs/windows.md.
+// What the windows allow, in simulated time. See docs/design/windows.md.
 #include "lab/sim/replay.h"
 
 #include <gtest/gtest.h>

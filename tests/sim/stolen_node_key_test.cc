@@ -19,7 +19,7 @@ bool stages_for_an_honest_controller(Solo& acceptor) {
   return !acceptor.log->staged(Solo::kSource).empty();
 }
 
-// See journal/bug-promise-outlasts-a-stolen-key.md.
+// See journal/bugs/promise-outlasts-a-stolen-key.md.
 TEST(KnownIssueOfAPlantedPromise, TheAcceptorRefusesItsControllerUnderItsNewKeyToo) {
   Solo acceptor(Solo::settings_of(NodeId(1)));
   acceptor.peers_promised = Incarnation(first_incarnation_of(Generation(1)).value - 1);

@@ -63,7 +63,7 @@ TEST_F(StrandedEntry, LetsEveryNodeRestartInTurn) {
 }
 
 // The nodes see just what they would if the entry had settled, and all but three sentinels had come
-// back from a backup. See journal/bug-stranded-on-three-sentinels.md.
+// back from a backup. See journal/bugs/stranded-on-three-sentinels.md.
 using KnownIssueOfAStrandedEntry = StrandedEntry;
 
 TEST_F(KnownIssueOfAStrandedEntry, OnlyItsHoldersAreReadyAfterAPowerCut) {

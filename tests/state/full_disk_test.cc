@@ -330,7 +330,7 @@ TEST(SmallDisk, AStartWritesNoMoreSparesThanItHasRoomFor) {
   EXPECT_GT(node.disk.free_bytes(), 8 * MiB);
 }
 
-// See journal/bug-state-holds-trim-disk-fills.md for both.
+// See journal/bugs/state-holds-trim-disk-fills.md for both.
 TEST(KnownIssue, StateAndTheLargestCommitsFitOnADiskWithFewMegabytesToSpare) {
   Burst burst(200, 50, 60 * KiB, 1 * MiB, 20 * MiB);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(burst.save()) << "the disk is full", "the disk is full");

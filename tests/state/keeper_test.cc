@@ -90,7 +90,7 @@ TEST(Table, ListsEachKeyOfATopicOnceAtItsNewestSeq) {
   EXPECT_EQ(table.changed_after("policy", Seq(0), 2).size(), 1u);
 }
 
-// As docs/current-state.md defines it, for the rows whose slots begin with these hex digits.
+// As docs/guide/current-state.md defines it, for the rows whose slots begin with these hex digits.
 Digest plain_fingerprint(const Rows& rows, size_t digits = 0) {
   if (rows.empty()) return {};
   Bytes bytes;

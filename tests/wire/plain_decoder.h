@@ -6,7 +6,7 @@
 
 namespace toruscast {
 
-// What docs/wire-format.md says that a block gives, worked out one byte at a time.
+// What docs/reference/wire-format.md says that a block gives, worked out one byte at a time.
 inline Bytes decode_plainly(const StoredData& data) {
   const Bytes block(data.stored.begin(), data.stored.end());
   size_t at = 0;

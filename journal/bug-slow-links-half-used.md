@@ -1,21 +1,0 @@
-# One controller used only half of a slow link, and that link's queue was twice its least window
-
-The queue is mended. The rate has risen to about 72%, and is still **open** against its aim of 75%.
-
-**How it showed.** In the simulator, one source that offered 2.5 MB/s to nodes that may each receive 2 MB/s got 53 to 57% of that rate. And when a link slowed to 2 MB/s, a frame waited up to 31 ms in its queue, where the least window takes 16 ms.
-
-**Found by** the tests of [the first version of flow control](flow-control.md).
-
-**Causes and fixes.** Each figure is from one or two simulated runs, and includes the rows above it.
-
-| cause | trial | rate |
-|---|---|--:|
-| A certificate went to each acceptor three times, which added a quarter to its proposals. | It goes once. That raised only the first second, from 39% to 57%. | 57% |
-| After 32 slow answers, a link took its queue for a longer path, and widened its window. | It never does. | 70% |
-| Each node told all six neighbours of each entry, each in a packet of its own. | It tells those that lack it, and [asks each for less](bug-very-slow-links-wasted.md). | 74% |
-| A controller that was held back made an entry of each message, so packet headers took a sixth of the bytes. | A small batch waits for the earlier ones. | 76 to 83% |
-
-Two of these trials went too far. A path can really grow longer, so a link is now drained and timed anew after 256 slow answers. And only a batch that has been held back waits: a longer wait, for every batch of a pulled stream, delayed lone messages.
-As built, three seeds give 71 to 74%. Four shards with no pulls gave 85%, but [lose where several sources overload the links](storms.md).
-
-**Test.** `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` asks for 75%, and is expected to fail.
