@@ -21,7 +21,7 @@ ALL_TOPICS = ["launch", "routes", "policy"]
 WITHOUT_LAUNCH = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"]}
 
 
-class Apply(ClusterTest):
+class ApplyTest(ClusterTest):
     CARRIERS = (1,)
 
     def setUp(self):
@@ -53,6 +53,183 @@ class Apply(ClusterTest):
     def wait_handed(self, count):
         wait_until(lambda: len(self.handed()) >= count, f"{count} have been handed over")
 
+    def begin_anew(self):
+        stop(self.nodes)
+        for node in self.nodes:
+            wipe(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+
+    def publish_and_wait(self, *lines):
+        self.node.wait_delivered(0, self.nodes[0].publish_lines(lines)[-1]["seq"])
+        self.node.wait_ready()
+
+    def change_controller(self, source, **changes):
+        """Returns once the nodes that run have the new version, and that controller's first entry under it."""
+        running = [node for node in self.nodes if node.try_command("status").returncode == 0]
+        controller = self.nodes[source]
+        before = controller in running and stream(controller.status(), source)
+        if before and all(sorted(before[key]) == sorted(value) for key, value in changes.items()):
+            return
+        change_manifest(self, controller_setting(source, **changes), controller=self.nodes[1], nodes=running)
+        if before:
+            wait_until(lambda: stream(controller.status(), source)["last_entry"] != before["last_entry"], "it is sealed")
+            wait_until(lambda: len({stream(node.status(), source)["last_entry"] for node in running}) == 1, "all have it")
+
+    def keep_launch(self, source):
+        self.change_controller(source, state_topics=ALL_TOPICS)
+
+    def begin_without_launch_on_source_4(self):
+        """This and the next return what undoes them."""
+        begin_again(self, *(controller_setting(host, **WITHOUT_LAUNCH) for host in (1, 4)))
+        return lambda: self.change_controller(4, topics=ALL_TOPICS)
+
+    def begin_without_source_4(self):
+        def add():
+            push(self.nodes[1], sign(self, controller_setting(4, topics=ALL_TOPICS, state_topics=["routes", "policy"])))
+            version = manifest_version(self.nodes[1])
+            wait_until(lambda: all(manifest_version(node) == version for node in self.nodes), "all know it")
+            self.nodes[4].wait_ready()
+
+        begin_again(self, without_controller(4))
+        return add
+
+    def assert_loses_no_order_of_source_4(self, give_it_launch):
+        self.node.wait_delivered(0, self.nodes[0].publish(b":", key="done")["seq"])
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        give_it_launch()
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+        self.keep_launch(4)
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        self.start_apply()
+        wait_until(lambda: "4:3 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:1 done", "4:1 waiting", "4:2 waiting", "4:3 state"])
+
+    def give_source_4_a_state_topic_while_apply_is_stopped(self, give_it_launch):
+        self.keep_launch(0)
+        self.publish_and_wait(message_line(b":", key="kept"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        give_it_launch()
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+
+    def restart_node(self, **settings):
+        self.node.stop()
+        configure(self.node, **settings)
+        self.node.start()
+
+    def assert_the_orders_of_source_4_come_before_the_state(self):
+        self.keep_launch(4)
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        self.start_apply()
+        wait_until(lambda: self.handed().count("0:1 kept") == 2 and "4:3 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed()[:3], ["0:1 kept", "4:1 waiting", "4:2 waiting"])
+        self.assertEqual(len(self.handed()), 5)
+
+    def handed_with_a_source_once_the_topic_is_state_of(self, *keepers):
+        """Two orders of source 4 are waiting by then. It takes state from source 0."""
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="done")["seq"])
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--source", "0", "--count", "1").returncode, 0)
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+        for source in keepers:
+            self.keep_launch(source)
+        if 4 in keepers:
+            self.nodes[4].publish(b":", key="not chosen")
+        self.node.wait_delivered(4, 4 if 4 in keepers else 3)
+        self.publish_and_wait(message_line(b":", key="chosen"))
+        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--source", "0"))
+        wait_until(lambda: "0:1 chosen" in self.handed(), "it has come to source 0")
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="not chosen")["seq"])
+        self.nodes[0].publish(b":", key="last")
+        wait_until(lambda: "0:2 last" in self.handed(), "it has come to the last message")
+        return [line for line in self.handed() if line != "0:2 last"]
+
+    def drop_launch_on_source_0(self):
+        self.change_controller(0, state_topics=["routes", "policy"])
+
+    def assert_gets_only_the_order_between_two_spells_of_state(self):
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.keep_launch(0)
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.notes.write_text("")
+        self.start_apply()
+        wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:3 waiting", "0:4 state"])
+
+    def retire_an_order_beside_the_state_of_source_4(self):
+        """The node is stopped meanwhile, and stays so."""
+        self.keep_launch(4)
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        self.node.stop()
+        self.nodes[0].publish(b":", key="replaced")
+        self.keep_launch(0)
+        self.nodes[0].publish(b":", key="replaced")
+        self.retire_launch_on_source_0()
+
+    def move_a_key(self):
+        """From source 0 to source 4."""
+        self.nodes[0].publish_lines([message_line(b":", "routes", "moved")] * 2 +
+                                    [message_line(b":", "routes", "moved", expires_unix_ms=1)])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", topic="routes", key="moved")["seq"])
+
+    def handed_up_to_a_last_order(self, *options, source=0):
+        """What a new cursor gets of `routes`. The order shows that it is through the source's log."""
+        order = self.nodes[source].publish(b":", key="last")
+        self.node.wait_delivered(source, order["seq"])
+        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes", *options))
+        line = f"{source}:{order['seq']} last"
+        wait_until(lambda: line in self.handed(), "it has come to the order")
+        return lambda: sorted(each for each in self.handed() if each != line)
+
+    def retire_launch_on_source_0(self):
+        self.change_controller(0, **WITHOUT_LAUNCH)
+
+    def hold_up_a_running_apply(self, source):
+        """Its program is busy with this source's message for `k` until the returned file exists."""
+        release = self.dir / "release"
+        self.node.wait_ready()
+        self.start_apply()
+        self.nodes[0].publish(b":", key="done")
+        self.wait_handed(1)
+        self.nodes[source].publish(f"until test -e {release}; do sleep 0.05; done".encode())
+        self.wait_handed(2)
+        return release
+
+    def assert_a_running_apply_puts_the_last_order_first(self, end_orders):
+        release = self.hold_up_a_running_apply(0)
+        for _ in range(6):  # more than it reads at once
+            self.publish_and_wait(*[message_line(b"", "policy")] * 500)
+        self.publish_and_wait(message_line(b":", key="k"))
+        self.keep_launch(4)
+        end_orders()
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        self.node.wait_ready()
+        release.touch()
+        self.wait_handed(4)
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 k", "0:3003 k", "4:1 k"])
+
+    def pass_a_gap_long_after_a_retirement(self, restart):
+        self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.retire_launch_on_source_0()
+        self.change_controller(1, **WITHOUT_LAUNCH)
+        apply = self.start_apply()
+        wait_until(lambda: {"source": 1, "seq": 2} in json.loads(self.cursor.read_text())["after"], "it is through")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        for _ in range(40):
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
+        if restart:
+            self.restart_node()
+        self.nodes[4].publish(b":", key="next")
+        done = self.apply("--count", "1")
+        self.assertEqual((done.returncode, self.handed()), (0, ["0:1 done", "4:1 next"]), done)
+
+
+class Orders(ApplyTest):
     def test_hands_over_its_topic_in_order_and_resumes(self):
         for source in self.CONTROLLERS:
             self.nodes[source].publish_lines(
@@ -224,18 +401,6 @@ class Apply(ClusterTest):
             self.assert_fails(self.apply("--count", "1"), "is not the one that")
         self.assertEqual(len(self.handed()), 3)
 
-    def begin_anew(self):
-        stop(self.nodes)
-        for node in self.nodes:
-            wipe(node)
-            succeed("toruscast", "first-boot", "--config", node.config)
-        start(self.nodes)
-        self.nodes[0].wait_ready()
-
-    def publish_and_wait(self, *lines):
-        self.node.wait_delivered(0, self.nodes[0].publish_lines(lines)[-1]["seq"])
-        self.node.wait_ready()
-
     def test_it_refuses_a_new_stream_although_it_had_handed_over_nothing(self):
         self.publish_and_wait(*[message_line(b": old")] * 3)
         self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)
@@ -369,6 +534,8 @@ class Apply(ClusterTest):
         self.cursor.write_text("")
         self.assert_fails(self.apply(), "is not a cursor")
 
+
+class TopicChanges(ApplyTest):
     def test_a_state_topic_converges_under_load_beside_an_ordered_one(self):
         self.nodes[0].publish_lines(message_line(b":", "policy", f"quiet-{n}") for n in range(600))
         self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "policy"))
@@ -467,21 +634,6 @@ class Apply(ClusterTest):
         self.wait_handed(5)
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 order", "0:4 last", "4:1 state"])
 
-    def change_controller(self, source, **changes):
-        """Returns once the nodes that run have the new version, and that controller's first entry under it."""
-        running = [node for node in self.nodes if node.try_command("status").returncode == 0]
-        controller = self.nodes[source]
-        before = controller in running and stream(controller.status(), source)
-        if before and all(sorted(before[key]) == sorted(value) for key, value in changes.items()):
-            return
-        change_manifest(self, controller_setting(source, **changes), controller=self.nodes[1], nodes=running)
-        if before:
-            wait_until(lambda: stream(controller.status(), source)["last_entry"] != before["last_entry"], "it is sealed")
-            wait_until(lambda: len({stream(node.status(), source)["last_entry"] for node in running}) == 1, "all have it")
-
-    def keep_launch(self, source):
-        self.change_controller(source, state_topics=ALL_TOPICS)
-
     def test_orders_that_wait_are_handed_over_although_their_topic_has_become_state(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
@@ -492,57 +644,11 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
 
-    def begin_without_launch_on_source_4(self):
-        """This and the next return what undoes them."""
-        begin_again(self, *(controller_setting(host, **WITHOUT_LAUNCH) for host in (1, 4)))
-        return lambda: self.change_controller(4, topics=ALL_TOPICS)
-
-    def begin_without_source_4(self):
-        def add():
-            push(self.nodes[1], sign(self, controller_setting(4, topics=ALL_TOPICS, state_topics=["routes", "policy"])))
-            version = manifest_version(self.nodes[1])
-            wait_until(lambda: all(manifest_version(node) == version for node in self.nodes), "all know it")
-            self.nodes[4].wait_ready()
-
-        begin_again(self, without_controller(4))
-        return add
-
-    def assert_loses_no_order_of_source_4(self, give_it_launch):
-        self.node.wait_delivered(0, self.nodes[0].publish(b":", key="done")["seq"])
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
-        give_it_launch()
-        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
-        self.keep_launch(4)
-        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
-        self.start_apply()
-        wait_until(lambda: "4:3 state" in self.handed(), "it has the state")
-        self.assertEqual(self.handed(), ["0:1 done", "4:1 waiting", "4:2 waiting", "4:3 state"])
-
     def test_it_loses_no_order_of_a_controller_that_got_the_topic_while_it_was_stopped(self):
         self.assert_loses_no_order_of_source_4(self.begin_without_launch_on_source_4())
 
     def test_it_loses_no_order_of_a_controller_that_was_added_while_it_was_stopped(self):
         self.assert_loses_no_order_of_source_4(self.begin_without_source_4())
-
-    def give_source_4_a_state_topic_while_apply_is_stopped(self, give_it_launch):
-        self.keep_launch(0)
-        self.publish_and_wait(message_line(b":", key="kept"))
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
-        give_it_launch()
-        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
-
-    def restart_node(self, **settings):
-        self.node.stop()
-        configure(self.node, **settings)
-        self.node.start()
-
-    def assert_the_orders_of_source_4_come_before_the_state(self):
-        self.keep_launch(4)
-        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
-        self.start_apply()
-        wait_until(lambda: self.handed().count("0:1 kept") == 2 and "4:3 state" in self.handed(), "it has the state")
-        self.assertEqual(self.handed()[:3], ["0:1 kept", "4:1 waiting", "4:2 waiting"])
-        self.assertEqual(len(self.handed()), 5)
 
     def test_it_loses_no_order_of_a_controller_that_got_a_state_topic_while_it_was_stopped(self):
         self.give_source_4_a_state_topic_while_apply_is_stopped(self.begin_without_launch_on_source_4())
@@ -586,25 +692,6 @@ class Apply(ClusterTest):
         self.keep_launch(0)
         self.publish_and_wait(message_line(b":", key="state"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-
-    def handed_with_a_source_once_the_topic_is_state_of(self, *keepers):
-        """Two orders of source 4 are waiting by then. It takes state from source 0."""
-        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="done")["seq"])
-        self.node.wait_ready()
-        self.assertEqual(self.apply("--source", "0", "--count", "1").returncode, 0)
-        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
-        for source in keepers:
-            self.keep_launch(source)
-        if 4 in keepers:
-            self.nodes[4].publish(b":", key="not chosen")
-        self.node.wait_delivered(4, 4 if 4 in keepers else 3)
-        self.publish_and_wait(message_line(b":", key="chosen"))
-        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--source", "0"))
-        wait_until(lambda: "0:1 chosen" in self.handed(), "it has come to source 0")
-        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="not chosen")["seq"])
-        self.nodes[0].publish(b":", key="last")
-        wait_until(lambda: "0:2 last" in self.handed(), "it has come to the last message")
-        return [line for line in self.handed() if line != "0:2 last"]
 
     def test_with_a_source_it_loses_no_order_of_another_that_has_made_the_topic_state(self):
         self.assertCountEqual(self.handed_with_a_source_once_the_topic_is_state_of(4),
@@ -659,6 +746,8 @@ class Apply(ClusterTest):
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
         self.assertEqual(self.apply("--count", "1", topic="routes").returncode, 0)
 
+
+class Retirements(ApplyTest):
     def test_dropped_state_is_not_taken_for_orders_that_wait(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
@@ -687,18 +776,6 @@ class Apply(ClusterTest):
         for count in ("0", "1"):
             self.assertEqual(self.apply("--from-start", "--count", count).returncode, 0)
         self.assertEqual(self.handed()[3:], ["0:4 later"])
-
-    def drop_launch_on_source_0(self):
-        self.change_controller(0, state_topics=["routes", "policy"])
-
-    def assert_gets_only_the_order_between_two_spells_of_state(self):
-        self.publish_and_wait(message_line(b":", key="waiting"))
-        self.keep_launch(0)
-        self.publish_and_wait(message_line(b":", key="state"))
-        self.notes.write_text("")
-        self.start_apply()
-        wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
-        self.assertEqual(self.handed(), ["0:3 waiting", "0:4 state"])
 
     def test_a_cursor_that_followed_state_gets_the_orders_before_the_topic_is_state_again(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
@@ -788,16 +865,6 @@ class Apply(ClusterTest):
         wait_until(lambda: self.handed().count("4:1 k") == 2, "it has the state")
         self.assertEqual(self.handed(), ["4:1 k", "0:2 k", "4:1 k"])
 
-    def retire_an_order_beside_the_state_of_source_4(self):
-        """The node is stopped meanwhile, and stays so."""
-        self.keep_launch(4)
-        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
-        self.node.stop()
-        self.nodes[0].publish(b":", key="replaced")
-        self.keep_launch(0)
-        self.nodes[0].publish(b":", key="replaced")
-        self.retire_launch_on_source_0()
-
     def test_a_cursor_that_began_while_the_node_was_behind_gets_no_old_order_of_a_retired_topic(self):
         self.retire_an_order_beside_the_state_of_source_4()
         stop(self.nodes[:8])
@@ -848,21 +915,6 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:4 last" in self.handed(), "it is through")
         self.assertEqual(self.handed(), ["0:1 dropped", "0:2 waiting", "0:4 last"])
 
-    def move_a_key(self):
-        """From source 0 to source 4."""
-        self.nodes[0].publish_lines([message_line(b":", "routes", "moved")] * 2 +
-                                    [message_line(b":", "routes", "moved", expires_unix_ms=1)])
-        self.node.wait_delivered(4, self.nodes[4].publish(b":", topic="routes", key="moved")["seq"])
-
-    def handed_up_to_a_last_order(self, *options, source=0):
-        """What a new cursor gets of `routes`. The order shows that it is through the source's log."""
-        order = self.nodes[source].publish(b":", key="last")
-        self.node.wait_delivered(source, order["seq"])
-        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes", *options))
-        line = f"{source}:{order['seq']} last"
-        wait_until(lambda: line in self.handed(), "it has come to the order")
-        return lambda: sorted(each for each in self.handed() if each != line)
-
     def test_a_topic_that_is_being_retired_is_not_replayed(self):
         self.move_a_key()
         self.change_controller(0, topics=["launch", "policy"], state_topics=["policy"])
@@ -870,9 +922,6 @@ class Apply(ClusterTest):
         self.assertEqual(wait_until(handed, "it has the key"), ["4:1 moved"])
         self.node.wait_ready()
         self.assertEqual(json.loads(self.node.command("get", "routes", "moved", "--json"))["source"], 4)
-
-    def retire_launch_on_source_0(self):
-        self.change_controller(0, **WITHOUT_LAUNCH)
 
     def test_orders_that_wait_are_handed_over_although_their_topic_has_moved_and_become_state(self):
         self.publish_and_wait(message_line(b":", key="done"))
@@ -884,30 +933,6 @@ class Apply(ClusterTest):
         self.start_apply()
         wait_until(lambda: "4:1 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "4:1 state"])
-
-    def hold_up_a_running_apply(self, source):
-        """Its program is busy with this source's message for `k` until the returned file exists."""
-        release = self.dir / "release"
-        self.node.wait_ready()
-        self.start_apply()
-        self.nodes[0].publish(b":", key="done")
-        self.wait_handed(1)
-        self.nodes[source].publish(f"until test -e {release}; do sleep 0.05; done".encode())
-        self.wait_handed(2)
-        return release
-
-    def assert_a_running_apply_puts_the_last_order_first(self, end_orders):
-        release = self.hold_up_a_running_apply(0)
-        for _ in range(6):  # more than it reads at once
-            self.publish_and_wait(*[message_line(b"", "policy")] * 500)
-        self.publish_and_wait(message_line(b":", key="k"))
-        self.keep_launch(4)
-        end_orders()
-        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
-        self.node.wait_ready()
-        release.touch()
-        self.wait_handed(4)
-        self.assertEqual(self.handed(), ["0:1 done", "0:2 k", "0:3003 k", "4:1 k"])
 
     def test_a_running_apply_puts_the_orders_of_a_retired_topic_before_the_state(self):
         self.assert_a_running_apply_puts_the_last_order_first(self.retire_launch_on_source_0)
@@ -968,25 +993,6 @@ class Apply(ClusterTest):
     @known_issue("--accept-gaps")
     def test_a_gap_long_after_a_retirement_stops_nothing_after_a_restart(self):
         self.pass_a_gap_long_after_a_retirement(restart=True)
-
-    def pass_a_gap_long_after_a_retirement(self, restart):
-        self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
-        self.publish_and_wait(message_line(b":", key="done"))
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.retire_launch_on_source_0()
-        self.change_controller(1, **WITHOUT_LAUNCH)
-        apply = self.start_apply()
-        wait_until(lambda: {"source": 1, "seq": 2} in json.loads(self.cursor.read_text())["after"], "it is through")
-        apply.terminate()
-        apply.wait(PATIENCE_S)
-        for _ in range(40):
-            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
-        self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
-        if restart:
-            self.restart_node()
-        self.nodes[4].publish(b":", key="next")
-        done = self.apply("--count", "1")
-        self.assertEqual((done.returncode, self.handed()), (0, ["0:1 done", "4:1 next"]), done)
 
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
         self.publish_and_wait(message_line(b":", key="done"))
