@@ -153,6 +153,12 @@ Result<> Section::verdict() const {
   for (const Table& table : document_->tables) {
     for (const auto& [key, value] : table.values) {
       if (table.known.contains(key.str())) continue;
+      // A line that is added at the end of a file falls into its last table.
+      if (document_->tables.front().known.contains(key.str()) && !value.is_table()) {
+        return fail(
+            "line {}: `{}` is not a key of the table above it; move it before the first table",
+            value.source().begin.line, key.str());
+      }
       return fail("line {}: unknown key `{}{}`; remove it, or use one of: {}",
                   value.source().begin.line, table.prefix, key.str(), fmt::join(table.known, ", "));
     }

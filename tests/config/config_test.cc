@@ -113,6 +113,11 @@ TEST(Config, NamesAMisspeltKeyAndTheKeysThatItKnows) {
   EXPECT_THAT(complaint(replaced("address", "host")), HasSubstr("`neighbour.host`"));
 }
 
+TEST(Config, SaysToMoveAKeyThatWasAddedAfterATable) {
+  EXPECT_THAT(complaint(kRing + "skip_gaps = true"),
+              AllOf(HasSubstr("`skip_gaps`"), HasSubstr("move it before the first table")));
+}
+
 TEST(Config, SaysWhatToChangeInABadValue) {
   const std::pair<std::string, std::string_view> cases[] = {
       {replaced("cluster = \"halvard\"", ""), "`cluster` is missing"},
