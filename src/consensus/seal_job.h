@@ -22,12 +22,24 @@ class SealJob {
     if (keys_.mac_keys) macs_ = seal_macs(*keys_.mac_keys, entries_.front()->seal_digest());
   }
 
+  // Whether it takes about as long as the two wake-ups of handing it to a thread would, or less.
+  bool is_quick() const {
+    size_t bytes = keys_.mac_keys ? keys_.mac_keys->size() * kBytesPerMac : 0;
+    for (const Draft& draft : drafts_) bytes += draft.body.size();
+    return bytes <= kQuickBytes && !keys_.signer->is_slow();
+  }
+
   const std::vector<Draft>& drafts() const { return drafts_; }
   // These are empty until it has run.
   const std::vector<EntryPtr>& entries() const { return entries_; }
   ByteSpan macs() const { return macs_; }
 
  private:
+  // Hashing and copying this much takes about 0.2 ms.
+  static constexpr size_t kQuickBytes = 256 * KiB;
+  // One node's MAC takes about as long as so many of those bytes.
+  static constexpr size_t kBytesPerMac = 32;
+
   const std::vector<Draft> drafts_;
   const ClusterId cluster_;
   const SealKeys keys_;

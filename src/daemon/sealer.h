@@ -19,13 +19,11 @@ class Sealer {
 
  private:
   std::unique_ptr<SealJob> collect();
-  void note(Duration took);
 
   EventLoop& loop_;
   std::unique_ptr<SealJob> job_;  // before the worker, which may be running it
   std::optional<Worker> worker_;
   SealPacer pacer_;
-  Duration typical_{};  // of a job
 };
 
 }  // namespace toruscast

@@ -65,11 +65,9 @@ void Worker::work() {
 }
 
 void Worker::run() {
-  const Time start = std::chrono::steady_clock::now();
   Result<> outcome = job_();
   const std::lock_guard lock(mutex_);
   outcome_ = std::move(outcome);
-  took_ = std::chrono::steady_clock::now() - start;
 }
 
 }  // namespace toruscast

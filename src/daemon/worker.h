@@ -33,8 +33,6 @@ class Worker {
   bool ends_within(std::chrono::milliseconds patience) const;
   // Waits for the job, and gives its outcome.
   Result<> collect();
-  // How long the job that was collected last took to run.
-  Duration took() const { return took_; }
 
  private:
   enum class State { kIdle, kRunning, kDone };
@@ -52,7 +50,6 @@ class Worker {
   std::condition_variable wake_;
   bool started_ = false;  // and not yet taken up by the thread
   Result<> outcome_;
-  Duration took_{};
   bool closing_ = false;
 
   std::thread thread_;

@@ -76,6 +76,7 @@ class RsaSigner final : public Signer {
   Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
     return sign(make(commitment_));
   }
+  bool is_slow() const override { return true; }
 
  private:
   Operation operation_;

@@ -36,6 +36,7 @@ class Countersigner final : public Signer {
     return signing_key_->sign_committed(tagged, make);
   }
   Bytes countersign(ByteSpan statement) const override { return node_key_->sign(statement); }
+  bool is_slow() const override { return signing_key_->is_slow(); }
 
  private:
   const std::shared_ptr<const Signer> signing_key_;

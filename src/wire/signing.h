@@ -28,6 +28,8 @@ class Signer {
   }
   // A second signature, by the controller's node key. It is empty if this signer lacks that key.
   virtual Bytes countersign(ByteSpan /*statement*/) const { return {}; }
+  // Whether a signature takes milliseconds, and not microseconds.
+  virtual bool is_slow() const { return false; }
 };
 
 // What the controller itself seals with. Its countersignature tells its entries from those of a
