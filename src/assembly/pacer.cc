@@ -9,12 +9,11 @@ namespace {
 
 // 25 hops then take 16 of the 25 ms that they may, which leaves room for the commit and the disks.
 constexpr Duration kUsualInterval = 1250us;
-// The interval doubles until it is this multiple of how long the node has lately waited for a core.
-// Doubling keeps the phases in step, also between neighbours whose intervals differ.
-constexpr int kLatenessFactor = 6;
-// A machine with cores to spare wakes up to this late, which does not count as a wait.
-constexpr Duration kUsualLateness = 200us;
-constexpr int kLatenessSmoothing = 64;
+// The interval doubles until the node waits for a core for at most this part of it. Doubling keeps
+// the phases in step, also between neighbours whose intervals differ.
+constexpr int kIntervalsPerCoreWait = 4;
+constexpr Duration kCoreWaitPeriod = 50ms;
+constexpr int kCoreWaitSmoothing = 4;
 // 25 hops must still take well under the time after which a node counts as lagging.
 constexpr Duration kLongestInterval = 16 * kUsualInterval;
 // An entry that is passed on at once takes at least this many turns, since its copies come apart.
@@ -28,8 +27,6 @@ constexpr Duration kQuietSealSpacing = 500us;
 constexpr Duration kBusySealSpacing = 2ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
-
-Duration interval_for(Duration lateness) { return kLatenessFactor * (lateness - kUsualLateness); }
 
 // A step along an axis adds half an interval. On an odd side it adds a little less, so that the
 // ring closes.
@@ -84,10 +81,15 @@ bool Pacer::allow_interruption() {
 }
 
 // One long stall, such as a pause, counts for too little to change the interval.
-void Pacer::note_lateness(Duration lateness) {
-  if (is_fixed_) return;
-  typical_lateness_ += (std::min(lateness, 2 * interval_) - typical_lateness_) / kLatenessSmoothing;
+void Pacer::note_core_wait(Duration waited, Time now) {
+  const double part = std::min(1.0 * waited / (now - std::exchange(core_wait_noted_at_, now)), 0.5);
+  const auto in_an_interval = std::chrono::duration_cast<Duration>(part * interval_);
+  typical_core_wait_ += (in_an_interval - typical_core_wait_) / kCoreWaitSmoothing;
   choose_interval();
+}
+
+bool Pacer::wants_core_wait(Time now) const {
+  return !is_fixed_ && now >= core_wait_noted_at_ + kCoreWaitPeriod;
 }
 
 // The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
@@ -99,11 +101,13 @@ void Pacer::set_slow_links(bool are_slow) {
   if (!is_fixed_) choose_interval();
 }
 
-bool Pacer::is_short_of_cores() const { return interval_for(typical_lateness_) > kUsualInterval; }
+Duration Pacer::interval_for_cores() const { return kIntervalsPerCoreWait * typical_core_wait_; }
+
+bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInterval; }
 
 void Pacer::choose_interval() {
   interval_ = has_slow_links_ ? 2 * kUsualInterval : kUsualInterval;
-  while (interval_ < std::min(interval_for(typical_lateness_), kLongestInterval)) interval_ *= 2;
+  while (interval_ < std::min(interval_for_cores(), kLongestInterval)) interval_ *= 2;
 }
 
 }  // namespace toruscast

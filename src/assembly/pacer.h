@@ -36,13 +36,16 @@ class Pacer {
 
   // Whether something urgent may break the rest once more.
   bool allow_interruption();
-  // The rest has ended this much later than it was meant to. A node that waits for a core takes
-  // fewer turns, since more would only add to that wait.
-  void note_lateness(Duration lateness);
+  // A node that waits for a core takes fewer turns, since more would only add to that wait.
+  // Whenever the pacer wants to know, tell it for how long the loop has waited since it was last
+  // told.
+  bool wants_core_wait(Time now) const;
+  void note_core_wait(Duration waited, Time now);
   // For how much of a link's round trip the packets themselves may be waiting for a core.
   Duration packet_wait() const;
 
  private:
+  Duration interval_for_cores() const;
   bool is_short_of_cores() const;
   void choose_interval();
 
@@ -50,7 +53,8 @@ class Pacer {
   const uint32_t diameter_;
   const double phase_;  // where in each interval this node's turn lies, from 0 to 1
   Duration interval_;
-  Duration typical_lateness_{};
+  Duration typical_core_wait_{};  // in one interval
+  Time core_wait_noted_at_;
   bool has_slow_links_ = false;
   Time next_;
   Time next_commit_;

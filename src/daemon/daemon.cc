@@ -9,6 +9,7 @@
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
 #include "daemon/core.h"
+#include "daemon/core_wait.h"
 #include "daemon/logging.h"
 #include "daemon/process.h"
 #include "daemon/reload.h"
@@ -116,12 +117,8 @@ class Daemon {
   size_t rest() {
     const Duration left = pacer_.next() - steady_clock::now();
     if (left <= 0s) return 0;
-    if (!pacer_.allow_interruption()) {
-      std::this_thread::sleep_for(left);
-    } else if (const size_t events = loop_.poll_urgent(left)) {
-      return events;
-    }
-    pacer_.note_lateness(std::max(steady_clock::now() - pacer_.next(), Duration()));
+    if (pacer_.allow_interruption()) return loop_.poll_urgent(left);
+    std::this_thread::sleep_for(left);
     return 0;
   }
 
@@ -168,6 +165,7 @@ class Daemon {
     TRY(check_files(now));
     reload_config();
     const Time clients = clients_.serve(now);
+    if (pacer_.wants_core_wait(now)) pacer_.note_core_wait(take_core_wait(), now);
     news_.report(core_.assembly(), now);
     const Time watchdog = supervisor_.step(core_.assembly(), now);
     if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once

@@ -1,6 +1,5 @@
 #include "assembly/pacer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace toruscast {
@@ -13,20 +12,18 @@ Pacer make_pacer(std::optional<Duration> fixed = {}) { return {kShape, NodeId(0)
 WallTime wall_at(Time now) { return WallTime(now.time_since_epoch() + 500'000h + 77us); }
 
 // The mean time between the turns of a node that always has frames and entries, once its savings
-// are gone. It wakes `lateness` late.
-Duration busy_interval(auto&& pacer, Duration turn_cost, Duration lateness = {}) {
+// are gone. Each turn first waits `core_wait` for a core.
+Duration busy_interval(auto&& pacer, Duration turn_cost, Duration core_wait = {}) {
   Time now = std::max(pacer.next(), Time(1h));
   Time halfway;
+  Duration waited{};
   for (int turn = 1; turn <= 2000; ++turn) {
     pacer.note_entry();
     pacer.begin_turn(now, wall_at(now), turn);
     if (turn == 1000) halfway = pacer.next();
-    if (pacer.next() > now + turn_cost) {
-      now = pacer.next() + lateness;
-      pacer.note_lateness(lateness);
-    } else {
-      now += turn_cost;
-    }
+    if (pacer.wants_core_wait(now)) pacer.note_core_wait(std::exchange(waited, {}), now);
+    now = std::max(pacer.next(), now + turn_cost) + core_wait;
+    waited += core_wait;
   }
   return (pacer.next() - halfway) / 1000;
 }
@@ -47,9 +44,24 @@ TEST(Pacer, ExcusesLatePacketsOnlyWhileCoresAreShort) {
   EXPECT_EQ(pacer.packet_wait(), 0s);
 }
 
-// An open bug: only a rest measures the lateness. See journal/starved-machines.md.
-TEST(Pacer, ShouldLengthenTheTurnsOfANodeThatIsTooSlowEverToRest) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy_interval(make_pacer(), 1500us, 1500us), 10ms), "10ms");
+TEST(Pacer, LengthensTheTurnsOfANodeThatIsTooSlowEverToRest) {
+  EXPECT_EQ(busy_interval(make_pacer(), 1500us, 1500us), 10ms);
+}
+
+TEST(Pacer, NeverMakesANodeRestThatHasACoreAndLongTurns) {
+  Pacer pacer = make_pacer();
+  EXPECT_EQ(busy_interval(pacer, 1500us), 1500us);
+  EXPECT_TRUE(pacer.allow_interruption());
+}
+
+TEST(Pacer, KeepsItsIntervalAfterOneLongWaitForACore) {
+  Pacer pacer = make_pacer();
+  busy_interval(pacer, 100us);
+  const Time now = pacer.next() + 10s;
+  pacer.note_core_wait(10s, now);
+  for (int entry = 0; entry < 100; ++entry) pacer.note_entry();
+  pacer.begin_turn(now, wall_at(now), 0);
+  EXPECT_EQ(pacer.next(), now + 1250us);
 }
 
 // The longest that a frame waits between a node's turn and its neighbour's.
