@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(toruscast VERSION 0.1.0 LANGUAGES CXX)
+project(toruscast VERSION 0.2.0 LANGUAGES CXX)
 
 include(cmake/settings.cmake)
 include(cmake/targets.cmake)
@@ -48,9 +48,6 @@ endif()
 
 toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)
-foreach(program toruscastd toruscast)
-  target_compile_definitions(${program} PRIVATE TORUSCAST_VERSION="${PROJECT_VERSION}")
-endforeach()
 set_property(SOURCE src/wire/release.cc PROPERTY COMPILE_DEFINITIONS TORUSCAST_VERSION="${PROJECT_VERSION}")
 
 include(cmake/install.cmake)

@@ -76,6 +76,9 @@ struct Settings {
   size_t most_state_keys_ever = 0;
   uint64_t most_state_value_bytes_ever = 0;
   StandbyGroups standby_groups{};
+  // Nothing may be sent or written in the format of a higher level. By the time that it rises, the
+  // data folder is marked with it, and no link leads to a release that lacks it.
+  Level level = kFirstLevel;
 
   // Becomes `next`, whose controllers begin with these. Each of those keeps its address.
   void adopt(Settings next);

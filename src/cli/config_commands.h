@@ -1,6 +1,7 @@
 // The subcommands of `toruscast config` that deal with a node.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -10,6 +11,7 @@ namespace toruscast::cli {
 struct ConfigPushOptions {
   std::string socket;
   std::string file;
+  std::optional<std::string> leave_behind;  // a hostlist
   double timeout_s = 30;
   bool json = false;
 };

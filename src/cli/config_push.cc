@@ -7,6 +7,7 @@
 #include "client/connection.h"
 #include "config/files.h"
 #include "manifest/encoding.h"
+#include "rollcall/level_survey.h"
 
 namespace toruscast::cli {
 namespace {
@@ -17,6 +18,50 @@ constexpr Duration kAskEvery = 10ms;
 // A certificate reaches every node about as soon as the sentinels, so only its disk makes one late.
 // After this long a controller that lacks the version admits no more messages.
 constexpr Duration kLateNodesPatience = kFreshFor + 250ms;
+
+// Before a rise of the level, the nodes have this long to answer, whatever the timeout.
+constexpr double kRollCallS = 3;
+
+// The daemon gives the better reason for a change that is not this cluster's next.
+Result<> check_nodes_support(const ManifestChange& change, const ConfigPushOptions& options) {
+  if (!change.site) return {};
+  const NodeStatus node(options.socket);
+  const Level level = change.site->level;
+  const Json& manifest = node.json.at("manifest");
+  if (manifest.at("level") >= level.value || manifest.at("certified") >= change.version.value ||
+      change.cluster != cluster_id(node.json.at("cluster").get<std::string>())) {
+    return {};
+  }
+  const auto left_behind =
+      options.leave_behind ? node.hosts.resolve(*options.leave_behind) : std::vector<NodeId>();
+  TRY(left_behind);
+  const rollcall::LevelSurvey found(node.shape, node.json.at("fault_budget"),
+                                    hear_all(options.socket, node, kRollCallS), level,
+                                    *left_behind);
+  if (!found.too_old.empty()) {
+    return fail(
+        "the change is refused: level {} needs a newer release on {}. Upgrade them, or give them "
+        "to --leave-behind, and they will stop",
+        level, node.hosts.fold(found.too_old));
+  }
+  if (found.has_too_many_unheard) {
+    return fail(
+        "the change is refused: {} seem to run, but have not said whether they support level {}. "
+        "Try again, or give them to --leave-behind",
+        node.hosts.fold(found.unheard), level);
+  }
+  if (!found.has_quorum) {
+    return fail(
+        "the change is refused: too few sentinels are known to support level {}; see `toruscast "
+        "torus`",
+        level);
+  }
+  if (!found.absent.empty()) {
+    warn(fmt::format("{} did not answer, and can come back only with a release that has level {}",
+                     node.hosts.fold(found.absent), level));
+  }
+  return {};
+}
 
 // Returns whether the change was in force before this command asked.
 Result<bool> bring_into_force(client::Connection& connection, const ManifestChange& change,
@@ -71,6 +116,7 @@ Result<> config_push(const ConfigPushOptions& options) {
   const Result<ManifestChange> change = change_from_text(*file);
   if (!change) return fail("{}: {}", options.file, change.error());
 
+  TRY(check_nodes_support(*change, options));
   client::Connection connection(options.socket);
   const Result<bool> was_in_force = bring_into_force(connection, *change, deadline);
   TRY(was_in_force);

@@ -6,6 +6,7 @@
 #include "client/connection.h"
 #include "config/config.h"
 #include "config/files.h"
+#include "log/level_mark.h"
 #include "manifest/encoding.h"
 #include "reconfig/saved_history.h"
 
@@ -36,6 +37,7 @@ Result<NodesHistory> read_files(const std::string& config_file) {
   TRY(config);
   const auto disk = open_directory(config->data_dir, Access::kReadOnly);
   TRY(disk);
+  TRY(check_level_mark(**disk));
   const ManifestHistory agreed = reconfig::uncontradicted_part(*config->installed, **disk);
   if (agreed.version() < config->installed->version())
     warn("the manifest file contradicts the data folder, whose versions these are");
@@ -78,7 +80,7 @@ OrderedJson describe(const Manifest& manifest) {
           {"shape", manifest.topology.shape.to_string()},
           {"hosts", site.hosts},
           {"fault_budget", manifest.topology.fault_budget},
-          {"level", site.level},
+          {"level", site.level.value},
           {"site_keys", site_keys},
           {"signatures_needed", site.signatures_needed},
           {"site_bytes_per_s", site.site_bytes_per_s},

@@ -5,6 +5,7 @@
 #include "base/fd.h"
 #include "base/parse_number.h"
 #include "cli/applied.h"
+#include "cli/batches.h"
 #include "cli/commands.h"
 #include "cli/config_commands.h"
 #include "cli/keys.h"
@@ -13,6 +14,7 @@
 #include "cli/rollout.h"
 #include "cli/site_commands.h"
 #include "cli/take_over.h"
+#include "wire/release.h"
 
 namespace toruscast::cli {
 namespace {
@@ -349,6 +351,8 @@ void define_config(CLI::App& app, Commands& commands) {
   auto& push = commands.bind(command, config_push);
   command->add_option("file", push.file, "From `config sign`")->required();
   add_socket(command, push.socket);
+  command->add_option("--leave-behind", push.leave_behind, "Raise the level even if these lack it")
+      ->type_name("HOSTLIST");
   add_timeout(command, push.timeout_s, "Then stop waiting");
   command->add_flag("--json", push.json, "Answer in JSON");
 
@@ -467,6 +471,14 @@ void define_monitoring(CLI::App& app, Commands& commands) {
       ->type_name("HOSTLIST")
       ->excludes(whole);
   add_timeout(command, checks.timeout_s, patience);
+
+  command = app.add_subcommand("batches", "On a controller, print a safe order of restarts");
+  auto& plan = commands.bind(command, batches);
+  command->add_option("hosts", plan.hosts, "Those to restart; by default all")
+      ->type_name("HOSTLIST");
+  add_socket(command, plan.socket);
+  add_timeout(command, plan.timeout_s, patience);
+  command->add_flag("--json", plan.json, "Answer in JSON");
 
   command = app.add_subcommand("metrics", "Print a node's status for Prometheus");
   auto& exporter = commands.bind(command, metrics);
@@ -600,7 +612,7 @@ void define_trees(CLI::App& app, Commands& commands) {
 
 int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
-  app.set_version_flag("--version", "toruscast " TORUSCAST_VERSION);
+  app.set_version_flag("--version", fmt::format("toruscast {}", release()));
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define :

@@ -29,8 +29,8 @@ void print_summary(const NodeStatus& node) {
              reason.empty() ? "" : ": ", reason);
   if (const std::string left = node.time_left(); !left.empty()) fmt::print("  {}\n", left);
   const Json& manifest = status.at("manifest");
-  fmt::print("release {}, manifest version {}\n", text(status, "release"),
-             text(manifest, "version"));
+  fmt::print("release {}, manifest version {}, level {} of {}\n", text(status, "release"),
+             text(manifest, "version"), text(manifest, "level"), text(status, "highest_level"));
   if (manifest.at("problem") != "") fmt::print("  {}\n", text(manifest, "problem"));
   fmt::print("{} trees, majority {}, fault budget {} with {} left here{}\n", text(status, "trees"),
              text(status, "majority"), text(status, "fault_budget"), text(status, "budget_left"),

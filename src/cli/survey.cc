@@ -16,7 +16,7 @@ std::vector<Report> call_roll(client::Connection& connection, const NodeStatus& 
   return reports;
 }
 
-rollcall::Findings survey(const std::string& socket, const NodeStatus& node, double timeout_s) {
+std::vector<Report> hear_all(const std::string& socket, const NodeStatus& node, double timeout_s) {
   const Time deadline = after_seconds(timeout_s);
   client::Connection connection(socket);
   std::vector<Report> reports;
@@ -25,7 +25,17 @@ rollcall::Findings survey(const std::string& socket, const NodeStatus& node, dou
     reports = call_roll(connection, node);
   } while (!std::ranges::all_of(reports, is_complete) &&
            std::chrono::steady_clock::now() < deadline);
-  return {node.shape, node.self, node.json.at("fault_budget"), reports};
+  return reports;
+}
+
+rollcall::Findings survey(const std::string& socket, const NodeStatus& node, double timeout_s) {
+  return {node.shape, node.self, node.json.at("fault_budget"), hear_all(socket, node, timeout_s)};
+}
+
+Json ids(const std::vector<NodeId>& nodes) {
+  Json list = Json::array();
+  for (const NodeId node : nodes) list.push_back(node.value);
+  return list;
 }
 
 std::vector<std::string> describe(const rollcall::Findings& findings, const Hosts& hosts) {

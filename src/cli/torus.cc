@@ -72,12 +72,6 @@ class Drawing {
   std::vector<std::string> cells_;  // by node
 };
 
-Json ids(const std::vector<NodeId>& nodes) {
-  Json list = Json::array();
-  for (const NodeId node : nodes) list.push_back(node.value);
-  return list;
-}
-
 Json to_json(const Findings& findings) {
   Json suspects = Json::array();
   for (const auto& [nodes, accuser, accused] : findings.open_suspicions()) {
@@ -103,6 +97,7 @@ Json to_json(const Findings& findings) {
           {"halted_apply", ids(findings.halted_apply)},
           {"other_manifest", ids(findings.other_manifest)},
           {"other_release", ids(findings.other_release)},
+          {"highest_level", findings.highest_level.value},
           {"cables_down", cables}};
 }
 
@@ -121,6 +116,11 @@ Result<> torus(const TorusOptions& options) {
   Drawing(node, findings).print();
   const std::vector<std::string> phrases = describe(findings, node.hosts);
   if (!phrases.empty()) fmt::print("{}\n\n{}\n", kLegend, fmt::join(phrases, "\n"));
+  if (const Json& level = node.json.at("manifest").at("level");
+      level < findings.highest_level.value) {
+    fmt::print("the cluster is at level {}, and every node that answers supports level {}\n",
+               level.dump(), findings.highest_level);
+  }
   return {};
 }
 

@@ -56,7 +56,8 @@ MeshOptions make_mesh_options(const Config& config, const Manifest& manifest,
                      .self = config.node,
                      .listen = config.listen,
                      .secret_key = node_key_text(keys.node_secret()),
-                     .neighbours = std::move(neighbours)};
+                     .neighbours = std::move(neighbours),
+                     .level = manifest.site.level};
 }
 
 LogOptions make_log_options(const Config& config, const Settings& settings) {

@@ -8,6 +8,7 @@
 #include "config/options.h"
 #include "daemon/memory_bounds.h"
 #include "daemon/process.h"
+#include "log/level_mark.h"
 #include "reconfig/saved_history.h"
 #include "wire/client_frames.h"
 
@@ -17,9 +18,20 @@ namespace {
 // Two clocks are never read at quite the same moment, and a shorter suspension does no harm.
 constexpr Duration kShortestSuspension = 100ms;
 
+// Marks the data folder with the highest level that the store knows of, and fails if this release
+// lacks it.
+Result<> mark_and_check_level(const reconfig::ManifestStore& store, Disk& disk) {
+  const Level level = store.lacked_level().value_or(store.history().newest()->site.level);
+  const Result<> marked = write_level_mark(disk, level);
+  TRY(check_level_mark(disk));
+  TRY(check_level_is_known(level));
+  return marked;
+}
+
 }  // namespace
 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
+  TRY(check_level_mark(disk));
   if (const ManifestVersion agreed =
           reconfig::uncontradicted_part(*config.installed, disk).version();
       agreed < config.installed->version()) {
@@ -30,6 +42,7 @@ Result<Startup> Startup::load(const Config& config, Disk& disk) {
         agreed + 1);
   }
   reconfig::ManifestStore manifests(*config.installed, disk);
+  TRY(mark_and_check_level(manifests, disk));
   Result<HostKeys> keys = HostKeys::load(config);
   TRY(keys);
   Result<Settings> settings = make_settings(config, manifests.history(), *keys);
@@ -43,6 +56,7 @@ Core::Core(const Config& config, Startup startup, const LinkLayerFactory& make_l
     : config_(config),
       manifests_(std::move(startup.manifests)),
       make_layer_(make_layer),
+      disk_(disk),
       loop_(loop),
       updater_(std::move(startup.keys), loop),
       settings_(std::move(startup.settings)),
@@ -119,6 +133,8 @@ Result<> Core::open_log() {
   log_version_ += 2;
   return {};
 }
+
+Result<> Core::check_release() const { return mark_and_check_level(manifests_, disk_); }
 
 void Core::notice_suspension() {
   const Duration before = std::exchange(suspended_time_, suspended_time());

@@ -36,6 +36,12 @@ class Core {
   Time time_for_answer();
   void finish_commit(std::unique_ptr<Commit> commit);
 
+  // Whether the node must stop, because the cluster has risen to a level that this release lacks.
+  bool is_too_old() const { return manifests_.lacked_level().has_value(); }
+  // If so, it marks the data folder, so that the next start ends at once, and fails with the
+  // reason.
+  Result<> check_release() const;
+
   const Config& config() const { return config_; }
   const Settings& settings() const { return settings_; }
   const Manifest& manifest() const { return *manifests_.history().at(settings_.manifest); }
@@ -78,6 +84,7 @@ class Core {
   const Config& config_;
   reconfig::ManifestStore manifests_;
   const LinkLayerFactory& make_layer_;
+  Disk& disk_;
   EventLoop& loop_;
   SettingsUpdater updater_;
 

@@ -72,7 +72,8 @@ class Daemon {
       return finished.value_or(true);
     });
     TRY(outcome);
-    return stop();
+    TRY(stop());
+    return core_.check_release();
   }
 
  private:
@@ -81,7 +82,7 @@ class Daemon {
   Result<bool> loop() {
     while (true) {
       if (Result<bool> kept = committer_.proceed(); kept != true) return kept;
-      if (stopping_) return true;
+      if (stopping_ || core_.is_too_old()) return true;
       if (std::exchange(log_version_, core_.log_version()) != core_.log_version()) follow_commit();
       if (std::exchange(urgent_events_, 0) > 0) {
         interrupt(steady_clock::now());

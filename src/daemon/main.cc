@@ -1,6 +1,7 @@
 #include "base/fd.h"
 #include "daemon/daemon.h"
 #include "daemon/logging.h"
+#include "wire/release.h"
 
 namespace {
 
@@ -16,7 +17,7 @@ toruscast::Result<> run(std::vector<std::string_view> arguments) {
     return {};
   }
   if (arguments.size() == 1 && arguments[0] == "--version") {
-    fmt::print("toruscastd {}\n", TORUSCAST_VERSION);
+    fmt::print("toruscastd {}\n", toruscast::release());
     return {};
   }
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);

@@ -15,6 +15,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
     problem = "the manifest's files cannot be written: " + service.write_error();
   return {{"version", core.manifest().version.value},
           {"digest", to_hex(core.manifest().digest)},
+          {"level", core.settings().level.value},
           {"installed", service.store().installed_version().value},
           {"certified", certified.value},
           {"refused_certificates", service.sync().refused_certificates()},

@@ -1,4 +1,5 @@
 // The three ways to open a log.
+#include "log/level_mark.h"
 #include "log/renumbering.h"
 #include "log/segmented_log.h"
 
@@ -76,6 +77,7 @@ Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recov
 Result<std::unique_ptr<Disk>> open_log_directory(const std::string& path) {
   auto disk = open_directory(path, Access::kReadOnly);
   TRY(disk);
+  TRY(check_level_mark(**disk));
   const auto listing = list_files(**disk);
   if (!listing) return fail("{}: {}", path, listing.error());
   if (listing->segments.empty()) return fail("{} holds no log; give a node's `data_dir`", path);

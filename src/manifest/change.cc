@@ -182,8 +182,23 @@ Result<> set_good_state(Manifest& next, const GoodState& good) {
   return {};
 }
 
+// A rise comes alone, so that it holds nothing which an older release cannot read. That release can
+// then verify that it has been left behind.
+Result<> check_level(const Manifest& parent, ManifestChange change) {
+  if (!change.site || change.site->level == parent.site.level) return {};
+  if (change.site->level < parent.site.level) {
+    return fail("the level cannot fall from {} to {}, since nodes may have written its formats",
+                parent.site.level, change.site->level);
+  }
+  change.site->level = parent.site.level;
+  if (change.site == parent.site) change.site.reset();
+  if (!change.changes_nothing()) return fail("raise the level in a change of its own");
+  return {};
+}
+
 Result<> edit(Manifest& next, const ManifestChange& change) {
   if (next.awaits_fence()) return fail("the sentinels have yet to fence a revoked controller");
+  TRY(check_level(next, change));
   const bool renumbers = change.topology && change.topology->epoch != next.topology.epoch;
   if (change.revoked.size() > kMaxRevocationsPerChange) {
     return fail("one change can revoke at most {} controllers", kMaxRevocationsPerChange);
@@ -294,6 +309,7 @@ Result<> check_pushable(const ManifestChange& change) {
     return fail(
         "the epoch, the shape and the fault budget change only while the cluster is stopped");
   }
+  if (change.site) TRY(check_level_is_known(change.site->level));
   if (const size_t bytes = encode_change(change).size(); bytes > kMaxDataBytes) {
     return fail("the change has {} bytes, and a message holds {}; make it in several steps", bytes,
                 kMaxDataBytes);

@@ -78,8 +78,9 @@ void sign_change(ManifestChange& change, const NodeKeyBytes& secret_site_key);
 Result<ManifestPtr> apply_change(const Manifest& parent, const ManifestChange& change);
 // The same without a look at the signatures, for a tool that is about to sign.
 Result<ManifestPtr> preview_change(const Manifest& parent, const ManifestChange& change);
-// Refuses what may not be pushed to a running cluster: a fence step, another topology, and more
-// than fits one message. A sentinel must ask this too, before it votes for what was published.
+// Refuses what may not be pushed to a running cluster: a fence step, another topology, a level that
+// this release lacks, and more than fits one message. A sentinel must ask this too, before it votes
+// for what was published.
 Result<> check_pushable(const ManifestChange& change);
 
 // What the change does, in one line for each difference, for the operator who is to sign it.

@@ -19,6 +19,7 @@ const ManifestChange* ManifestHistory::change_to(ManifestVersion version) const 
 Result<> ManifestHistory::append(ManifestChange change) {
   const Result<ManifestPtr> next = apply_change(*versions_.back(), change);
   TRY(next);
+  TRY(check_level_is_known((*next)->site.level));
   versions_.push_back(*next);
   changes_.push_back(std::make_shared<const ManifestChange>(std::move(change)));
   return {};

@@ -42,7 +42,7 @@ Result<> check_topology(const Topology& topology) {
 }
 
 Result<> check_site(const SitePolicy& site) {
-  TRY(check_range("level", site.level, 1, kHighestLevel));
+  if (site.level < kFirstLevel) return fail("`level` must be at least {}", kFirstLevel);
   if (site.site_keys.empty() || site.site_keys.size() > kMaxSiteKeys) {
     return fail("there must be 1 to {} site keys, and not {}", kMaxSiteKeys, site.site_keys.size());
   }
@@ -223,6 +223,7 @@ Result<> check_manifest(const Manifest& manifest) {
 }
 
 Result<ManifestPtr> first_manifest(Manifest draft) {
+  TRY(check_level_is_known(draft.site.level));
   std::ranges::stable_sort(draft.controllers, {}, source_of);
   TRY(check_manifest(draft));
   for (const auto& record : draft.controllers) {

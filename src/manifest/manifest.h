@@ -4,11 +4,10 @@
 #include "manifest/controller.h"
 #include "manifest/node_keys.h"
 #include "torus/shape.h"
+#include "wire/release.h"
 
 namespace toruscast {
 
-// The highest level of formats that this release knows.
-constexpr uint32_t kHighestLevel = 1;
 constexpr size_t kMaxSiteKeys = 16;
 // Twice the peak of 3,000 messages of 10 KB a second.
 constexpr uint64_t kDefaultSiteBytesPerS = 64'000'000;
@@ -25,7 +24,7 @@ struct Topology {
 // What holds for the whole cluster, and may change while it runs. A change replaces it whole.
 struct SitePolicy {
   std::string hosts;  // a hostlist in the order of the ids, or empty
-  uint32_t level = 1;
+  Level level = kFirstLevel;
   std::vector<NodeKeyBytes> site_keys;  // Ed25519, in the same form as node keys
   uint32_t signatures_needed = 1;
   // What every healthy node can take, of all streams together. See docs/design/back-pressure.md.

@@ -6,9 +6,10 @@ namespace toruscast {
 
 Bytes encode_hello(const Hello& hello) {
   Bytes bytes;
-  Writer{bytes}(hello.protocol_version, hello.oldest_protocol_version, hello.tree_rule_version,
-                std::string_view(hello.cluster), hello.epoch, std::string_view(hello.shape),
-                hello.trees, hello.from, hello.port, hello.to, hello.run, hello.manifest);
+  Writer{bytes}(hello.protocol_version, hello.tree_rule_version, std::string_view(hello.cluster),
+                hello.epoch, std::string_view(hello.shape), hello.trees, hello.from, hello.port,
+                hello.to, hello.run, hello.manifest, hello.levels.oldest, hello.levels.newest,
+                std::string_view(hello.release));
   return bytes;
 }
 
@@ -16,18 +17,16 @@ std::optional<Hello> decode_hello(ByteSpan bytes) {
   Reader in(bytes);
   Hello hello;
   in(hello.protocol_version);
-  // The Hello of a version that is too old need not name a range.
-  hello.oldest_protocol_version = hello.protocol_version;
-  if (hello.protocol_version >= kOldestProtocolVersion) in(hello.oldest_protocol_version);
-  if (!in.ok() || hello.oldest_protocol_version > hello.protocol_version) return std::nullopt;
+  if (!in.ok()) return std::nullopt;
   if (!hello.is_compatible()) return hello;
 
-  std::string_view cluster, shape;
+  std::string_view cluster, shape, its_release;
   in(hello.tree_rule_version, cluster, hello.epoch, shape, hello.trees, hello.from, hello.port,
-     hello.to, hello.run, hello.manifest);
+     hello.to, hello.run, hello.manifest, hello.levels.oldest, hello.levels.newest, its_release);
   if (!in.done_but_for_extensions()) return std::nullopt;
   hello.cluster = cluster;
   hello.shape = shape;
+  hello.release = its_release;
   return hello;
 }
 

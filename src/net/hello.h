@@ -6,17 +6,17 @@
 
 #include "base/ids.h"
 #include "wire/hash.h"
+#include "wire/release.h"
 
 namespace toruscast {
 
-// This release speaks the versions from the oldest to the newest, and a link uses the newest that
-// both ends speak. Raise the newest whenever a frame or an entry changes its layout or its meaning.
-// A new extension or ignorable frame needs no new version.
-constexpr uint32_t kProtocolVersion = 18;
-constexpr uint32_t kOldestProtocolVersion = 18;
+// The version of the handshake. Releases that differ in it cannot be rolled, so it is meant to
+// stay. A Hello grows by extensions, and a new format of a frame or an entry takes a Level.
+constexpr uint32_t kProtocolVersion = 19;
 
+// It travels inside TLS, under keys that the manifest pins, so nobody on the path can alter it.
 struct Hello {
-  uint32_t protocol_version = kProtocolVersion;  // the newest that the sender speaks
+  uint32_t protocol_version = kProtocolVersion;
   uint32_t tree_rule_version = 0;
   std::string cluster;
   uint64_t epoch = 0;
@@ -25,20 +25,17 @@ struct Hello {
   NodeId from;
   Port port;  // the sender's
   NodeId to;
-  uint64_t run = 0;  // drawn at each start
-  uint32_t oldest_protocol_version = kOldestProtocolVersion;
+  uint64_t run = 0;            // drawn at each start
   ManifestVersion manifest{};  // the sender's newest
+  LevelRange levels = supported_levels();
+  std::string release{toruscast::release()};
 
-  // Whether the sender and this release have a protocol version in common.
-  bool is_compatible() const {
-    return protocol_version >= kOldestProtocolVersion &&
-           oldest_protocol_version <= kProtocolVersion;
-  }
+  bool is_compatible() const { return protocol_version == kProtocolVersion; }
   bool operator==(const Hello&) const = default;
 };
 
 Bytes encode_hello(const Hello& hello);
-// Of a Hello that is not compatible, only the versions are read.
+// Of a Hello that is not compatible, only the version is read.
 std::optional<Hello> decode_hello(ByteSpan bytes);
 
 // A peer's text, made fit for a log line.

@@ -28,6 +28,7 @@ constexpr Duration kFirstRedial = 50ms;
 constexpr Duration kLastRedial = 500ms;
 constexpr size_t kMaxStrangers = 4;
 constexpr size_t kMaxVerdictShown = 400;
+constexpr size_t kMaxReleaseShown = 32;
 
 // A verdict is this byte alone, or any other followed by the reason for refusing.
 constexpr std::string_view kWelcome = "+";
@@ -47,7 +48,7 @@ struct Connection {
   std::optional<Port> knock;  // whose limit an incoming connection was let in on
   Port port;                  // of an incoming connection, known from its Hello on
   State state = State::kAwaitingHello;
-  uint64_t peer_run = 0;
+  Hello peer;  // once it has come
   // Versions of the manifest may still be on their way, so after a refusal the peer hangs up first.
   bool has_handed_over = false;
   bool has_sent_false_version = false;
@@ -83,6 +84,7 @@ class TlsMesh final : public Mesh {
           EventLoop& loop)
       : loop_(loop),
         manifests_(options.manifests),
+        level_(options.level),
         validator_(std::move(validator)),
         tls_(std::move(tls)),
         pending_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
@@ -114,9 +116,14 @@ class TlsMesh final : public Mesh {
     const Result<PortSet> changed = validator_.set_keys(options, *secret_key);
     TRY(changed);
     if (changed->any()) TRY(TlsContext::create(*secret_key).map([&](auto tls) { tls_ = tls; }));
+    level_ = options.level;
     for (Connection& connection : connections_) {
-      const bool has_port =
-          connection.is_outgoing || connection.state != Connection::State::kAwaitingHello;
+      const bool has_hello = connection.state != Connection::State::kAwaitingHello;
+      if (has_hello && connection.state != Connection::State::kRefused) {
+        if (const Result<> fit = validator_.check_level(level_, connection.peer); !fit)
+          connection.channel->close(fit.error());
+      }
+      const bool has_port = connection.is_outgoing || has_hello;
       if (has_port ? !(*changed | cut_off)[connection.port.value] : changed->none()) continue;
       if (connection.state != Connection::State::kUp || cut_off[connection.port.value]) {
         connection.channel->close(kKeyIsGone);
@@ -144,6 +151,7 @@ class TlsMesh final : public Mesh {
     if (link.current) {
       status.bytes_received += link.current->channel->bytes_received();
       status.bytes_sent += link.current->channel->bytes_sent();
+      status.release = printable(link.current->peer.release, kMaxReleaseShown);
     }
     return status;
   }
@@ -317,7 +325,7 @@ class TlsMesh final : public Mesh {
       connection.port = *port;
       connection.channel->queue_bytes(hello_on(*port));
     }
-    connection.peer_run = hello->run;
+    connection.peer = *hello;
     connection.silent_ticks = 0;
 
     hand_over(connection, *hello);
@@ -341,12 +349,13 @@ class TlsMesh final : public Mesh {
 
   Result<> judge(const Connection& connection, const Hello& hello) const {
     TRY(validator_.check(connection.port, connection.channel->peer_key(), hello));
+    TRY(validator_.check_level(level_, hello));
     const Link& link = links_[connection.port.value];
     if (link.destination && !connection.is_outgoing) {
       return fail("node {} dialled a link that it should answer", hello.from);
     }
     // A restart ousts the old run for good. One that comes back is running beside the new one.
-    if (link.current && link.current->peer_run != hello.run && link.ousted_run == hello.run) {
+    if (link.current && link.current->peer.run != hello.run && link.ousted_run == hello.run) {
       return fail("a duplicated id: two daemons are running as node {} with its key; stop one",
                   hello.from);
     }
@@ -361,7 +370,7 @@ class TlsMesh final : public Mesh {
       return end_refused(connection);
     }
     if (Connection* old = link.current) {
-      if (old->peer_run != connection.peer_run) link.ousted_run = old->peer_run;
+      if (old->peer.run != connection.peer.run) link.ousted_run = old->peer.run;
       old->channel->close("the other end connected again");
       take_down(link);
     }
@@ -463,6 +472,7 @@ class TlsMesh final : public Mesh {
 
   EventLoop& loop_;
   ManifestExchange* const manifests_;
+  Level level_;
   TopologyValidator validator_;
   TlsContext tls_;
   LinkListener* listener_ = nullptr;

@@ -9,6 +9,7 @@
 #include "ports/links.h"
 #include "ports/manifest_exchange.h"
 #include "torus/shape.h"
+#include "wire/release.h"
 
 namespace toruscast {
 
@@ -27,6 +28,7 @@ struct MeshOptions {
   std::string secret_key;
   std::vector<Neighbour> neighbours;      // by port
   ManifestExchange* manifests = nullptr;  // If set, it must outlive the mesh.
+  Level level = kFirstLevel;              // A neighbour whose release lacks it gets no link.
 };
 
 struct LinkStatus {
@@ -36,6 +38,7 @@ struct LinkStatus {
   uint64_t bytes_sent = 0;
   uint64_t connects = 0;
   uint64_t overdrafts = 0;  // times that the neighbour has used up its WorkAccount
+  std::string release{};    // the neighbour's, by its own word, while the link is up
 };
 
 // Of a cable's two ends, the one on its + port dials; on a side of 2, the lower id.
@@ -60,7 +63,8 @@ class Mesh : public Links {
   virtual void reset(Port port) = 0;
   // Takes the keys and the controllers from these options, which are otherwise those of open(). A
   // link whose key has changed is dialled again. Its old connection carries on until the new one is
-  // up, for two seconds at most, or ends at once if its port is in `cut_off`.
+  // up, for two seconds at most, or ends at once if its port is in `cut_off`. So does a link to a
+  // release that lacks the options' level.
   virtual Result<> adopt(const MeshOptions& options, PortSet cut_off) = 0;
   virtual LinkStatus status(Port port) const = 0;
 };

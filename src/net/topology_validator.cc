@@ -89,6 +89,21 @@ Result<> TopologyValidator::check(Port port, const NodeKeyBytes& key, const Hell
   return check_their_view(port, theirs);
 }
 
+Result<> TopologyValidator::check_level(Level level, const Hello& theirs) const {
+  if (theirs.levels.contains(level)) return {};
+  const std::string its_release = printable(theirs.release, kMaxNameShown);
+  if (theirs.levels.newest < level) {
+    return fail(
+        "a release that is too old: node {} is at level {}, and node {} runs {}, whose highest "
+        "level is {}; upgrade it",
+        mine_.from, level, theirs.from, its_release, theirs.levels.newest);
+  }
+  return fail(
+      "a release that is too new: node {} is at level {}, and node {} runs {}, whose lowest level "
+      "is {}; raise the level under an earlier release first",
+      mine_.from, level, theirs.from, its_release, theirs.levels.oldest);
+}
+
 Result<> TopologyValidator::check_keys_are_distinct(Port port) const {
   for (const Pin& here : pins_) {
     for (const Pin& there : pins_) {

@@ -19,6 +19,8 @@ class TopologyValidator {
   Hello hello(Port port) const;
   // The error names nodes, never "me" or "you", because both ends show it.
   Result<> check(Port port, const NodeKeyBytes& key, const Hello& theirs) const;
+  // Fails unless the sender's release can work at this level.
+  Result<> check_level(Level level, const Hello& theirs) const;
   // Fails if another port has one of this port's keys: one node would have two votes.
   Result<> check_keys_are_distinct(Port port) const;
 

@@ -1,5 +1,6 @@
 #include "reconfig/manifest_service.h"
 
+#include "log/level_mark.h"
 #include "reconfig/checked_file.h"
 #include "reconfig/tuning.h"
 
@@ -10,6 +11,7 @@ struct ManifestService::Chore final : Commit {
   explicit Chore(Disk& its_disk) : disk(its_disk) {}
 
   Result<> run() override {
+    if (new_level) outcome = write_level_mark(disk, *new_level);
     for (const auto& [name, content] : files) {
       if (outcome) outcome = write_checked_file(disk, name, content);
     }
@@ -21,6 +23,7 @@ struct ManifestService::Chore final : Commit {
   Disk& disk;
   std::vector<std::pair<std::string, Bytes>> files;
   ManifestVersion version;  // the newest that is on the disk afterwards
+  std::optional<Level> new_level;
   bool has_ballot = false;
   bool has_fence_ballot = false;
   Result<> outcome;
@@ -113,6 +116,8 @@ std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
     chore->files.emplace_back(ManifestStore::file_name(chore->version),
                               store_.frame_of(chore->version).value());
   }
+  const Level level = store_.history().at(chore->version)->site.level;
+  if (level > settings_.level) chore->new_level = level;
   if (std::optional<Bytes> ballot = voter_ ? voter_->unsaved_file() : std::nullopt) {
     chore->files.emplace_back(Voter::kFileName, std::move(*ballot));
     chore->has_ballot = true;

@@ -27,6 +27,10 @@ bool ManifestStore::load(Disk& disk, ManifestVersion version) {
 
 Result<> ManifestStore::add(ManifestChange change, std::vector<Vote> votes) {
   TRY(checker().check_certificate(votes, change.id()));
+  if (change.site && !check_level_is_known(change.site->level) &&
+      apply_change(*history_.newest(), change)) {
+    lacked_level_ = change.site->level;
+  }
   if (!change.is_fence_step()) TRY(check_pushable(change));
   if (change.is_fence_step() && change.ends.empty()) return fail("its fence step names no fence");
   TRY(history_.append(std::move(change)));

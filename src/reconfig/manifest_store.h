@@ -22,9 +22,12 @@ class ManifestStore {
   ManifestVersion installed_version() const { return installed_; }
   // A node adopts only what is on its disk, so that a crash never takes it back to an old version.
   ManifestVersion saved_version() const { return saved_; }
+  // Set once it has been shown a certified rise to a level that this release lacks. The node can
+  // then never be up to date again.
+  std::optional<Level> lacked_level() const { return lacked_level_; }
   VoteChecker checker() const { return {*history_.newest(), make_verifier_}; }
 
-  // Appends the next version. A change that is refused changes nothing.
+  // Appends the next version. A change that is refused leaves the history as it is.
   Result<> add(ManifestChange change, std::vector<Vote> votes);
   Result<> add(const CertifiedChange& frame);
   // The CertifiedChange that makes this version, encoded. An installed version may have none.
@@ -41,6 +44,7 @@ class ManifestStore {
   ManifestHistory history_;
   const ManifestVersion installed_;
   ManifestVersion saved_;
+  std::optional<Level> lacked_level_;
   std::map<ManifestVersion, std::vector<Vote>> certificates_;
 };
 

@@ -116,6 +116,8 @@ const Digest& Voter::favourite(Ballots ballots, Time now) const {
 void Voter::vote_or_withdraw(const QuorumService& quorum, Ballots ballots, Time now) {
   // planted: a-choice-is-a-vote
   if (supporters(ballots, saved_.id, now) >= settings_.sentinel_quorum) {
+    // It may have made its choice under a later release, and been rolled back since.
+    if (!check_pushable(*saved_.choice)) return;
     const Bytes text = vote_text(*store_.history().newest(), self_, saved_.id);
     unsaved_ = {saved_.choice, saved_.id, settings_.node_signer->sign(text)};
   } else if (const Digest& rival = favourite(ballots, now);

@@ -33,7 +33,8 @@ bool is_stalled(const Shape& shape, NodeId node, std::span<const Report> survey)
 }  // namespace
 
 Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<const Report> survey)
-    : blame(assign_blame(shape, caller, budget, survey)) {
+    : highest_level(survey[caller.value].highest_level),
+      blame(assign_blame(shape, caller, budget, survey)) {
   for (NodeId node; node.value < survey.size(); ++node) {
     const Report& report = survey[node.value];
     conditions.push_back(report.answered ? by_its_own_word(report)
@@ -48,6 +49,7 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
         (report.manifest != own.manifest || (report.troubles & Report::kLacksManifest)))
       other_manifest.push_back(node);
     if (report.answered && report.release != own.release) other_release.push_back(node);
+    if (report.answered) highest_level = std::min(highest_level, report.highest_level);
     outage.cut.push_back(report.links_down);
     for (Port port; report.answered && port.value < shape.links(); ++port) {
       const NodeId neighbour = shape.neighbour(node, port);

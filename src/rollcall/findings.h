@@ -38,6 +38,7 @@ struct Findings {
   std::vector<NodeId> stalled_streams;
   std::vector<NodeId> other_manifest;  // than the caller's
   std::vector<NodeId> other_release;
+  Level highest_level;                                 // that every node which answers supports
   std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
   Blame blame;
   Outage outage;  // all that cannot be counted on to relay

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "broadcast/claims.h"
+#include "torus/shape.h"
 #include "wire/codec.h"
-#include "wire/release.h"
 
 namespace toruscast::rollcall {
 namespace {
@@ -16,6 +16,9 @@ constexpr size_t bytes_of(std::tuple<Fields&...>*) {
 static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Report::kBytes);
 static_assert(bytes_of(static_cast<decltype(PositionReport().fields())*>(nullptr)) ==
               PositionReport::kBytes);
+
+constexpr int kRootBits = 24;
+static_assert(kMaxNodes <= 1 << kRootBits);
 
 // The factor is odd, so two numbers that differ in one digit have different checksums.
 uint8_t checksum_of(std::string_view release) {
@@ -48,6 +51,7 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   Report report{.answered = 1, .state = static_cast<uint8_t>(status.state)};
   report.manifest = static_cast<uint8_t>(status.manifest.value);
   report.release = checksum_of(release());
+  report.highest_level = supported_levels().newest;
   if (status.lacked_manifest) report.troubles |= Report::kLacksManifest;
   for (size_t port = 0; port < status.ports.size(); ++port) {
     report.links_down |= !status.ports[port].up << port;
@@ -75,11 +79,17 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   return report;
 }
 
-void append_report(Bytes& out, Report report) { std::apply(Writer(out), report.fields()); }
+void append_report(Bytes& out, Report report) {
+  report.other_root = report.other_root % (1 << kRootBits) | (report.highest_level - kFirstLevel)
+                                                                 << kRootBits;
+  std::apply(Writer(out), report.fields());
+}
 
 Report read_report(ByteSpan reports, size_t place) {
   Report report;
   std::apply(Reader(reports.subspan(place * Report::kBytes, Report::kBytes)), report.fields());
+  report.highest_level = kFirstLevel + (report.other_root >> kRootBits);
+  report.other_root %= 1 << kRootBits;
   return report;
 }
 
@@ -111,6 +121,7 @@ Report believe(std::span<const Report> versions, size_t enough) {
   if (versions.size() < enough) return {};
   Report believed{.answered = static_cast<uint8_t>(versions.size())};
   believed.delivered = believe_number(versions, &Report::delivered, enough);
+  believed.highest_level = believe_number(versions, &Report::highest_level, enough);
   for (auto number : {&Report::state, &Report::manifest, &Report::stuck_s, &Report::release}) {
     believed.*number = believe_number(versions, number, enough);
   }

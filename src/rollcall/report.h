@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "broadcast/status.h"
 #include "wire/frames.h"
+#include "wire/release.h"
 
 namespace toruscast::rollcall {
 
@@ -53,6 +54,10 @@ struct Report {
   Ports forged = 0;
   Ports other_forged = 0;
   uint32_t other_root = 0;  // that other controller's node
+
+  // Of its release. A node's id needs only three bytes, so this travels in the last of
+  // `other_root`, as its distance from the first level.
+  Level highest_level = kFirstLevel;
 
   auto fields() {
     return std::tie(round, answered, delivered, held, state, manifest, stuck_s, release, links_down,

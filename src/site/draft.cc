@@ -95,6 +95,9 @@ class Drafter {
                 .topology = {common.epoch, common.shape, inventory_.fault_budget},
                 .site = inventory_.site,
                 .node_keys = NodeKeys(common.shape.nodes())};
+    // A rise cannot be undone, so a newer tool must never make one unasked.
+    manifest.site.level =
+        inventory_.level.value_or(before_ ? before_->site.level : supported_levels().newest);
     // Another spelling of the same hosts is no change.
     if (hosts_before_ == inventory_.hosts) manifest.site.hosts = before_->site.hosts;
     if (before_ && manifest.site.site_keys.empty()) {

@@ -28,7 +28,8 @@ struct ListedController {
 struct Inventory {
   Config common;  // what every node's config has in common
   size_t fault_budget = 0;
-  SitePolicy site;  // without site keys, unless the inventory lists them
+  SitePolicy site;             // without site keys, unless the inventory lists them
+  std::optional<Level> level;  // It takes the place of that in `site`.
   std::vector<ListedController> controllers;
   std::vector<std::string> hosts;      // by node; their ids, if they have no names
   std::vector<std::string> addresses;  // by node, each "host:port"

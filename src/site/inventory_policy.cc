@@ -41,6 +41,14 @@ void read_limits(Section& top, SitePolicy& site) {
   }
 }
 
+void read_level(Section& top, Inventory& inventory) {
+  if (!top.has("level")) return;
+  inventory.level = Level(top.number("level", kFirstLevel.value, UINT32_MAX));
+  if (check_level_is_known(*inventory.level)) return;
+  top.reject("level", fmt::format("can be at most {} with release {}; use a newer `toruscast`",
+                                  supported_levels().newest, release()));
+}
+
 void read_rate(Section& section, SourceRate& rate) {
   const auto read = [&](std::string_view key, uint64_t least, uint64_t& value) {
     if (section.has(key)) value = section.number(key, least, SourceRate::kUnlimited);
@@ -171,6 +179,7 @@ void read_policy(Section& top, Inventory& inventory) {
   read_fault_budget(top, inventory);
   read_site_keys(top, inventory.site);
   read_limits(top, inventory.site);
+  read_level(top, inventory);
   for (Section& section : top.tables("controller")) read_controller(section, inventory);
   read_grants(top, inventory);
 }

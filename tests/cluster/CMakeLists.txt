@@ -58,9 +58,16 @@ string(REPLACE "kTreeRuleVersion = " "kTreeRuleVersion = 1 + " header "${header}
 file(CONFIGURE OUTPUT other-rule/torus/trees.h CONTENT "${header}")
 add_executable(toruscastd-other-rule ../../src/daemon/main.cc ../../src/net/topology_validator.cc)
 target_include_directories(toruscastd-other-rule BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/other-rule)
-target_compile_definitions(toruscastd-other-rule PRIVATE TORUSCAST_VERSION="other-rule")
 target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
 set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+# The programs of an imaginary next release, which has one more level. Their own release.cc takes
+# the place of the library's.
+add_executable(toruscastd-next next_release/daemon.cc next_release/release.cc)
+target_link_libraries(toruscastd-next PRIVATE toruscast_daemon)
+target_link_options(toruscastd-next PRIVATE LINKER:--wrap=_ZN9toruscast6Router3addERNS_7ServiceENS0_5OrderE)
+add_executable(toruscast-next $<TARGET_OBJECTS:toruscast> next_release/release.cc)
+target_link_libraries(toruscast-next PRIVATE toruscast_cli)
 
 add_library(sync_snapshots MODULE sync_snapshots.cc)
 set_target_properties(sync_snapshots PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

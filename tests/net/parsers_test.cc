@@ -63,7 +63,7 @@ TEST(Hello, OfALaterProtocolStillTellsItsVersion) {
   EXPECT_FALSE(hello->is_compatible());
 }
 
-TEST(Hello, OfAProtocolWithoutRangesStillTellsItsVersion) {
+TEST(Hello, OfAnEarlierProtocolStillTellsItsVersion) {
   const std::optional<Hello> hello = decode_hello(Bytes{15, 0, 0, 0, 0xff});
   ASSERT_TRUE(hello);
   EXPECT_EQ(hello->protocol_version, 15u);
@@ -72,7 +72,8 @@ TEST(Hello, OfAProtocolWithoutRangesStillTellsItsVersion) {
 
 TEST(Hello, OfALaterReleaseThatStillSpeaksOurVersionIsReadWithoutItsExtensions) {
   Hello later = kHello;
-  ++later.protocol_version;
+  ++later.levels.newest;
+  later.release = "99.0.0";
   Bytes bytes = encode_hello(later);
   Writer{bytes}(Extension<250, uint64_t>{1});
   EXPECT_EQ(decode_hello(bytes), later);

@@ -57,13 +57,38 @@ TEST_F(Refusal, AnotherShape) {
 }
 
 TEST_F(Refusal, AnotherProtocolVersion) {
-  expect_named([](Hello& hello) { hello.oldest_protocol_version = ++hello.protocol_version; },
-               "another protocol version");
+  expect_named([](Hello& hello) { ++hello.protocol_version; }, "another protocol version");
 }
 
 // It cannot parse today's entries, and would take a healthy neighbour for a liar.
 TEST_F(Refusal, AVersionFromBeforeCompression) {
   expect_named([](Hello& hello) { hello.protocol_version = 1; }, "another protocol version");
+}
+
+TEST_F(Refusal, AReleaseThatLacksTheLevel) {
+  five_.level = supported_levels().newest + 1;
+  expect_both_name(five_, fmt::format("too old: node 5 is at level .* node 6 runs {}", release()));
+}
+
+TEST_F(Refusal, AReleaseThatHasDroppedTheLevel) {
+  expect_named(
+      [](Hello& hello) {
+        hello.levels = {Level(2), Level(3)};
+      },
+      "too new: .*whose lowest level is 2");
+}
+
+TEST_F(Refusal, ARiseEndsTheLinkBeforeAnotherFrameIsWritten) {
+  TestNode &risen = start(5), &old = start(6);
+  ASSERT_TRUE(eventually([&] { return risen.is_up(kPlusX) && old.is_up(kMinusX); }));
+  EXPECT_EQ(risen.mesh->status(kPlusX).release, release());
+  five_.level = supported_levels().newest + 1;
+  risen.mesh->send(kPlusX, Recheck{});
+  ASSERT_TRUE(risen.mesh->adopt(five_, {}));
+  risen.mesh->send(kPlusX, Recheck{});
+  EXPECT_TRUE(names(old, kMinusX, "a release that is too old"));
+  EXPECT_FALSE(risen.is_up(kPlusX));
+  EXPECT_THAT(old.frames, IsEmpty());
 }
 
 TEST_F(Refusal, AnotherRuleVersion) {
