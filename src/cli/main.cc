@@ -610,6 +610,19 @@ void define_trees(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+// CLI11 says only that a subcommand is required, even if one was given and is misspelt. This names
+// the word and lists the choices. It returns false if no subcommand is missing.
+bool explain_missing_command(const CLI::App& app) {
+  const CLI::App* group = &app;
+  while (!group->get_subcommands().empty()) group = group->get_subcommands().front();
+  if (group->get_require_subcommand_min() == 0) return false;
+  fmt::print(stderr, "{}", app.help());
+  const std::vector<std::string> words = group->remaining();
+  warn(words.empty() ? "give one of these subcommands"
+                     : printable(words.front()) + " is not one of these subcommands");
+  return true;
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.set_version_flag("--version", fmt::format("toruscast {}", release()));
@@ -627,6 +640,7 @@ int dispatch(int argc, char** argv) {
   try {
     app.parse(commands.words_to_parse(app));
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && explain_missing_command(app)) return error.get_exit_code();
     const int code = app.exit(error);
     return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;
   }

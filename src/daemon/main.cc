@@ -13,7 +13,7 @@ toruscast::Result<> run(std::vector<std::string_view> arguments) {
     arguments = {"--config", arguments[0].substr(kJoined.size())};
   }
   if (arguments.size() == 1 && (arguments[0] == "--help" || arguments[0] == "-h")) {
-    fmt::print("{}\nRuns one node until SIGTERM or SIGINT. SIGHUP reloads the config.\n", kUsage);
+    fmt::print("{}\nRuns one node until SIGTERM or SIGINT. SIGHUP reloads its grants.\n", kUsage);
     return {};
   }
   if (arguments.size() == 1 && arguments[0] == "--version") {

@@ -57,6 +57,17 @@ class JsonLines(ClusterTest):
         self.assertEqual(base64.b64decode(got["data"]), data)
 
 
+class Subcommands(unittest.TestCase):
+    def test_one_that_is_misspelt_is_named_beside_the_choices(self):
+        for words, choice, complaint in [(["pubish", "--topic", "launch"], "publish", "pubish is not one of"),
+                                         (["config", "psh"], "cosign", "psh is not one of"),
+                                         ([], "status", "give one of")]:
+            done = run("toruscast", *words)
+            self.assertNotEqual(done.returncode, 0)
+            self.assertIn(f"\n  {choice} ", done.stderr.decode())
+            self.assertIn(complaint, done.stderr.decode().splitlines()[-1])
+
+
 class KeysAndNumbers(ClusterTest):
     SHAPE = "3x4"
     CONTROLLERS = ("010",)
