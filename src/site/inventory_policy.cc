@@ -77,8 +77,11 @@ void read_topics(Section& section, ControllerPolicy& policy) {
   if (!section.has("state_topics")) return;
   for (std::string& topic : section.texts("state_topics")) {
     if (std::ranges::count(policy.state_topics, topic) > 0) continue;
-    if (policy.state_topics.size() == kMaxStateTopics ||
-        std::ranges::count(policy.topics, topic) == 0) {
+    if (std::ranges::count(policy.topics, topic) == 0) {
+      return section.reject("state_topics",
+                            fmt::format("has {}; add that to its `topics` too", topic));
+    }
+    if (policy.state_topics.size() == kMaxStateTopics) {
       return section.reject("state_topics",
                             fmt::format("must be at most {} of its topics", kMaxStateTopics));
     }
