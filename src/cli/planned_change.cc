@@ -2,6 +2,7 @@
 
 #include "cli/revocation_options.h"
 #include "config/files.h"
+#include "config/hostlist.h"
 #include "reconfig/saved_history.h"
 #include "site/site_keys.h"
 
@@ -50,7 +51,11 @@ static std::string without_controls(const std::string& line) {
 std::string describe(const ManifestChange& change, const Manifest& parent) {
   std::string text =
       fmt::format("version {} of {}:", change.version, without_controls(parent.cluster));
-  for (const std::string& line : describe_change(parent, change))
+  // In a renumbering an id has one name before the change and another after it, so none is used.
+  const bool keeps_hosts = !change.site || change.site->hosts == parent.site.hosts;
+  std::vector<std::string> hosts;
+  if (keeps_hosts) hosts = expand_hostlist(parent.site.hosts).value_or(hosts);
+  for (const std::string& line : describe_change(parent, change, hosts))
     text += "\n  " + without_controls(line);
   return text;
 }

@@ -84,6 +84,8 @@ Result<ManifestPtr> preview_change(const Manifest& parent, const ManifestChange&
 Result<> check_pushable(const ManifestChange& change);
 
 // What the change does, in one line for each difference, for the operator who is to sign it.
-std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change);
+// Nodes are called by their names in `hosts`, or else by their ids.
+std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change,
+                                         std::span<const std::string> hosts = {});
 
 }  // namespace toruscast

@@ -8,6 +8,11 @@ namespace {
 
 class Description {
  public:
+  explicit Description(std::span<const std::string> hosts) : hosts_(hosts) {}
+
+  std::string name_of(NodeId node) const {
+    return node.value < hosts_.size() ? hosts_[node.value] : fmt::format("node {}", node);
+  }
   template <class... Args>
   void say(fmt::format_string<Args...> format, Args&&... args) {
     lines_.push_back(subject_ + fmt::format(format, std::forward<Args>(args)...));
@@ -17,11 +22,12 @@ class Description {
     if (before != after) say("change {} from {} to {}", name, before, after);
   }
   void turn_to(const ControllerPolicy& policy) {
-    subject_ = fmt::format("source {} on node {}: ", policy.source, policy.node);
+    subject_ = fmt::format("source {} on {}: ", policy.source, name_of(policy.node));
   }
   std::vector<std::string> take() { return std::move(lines_); }
 
  private:
+  std::span<const std::string> hosts_;
   std::string subject_;
   std::vector<std::string> lines_;
 };
@@ -153,8 +159,9 @@ ManifestChange diff(const Manifest& parent, const Manifest& wanted,
   return change;
 }
 
-std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change) {
-  Description out;
+std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change,
+                                         std::span<const std::string> hosts) {
+  Description out(hosts);
   const auto turn_to = [&](Source source) {
     const ControllerRecord* record = parent.controller(source);
     out.turn_to(record ? record->policy : ControllerPolicy{source, NodeId(source.value)});
@@ -164,9 +171,9 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
   if (change.site) describe(out, parent.site, *change.site);
   for (const auto& [node, key] : change.node_keys) {
     if (key == kNoNodeKey) {
-      out.say("node {}: take away its key, and so its links", node);
+      out.say("{}: take away its key, and so its links", out.name_of(node));
     } else {
-      out.say("node {}: use the node key {}", node, node_key_text(key));
+      out.say("{}: use the node key {}", out.name_of(node), node_key_text(key));
     }
   }
   for (const Revocation& revocation : change.revoked) {

@@ -62,6 +62,7 @@ class Offline(SigningTest):
         ends = ["version 2 of halvard:", "max_state_keys from 4096 to 9", r"add the topic kö\x1b[2J", "topic policy"]
         for line, end in zip(lines, ends, strict=True):
             self.assertTrue(line.endswith(end), line)
+        self.assertEqual(lines[-1], "source 0 on cn0: retire the topic policy")
 
     def test_it_changes_no_file_of_a_host_and_neither_does_init_afterwards(self):
         before = {file: text for file, text in self.files().items() if "hosts" in file.parts}
