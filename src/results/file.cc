@@ -3,8 +3,7 @@
 namespace toruscast::results {
 namespace {
 
-constexpr char kName[] = "results";
-constexpr char kDraftName[] = "draft-of-results";
+constexpr uint64_t kMaxReadBytes = 256 * MiB;
 constexpr uint32_t kFormat = 1;
 
 struct alignas(kBlockBytes) Block {
@@ -35,7 +34,8 @@ Result<> write_batch(File& file, uint64_t offset, const Digest& owner, ByteSpan 
 }  // namespace
 
 struct ResultFile::Chore final : Commit {
-  Chore(Disk& disk, const Digest& owner) : disk(disk), owner(owner) {}
+  Chore(Disk& disk, std::string name, const Digest& owner)
+      : disk(disk), name(std::move(name)), owner(owner) {}
 
   Result<> run() override {
     if (!(file ? write_batch(*file, offset, owner, records) : replace_file())) file.reset();
@@ -43,14 +43,16 @@ struct ResultFile::Chore final : Commit {
   }
 
   Result<> replace_file() {
-    (void)disk.remove(kDraftName);  // a crash may have left one
-    TRY(disk.create(kDraftName).map([this](auto made) { file = std::move(made); }));
+    const std::string draft = "draft-of-" + name;
+    (void)disk.remove(draft);  // a crash may have left one
+    TRY(disk.create(draft).map([this](auto made) { file = std::move(made); }));
     TRY(write_batch(*file, 0, owner, records));
-    TRY(disk.rename(kDraftName, kName));
+    TRY(disk.rename(draft, name));
     return disk.sync_directory();
   }
 
   Disk& disk;
+  const std::string name;
   const Digest owner;
   std::shared_ptr<File> file;  // null before it runs for a snapshot, and afterwards for a failure
   uint64_t offset = 0;
@@ -58,13 +60,14 @@ struct ResultFile::Chore final : Commit {
   uint64_t version = 0;
 };
 
-ResultFile::ResultFile(Disk& disk, ResultStore& store, const Settings& settings)
+ResultFile::ResultFile(Disk& disk, RecordStore& store, const Settings& settings, Options options)
     : disk_(disk),
       store_(store),
+      options_(std::move(options)),
       owner_(sha256(FixedBuffer<44>(settings.cluster, settings.epoch, settings.self).bytes())) {
-  const auto file = disk.open(kName);
+  const auto file = disk.open(options_.name);
   if (!file) return;
-  Bytes content(std::min((*file)->size().value_or(0), kMaxFileBytes));
+  Bytes content(std::min((*file)->size().value_or(0), kMaxReadBytes));
   content.resize((*file)->read(0, content).value_or(0));
   for (size_t offset = 0; offset < content.size();) {
     Reader in(ByteSpan(content).subspan(offset));
@@ -86,10 +89,11 @@ std::unique_ptr<Commit> ResultFile::begin_chore(Time now) {
   if (now < due_at()) return nullptr;
   syncs_.spend(1, now);
   is_busy_ = true;
-  auto chore = std::make_unique<Chore>(disk_, owner_);
+  auto chore = std::make_unique<Chore>(disk_, options_.name, owner_);
   chore->version = store_.version();
   std::optional<Bytes> records = store_.take_records();
-  if (file_ && records && file_bytes_ + batch_bytes(*records) <= kMaxFileBytes) {
+  const uint64_t max_bytes = std::max(options_.max_bytes, 2 * snapshot_bytes_);
+  if (file_ && records && file_bytes_ + batch_bytes(*records) <= max_bytes) {
     chore->file = file_;
     chore->offset = file_bytes_;
     chore->records = std::move(*records);
@@ -105,6 +109,7 @@ void ResultFile::finish_chore(std::unique_ptr<Commit> chore) {
   file_ = finished.file;
   if (!file_) return;
   file_bytes_ = finished.offset + batch_bytes(finished.records);
+  if (finished.offset == 0) snapshot_bytes_ = file_bytes_;
   saved_version_ = finished.version;
 }
 

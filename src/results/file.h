@@ -3,12 +3,12 @@
 #include "base/rate_limit.h"
 #include "broadcast/settings.h"
 #include "log/log.h"
-#include "results/store.h"
+#include "results/record_store.h"
 
 namespace toruscast::results {
 
-// Keeps a ResultStore in one file beside the log. Its records are appended in checksummed batches,
-// and a snapshot replaces the file when that has grown. A node that runs no applier has no file.
+// Keeps a RecordStore in one file beside the log. Its records are appended in checksummed batches,
+// and a snapshot replaces the file when that has grown. A store that never changes has no file.
 //
 // A node can broadcast without its results, so no trouble with this file stops it: what is damaged
 // is left out, and what cannot be written is tried again.
@@ -16,9 +16,17 @@ class ResultFile {
  public:
   static constexpr uint64_t kMaxFileBytes = 2 * MiB;
 
+  struct Options {
+    std::string name;
+    uint64_t max_bytes;  // or twice the snapshot, if that is more
+    // A lone change is saved at once, and a stream of them costs the disk this much.
+    int64_t syncs_per_s;
+  };
+
   // Replays the file into the store, unless it was written by another node or in another epoch. A
   // data folder may have been copied from a neighbour, whose results are not this node's.
-  ResultFile(Disk& disk, ResultStore& store, const Settings& settings);
+  ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
+             Options options = {"results", kMaxFileBytes, 10});
 
   // When begin_chore() will have something to write.
   Time due_at() const;
@@ -32,14 +40,15 @@ class ResultFile {
   struct Chore;
 
   Disk& disk_;
-  ResultStore& store_;
+  RecordStore& store_;
+  const Options options_;
   const Digest owner_;
   std::shared_ptr<File> file_;  // null if the next write must be a snapshot
   uint64_t file_bytes_ = 0;
+  uint64_t snapshot_bytes_ = 0;
   uint64_t saved_version_ = 0;
   bool is_busy_ = false;
-  // A lone result is saved at once, and a stream of them costs the disk ten syncs a second.
-  RateLimit syncs_ = RateLimit::per_second(10, 10);
+  RateLimit syncs_ = RateLimit::per_second(options_.syncs_per_s, 10);
 };
 
 }  // namespace toruscast::results

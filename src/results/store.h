@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "results/order.h"
+#include "results/record_store.h"
 #include "wire/codec.h"
 
 namespace toruscast::results {
@@ -43,9 +44,8 @@ struct ApplierStatus {
 
 std::string_view to_string(ApplierStatus::State state);
 
-// This node's appliers, and their latest results. It writes each lasting change as a record, and
-// replaying the records rebuilds it. ResultFile keeps those on the disk.
-class ResultStore {
+// This node's appliers, and their latest results.
+class ResultStore final : public RecordStore {
  public:
   static constexpr size_t kMaxAppliers = 64;
   static constexpr size_t kMaxNameBytes = 256;
@@ -85,13 +85,10 @@ class ResultStore {
   // All but those that have left on purpose.
   std::vector<ApplierStatus> status(Time now) const;
 
-  // Goes up with each lasting change.
-  uint64_t version() const { return version_; }
-  // The records since the last call. Nothing if they were too many, and a snapshot is needed.
-  std::optional<Bytes> take_records();
-  Bytes snapshot() const;
-  // Any bytes at all are safe.
-  void replay(ByteSpan records);
+  uint64_t version() const override { return version_; }
+  std::optional<Bytes> take_records() override;
+  Bytes snapshot() const override;
+  void replay(ByteSpan records) override;
 
  private:
   struct ResultId {

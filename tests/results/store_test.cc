@@ -3,6 +3,7 @@
 
 #include "lab/disk/sim_disk.h"
 #include "results/file.h"
+#include "results/store.h"
 
 namespace toruscast::results {
 namespace {
