@@ -1,5 +1,7 @@
 #include "daemon/applier_connection.h"
 
+#include "wire/reserved_keys.h"
+
 namespace toruscast {
 
 using results::Outcome;
@@ -46,7 +48,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
                   {outcome, request.exit_code, error},
                   request.will_retry,
                   request.holds_up_others,
-                  request.scope.value != kMessage},
+                  request.scope.value != kMessage,
+                  request.scope.value != kOtherDeletions && !is_reserved_key(request.key)},
                  now);
   last_version_ = store().version();
   return {};

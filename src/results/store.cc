@@ -132,10 +132,12 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
     return;
   }
   applier.running.erase(message);
-  applier.last_finished = message;
-  applier.succeeded += outcome == Outcome::kSucceeded;
-  applier.failed += outcome == Outcome::kFailed;
-  applier.failures_in_a_row = outcome == Outcome::kFailed ? applier.failures_in_a_row + 1 : 0;
+  if (report.is_counted) {
+    applier.last_finished = message;
+    applier.succeeded += outcome == Outcome::kSucceeded;
+    applier.failed += outcome == Outcome::kFailed;
+    applier.failures_in_a_row = outcome == Outcome::kFailed ? applier.failures_in_a_row + 1 : 0;
+  }
   if (outcome != Outcome::kFailed) report.result = {outcome};
   // A value is handed over at every start, and its expiry does not undo what an earlier run did.
   if (const Finished* earlier = applier.find(message); earlier && outcome == Outcome::kExpired) {

@@ -27,6 +27,9 @@ struct Report {
   bool holds_up_others = true;  // while it runs
   // It is about every deletion of `key` up to `seq`, whose own seqs the node has forgotten.
   bool covers_deletions = false;
+  // False if it only answers a rollout's record, or stands for keys that had nothing to undo. No
+  // command has run then, so it is left out of the applier's counts.
+  bool is_counted = true;
 };
 // In such a report, this stands for all keys that have none: the applier had nothing to undo.
 constexpr KeyHash kOtherKeys{UINT64_MAX};

@@ -170,6 +170,13 @@ class Stages(RolloutTest):
         self.assertEqual(self.get(5), value("old"))
         self.assertEqual(self.nodes[5].status()["appliers"][0]["state"], "well")
 
+    def test_status_counts_the_runs_and_not_the_answers_to_the_rollout(self):
+        self.begin_with_old()
+        self.roll_out(value("bad", "false"), "--stage", "4", code=1)
+        self.assertEqual(self.ran(4), "old bad? old")
+        appliers = [self.nodes[number].status()["appliers"][0] for number in (4, 5)]
+        self.assertEqual([(each["succeeded"], each["failed"]) for each in appliers], [(2, 1), (1, 0)])
+
     def test_a_failure_in_the_last_stage_takes_every_node_back(self):
         self.begin_with_old()
         bad = value("bad", f'[ $NODE != 8 ] || {{ until [ $(cat {self.dir}/nodes/*/ran-table | grep -c bad) = 9 ];'
