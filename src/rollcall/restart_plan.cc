@@ -64,10 +64,10 @@ class Planner {
   // Each node joins the smallest batch that can take it. Where there are sentinels enough, a batch
   // leaves room for the whole fault budget among them.
   std::vector<Nodes> scatter(const Nodes& nodes) const {
-    const size_t most_nodes = (shape_.nodes() - 1) / kBatchesOfWholeTorus + 1;
+    const size_t batch_size = (shape_.nodes() - 1) / kBatchesOfWholeTorus + 1;
     const size_t most_sentinels = std::max(spare_sentinels_, fault_budget_ + 1) - fault_budget_;
     const Batch empty{.is_covered = std::vector<bool>(shape_.nodes())};
-    std::vector<Batch> batches((nodes.size() + most_nodes - 1) / most_nodes, empty);
+    std::vector<Batch> batches((nodes.size() + batch_size - 1) / batch_size, empty);
     for (const NodeId node : nodes) {
       Nodes around{node};
       for (Port port; port.value < shape_.links(); ++port)
@@ -76,7 +76,7 @@ class Planner {
       const bool watches = is_sentinel(node);
       Batch* best = nullptr;
       for (Batch& batch : batches) {
-        if (batch.nodes.size() < (best ? best->nodes.size() : most_nodes) &&
+        if ((!best || batch.nodes.size() < best->nodes.size()) &&
             !(controls && batch.has_controller) && batch.sentinels + watches <= most_sentinels &&
             std::ranges::none_of(around,
                                  [&](NodeId near) { return batch.is_covered[near.value]; })) {

@@ -5,7 +5,7 @@
 
 namespace toruscast::rollcall {
 
-// A batch has at most this share of the torus. See journal/rolling-upgrades.md.
+// A batch has about this share of the torus. See journal/rolling-upgrades.md.
 constexpr size_t kBatchesOfWholeTorus = 64;
 
 // Each list is sorted.

@@ -110,6 +110,10 @@ foreach(group Commands Apply DroppedOwner Faults)
   toruscast_python_test(standby/${group} ${group})
 endforeach()
 
+foreach(group Roll Rise Batches)
+  toruscast_python_test(levels/${group} ${group})
+endforeach()
+
 # Every other test_NAME.py is the test cluster/NAME.
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 list(REMOVE_ITEM files ${registered_files})

@@ -10,9 +10,10 @@ import tomllib
 import unittest
 from pathlib import Path
 
+import make_busy_sample as busy
 from faults import start, stop, wait_status, wipe
-from harness import ClusterTest, json_lines, message_line, run, succeed
-from make_sample import APPLIER, PRINT_SEQ, hosts_of, line_of, payload
+from harness import ClusterTest, Node, json_lines, message_line, run, succeed
+from make_sample import APPLIER, PRINT_SEQ, line_of, payload
 from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -21,13 +22,14 @@ import toruscast  # noqa: E402
 
 class UpgradeTest(ClusterTest):
     SAMPLE = "log-format-14"
+    HOSTS = 9
 
     def setUp(self):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
         shutil.unpack_archive(Path(__file__).parent / f"samples/{self.SAMPLE}.tar.xz", self.dir)
         self.site = self.dir / "site"
         self.record = json.loads((self.site / "record.json").read_text())
-        self.nodes = hosts_of(self.site)
+        self.nodes = [Node(self.site / f"hosts/cn{number}") for number in range(self.HOSTS)]
         for node in self.nodes:
             self.addCleanup(node.reap)
 
@@ -103,6 +105,30 @@ class FromLogFormat14(UpgradeTest):
         with toruscast.Publisher(controller.socket) as publisher, self.assertWarnsRegex(RuntimeWarning, "is gone"):
             self.assertEqual(publisher.publish(topic, "", b"", id=name), (0, gone[0]["seq"]))
         self.assertEqual(controller.publish(b"new")["seq"], len(sent) + 1)
+
+
+class AfterAPowerCutUnderLoad(UpgradeTest):
+    SAMPLE = "log-format-14-busy"
+    HOSTS = 27
+
+    def test_each_retry_lands_once_and_every_node_has_every_message_and_value(self):
+        for node, ends in zip(self.nodes, self.record["ends"], strict=True):
+            self.assertEqual({str(row["source"]): row["seq"] for row in node.dump()}, ends)
+        self.upgrade()
+        seqs = range(1, busy.MESSAGES + 1)
+        for source in busy.STATE_TOPICS:
+            self.assertEqual(self.nodes[source].publish_lines(busy.lines_of(source)),
+                             [{"source": source, "seq": seq} for seq in seqs])
+        wanted = [(source, seq, *busy.message(source, seq)) for source in busy.STATE_TOPICS for seq in seqs]
+        state = {(topic, key): data for _, _, topic, key, data, _ in wanted if topic != "launch"}
+        for node in self.nodes:
+            rows = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", len(wanted)))
+            got = [(row["source"], row["seq"], row["topic"], row["key"], base64.b64decode(row["data"]),
+                    row.get("expires_unix_ms")) for row in rows]
+            self.assertEqual(sorted(got, key=lambda row: row[0]), wanted)
+            self.assertEqual({place: node.command("get", *place) for place in state}, state)
+            log = node.status()["log"]
+            self.assertFalse(log["has_holes"] or log["damaged_entries"] or log["lost"], log)
 
 
 class WithAPast(UpgradeTest):

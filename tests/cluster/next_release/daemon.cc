@@ -138,7 +138,11 @@ Result<> run(const std::vector<std::string_view>& arguments) {
       [](const Settings& settings, Store&, Mesh& below) {
         return std::make_unique<EnvelopeSender>(settings, below);
       },
-      [](std::unique_ptr<Disk> below) { return std::make_unique<RenamingDisk>(std::move(below)); });
+      [](std::unique_ptr<Disk> below) -> std::unique_ptr<Disk> {
+        // bench/upgrade sets this, since the lab must read the logs.
+        if (std::getenv("KEEP_SEGMENT_NAMES")) return below;
+        return std::make_unique<RenamingDisk>(std::move(below));
+      });
 }
 
 }  // namespace
