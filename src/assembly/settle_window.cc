@@ -46,8 +46,8 @@ Time SettleWindow::step(Time now) {
 
 // Left to themselves the sentinels speak once a second, which may be more than a window. But each
 // statement costs every node a signature check, and a cluster that lags can least afford those.
-void SettleWindow::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
-  next_.note_admitted(seq, bytes, opens_entry);
+void SettleWindow::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) {
+  next_.note_admitted(seq, bytes, stored_bytes, opens_entry);
   if (due_ <= settled_ || awaited_ > settled_) return;
   awaited_ = seq;
   if (fills_quickly_) node_.mark_awaited();

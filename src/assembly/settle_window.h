@@ -28,7 +28,7 @@ class SettleWindow final : public AdmissionControl {
 
   bool may_admit() override { return !holds_back_ && next_.may_admit(); }
   bool is_cluster_lagging() const override { return next_.is_cluster_lagging(); }
-  void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
+  void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) override;
   void note_no_room() override { next_.note_no_room(); }
 
  private:

@@ -15,7 +15,8 @@ class AdmissionControl {
   virtual bool may_admit() = 0;
   // Whether the nodes are known to lag. A controller may also wait just for word from them.
   virtual bool is_cluster_lagging() const = 0;
-  virtual void note_admitted(Seq seq, size_t bytes, bool opens_entry) = 0;
+  // `bytes` is the size that rates count, and `stored_bytes` the size after compression.
+  virtual void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) = 0;
   // A message that might be admitted has to wait all the same, for the neighbours or the disk.
   virtual void note_no_room() = 0;
 };

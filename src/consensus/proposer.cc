@@ -122,6 +122,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   const uint64_t content_hash = has_id ? hash_content(message) : 0;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
+  const size_t body_before = batch_.body.size();
   for (const MessageView& each : messages) {
     seq = batch_.header.next_seq();
     StoredMessage stored = compress(each, scratch_);
@@ -139,7 +140,10 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     const ShortDigest id = hash_publish_id(message.topic, message.publish_id);
     ids_.remember(ids_after_batch_.extend(seq, id, content_hash));
   }
-  if (admission_) admission_->note_admitted(seq, size, batch_.header.count == messages.size());
+  if (admission_) {
+    admission_->note_admitted(seq, size, batch_.body.size() - body_before,
+                              batch_.header.count == messages.size());
+  }
   // No node enforces an end at such a seq. So this one only uses it up, and the client tries again.
   if (is_end && seq <= stream_.controller().cancelled_end) {
     close_batch();

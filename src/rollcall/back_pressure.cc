@@ -36,8 +36,11 @@ constexpr int kPartOfRetainAge = 4;
 constexpr float kPaddingSamples = 8;
 // The window grows with the time that a round takes, up to this multiple of the usual.
 constexpr int kLongestRound = 8;
-// There is no trial for this long after one has failed, or the controller has been held back.
+// There is no trial for this long after one has failed, or lagging nodes have made a message wait.
 constexpr Duration kTrialPause = 5s;
+// A busy controller calls at least this often. Where rounds take longer it calls without a break,
+// since the age of its reports would otherwise use up the room that short logs have.
+constexpr Duration kLongestCallGap = 400ms;
 // Older reports are of no use. Rounds are at least 50 ms apart, so this is longer than kAwayAfter.
 constexpr size_t kRoundsKept = 128;
 // The status goes on saying "held back" for this long, so that it does not flicker.
@@ -92,8 +95,8 @@ size_t BackPressure::most_bytes(size_t nodes) {
 bool BackPressure::may_admit() {
   if (guarantee_.has_tokens()) return true;
   const uint64_t allowed = std::min({reported_limit_, cluster_backstop(), minority_limit()});
-  wants_round_ |=
-      rounds_.empty() || admitted_.end() >= std::midpoint(rounds_.back().admitted, allowed);
+  wants_round_ |= rounds_.empty() || now_ >= rounds_.back().begun + kLongestCallGap ||
+                  admitted_.end() >= std::midpoint(rounds_.back().admitted, allowed);
   const bool has_room = admitted_.end() < limit();
   has_refused_ |= !has_room;
   return has_room;
@@ -115,13 +118,15 @@ uint64_t BackPressure::nearby_backstop() const {
   return is_recent(backstops_.nearby) ? UINT64_MAX : backstops_.nearby;
 }
 
-void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
+void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
   if (admitted_messages_++ == 0) first_admitted_ = seq;
-  const auto logged = float(bytes + (opens_entry ? kMostEntryPaddingBytes : 0));
+  saved_by_compression_ += excess(bytes, stored_bytes);
+  const size_t padding = opens_entry ? kMostEntryPaddingBytes : 0;
+  const auto logged = float(bytes + padding);
   const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
   payload_part_ += (float(bytes) / logged - payload_part_) * weight;
-  history_.note_logged(uint64_t(logged), admitted_.end());
+  history_.note_logged(stored_bytes + padding, admitted_.end());
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);
   half_capacity_.charge_own(bytes);
@@ -141,6 +146,8 @@ Time BackPressure::step(Time now, Seq committed) {
   if (is_blocked_) held_back_for_ += passed;
   is_blocked_ |= std::exchange(has_refused_, false);
   if (is_blocked_) held_back_at_ = now;
+  if (is_blocked_ && (is_cluster_lagging() || admitted_.end() >= minority_limit()))
+    held_back_by_lag_at_ = now;
   step_meter(now);
 
   guarantee_.refill(passed);
@@ -196,7 +203,7 @@ Time BackPressure::next_room(Time now) const {
 void BackPressure::step_trial(Time now, bool has_committed) {
   // The second report is the first that shows a rate, and the trial must not end just before it.
   const Duration length = round_time_ * 9 / 4;
-  const bool has_rested = now >= held_back_at_ + kTrialPause;
+  const bool has_rested = now >= held_back_by_lag_at_ + kTrialPause;
   if (admitted_.end() < cluster_limit_) {
     trial_began_.reset();
   } else if (!trial_began_ && has_committed && !guarantee_.has_tokens() && has_rested) {
@@ -206,8 +213,16 @@ void BackPressure::step_trial(Time now, bool has_committed) {
   if (!has_rested || (trial_began_ && now >= *trial_began_ + length)) return;
   wants_round_ |= trial_began_.has_value();
   // All controllers may be on trial at once, so what no report has covered stays within the share.
-  cluster_limit_ =
-      std::min(cluster_limit_ + options_.most_window_bytes, pace_setter_.position + most_lead());
+  // The share is room in the logs, so those messages count at their compressed size.
+  const uint64_t saved = saved_since_report(pace_setter_);
+  cluster_limit_ = std::min(cluster_limit_ + options_.most_window_bytes + saved,
+                            pace_setter_.position + most_lead());
+}
+
+uint64_t BackPressure::saved_since_report(const Follower& node) const {
+  if (node.round == 0) return saved_by_compression_;
+  const Round* round = find_round(node.round);
+  return round ? saved_by_compression_ - round->saved_by_compression : 0;
 }
 
 void BackPressure::set_share(uint64_t most_window_bytes, bool has_backstop) {
@@ -228,7 +243,7 @@ void BackPressure::begin_round(Time now, Seq trimmed) {
     last_round_ended_ = now;
   }
   if (rounds_.size() == kRoundsKept) rounds_.pop_front();
-  rounds_.push_back({now, admitted_.end(), committed_, trimmed});
+  rounds_.push_back({now, admitted_.end(), committed_, saved_by_compression_, trimmed});
   ++last_round_;
 }
 

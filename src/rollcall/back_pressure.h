@@ -59,7 +59,7 @@ class BackPressure final : public AdmissionControl {
   bool may_admit() override;
   // The first report of a burst shows no rate yet, so any lag in it seems long.
   bool is_cluster_lagging() const override { return lagging_rounds_ > 1; }
-  void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
+  void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) override;
   void note_no_room() override { meter_.note_full(now_); }
   // Call for each entry of another controller that this node decides.
   void note_other_stream(size_t bytes, size_t stored_bytes);
@@ -89,6 +89,7 @@ class BackPressure final : public AdmissionControl {
     Time begun;
     uint64_t admitted = 0;
     uint64_t committed = 0;
+    uint64_t saved_by_compression = 0;
     Seq trimmed;
   };
 
@@ -136,6 +137,7 @@ class BackPressure final : public AdmissionControl {
   void step_meter(Time now);
   Time next_room(Time now) const;
   void step_trial(Time now, bool has_committed);
+  uint64_t saved_since_report(const Follower& node) const;
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
   float patience_s(const Follower& node) const;
   size_t slow_minority() const;
@@ -155,7 +157,8 @@ class BackPressure final : public AdmissionControl {
 
   Options options_;
   ByteOffsets admitted_;
-  float payload_part_ = 1;  // of what the latest messages may take in a log
+  uint64_t saved_by_compression_ = 0;  // of all the admitted bytes
+  float payload_part_ = 1;             // of what the latest messages may take in a log
   // The sizes of the messages before `first_admitted_` are not known. They are taken to be those of
   // the first that follow.
   Seq first_admitted_;
@@ -190,7 +193,8 @@ class BackPressure final : public AdmissionControl {
   bool has_refused_ = false;  // since the last step
   bool is_blocked_ = false;   // it has refused a message, and has had no room since
   Time held_back_at_ = Time::min();
-  Time site_rate_bound_at_ = Time::min();  // when a message last waited for the site's rate
+  Time held_back_by_lag_at_ = Time::min();  // and not just for want of a report
+  Time site_rate_bound_at_ = Time::min();   // when a message last waited for the site's rate
   Duration held_back_for_{};
 };
 

@@ -25,6 +25,15 @@ class DeepTorus : public PressureRig {
     offered_bytes_per_s_ = times_the_peak * kOwnPeak;
     other_streams_bytes_per_s_ = 3 * offered_bytes_per_s_;
   }
+  // The longest that a message waits, in seconds.
+  double longest_wait_in(Duration duration) {
+    double most_waiting = 0;
+    for (; duration > 0s; duration -= 10ms) {
+      run_for(10ms);
+      most_waiting = std::max(most_waiting, waiting_);
+    }
+    return most_waiting * kMessageBytes / offered_bytes_per_s_;
+  }
   // Long enough to be measured. Afterwards the nodes take this many times the load.
   void overload_for_a_while(double headroom) {
     set(1, kNodes - 1, 0.7 * offered_bytes_per_s_);
@@ -50,6 +59,52 @@ TEST_F(DeepTorus, ShortLogsDoNotHoldTheBusiestToAnEqualShare) {
   run_for(30s);
   EXPECT_EQ(pressure_->status().held_back_for, while_starting);
   EXPECT_LT(waiting_, 1);
+}
+
+TEST_F(DeepTorus, CompressedMessagesTakeLessOfTheShareAsALoadBegins) {
+  start(kShortHistory, 250ms);
+  compression_ = 3;
+  offer(1);
+  EXPECT_LT(longest_wait_in(10s), 0.01);
+}
+
+// The room that compression has saved must not be left over for messages that do not compress.
+TEST_F(DeepTorus, WhatNoReportCoversStaysWithinAShareOfTheLogs) {
+  start(kShortHistory, 300ms);
+  compression_ = 100;
+  offer(0.1);
+  run_for(20s);
+  set(1, kNodes - 1, 0);
+  compression_ = 1;
+  offer(10);
+  other_streams_bytes_per_s_ = 0;
+  run_for(1s);
+  const double covered = 1.2 * 0.1 * kOwnPeak;  // three rounds and the target lag, at the old rate
+  EXPECT_LT(lag_bytes(1), kShortHistory / 2 / 40 + covered + 2 * kGuarantee);
+}
+
+TEST_F(DeepTorus, AWaitForReportsDoesNotCostTheNextBurstItsTrial) {
+  start(kShortHistory, 300ms);
+  offer(1);
+  run_for(300ms);
+  offer(0.1);
+  run_for(4s);
+  const Duration before = pressure_->status().held_back_for;
+  ASSERT_GT(before, 0s);
+  offer(1);
+  run_for(150ms);
+  EXPECT_EQ(pressure_->status().held_back_for, before);
+}
+
+TEST_F(DeepTorus, RoundsOfASecondHoldNothingBackOnceTheLoadHasBegun) {
+  start(kShortHistory, 1s);
+  compression_ = 3;
+  offer(1);
+  EXPECT_LT(longest_wait_in(10s), 1.6);
+  for (int spell = 0; spell < 8; ++spell) {
+    round_time_ = spell % 2 == 0 ? 600ms : 1400ms;
+    EXPECT_LT(longest_wait_in(4s), 0.01) << spell;
+  }
 }
 
 TEST_F(DeepTorus, AWaitForTheFirstReportsIsNotTakenForLag) {

@@ -68,6 +68,7 @@ class PressureRig : public testing::Test {
   uint64_t site_bytes_per_s_;
   double own_part_ = 1;
   double other_streams_bytes_per_s_ = 0;
+  size_t compression_ = 1;      // a message is so many times its stored size
   double retain_bytes_ = 1e15;  // of the controller's log
   uint64_t admitted_ = 0;       // messages
 
@@ -75,10 +76,11 @@ class PressureRig : public testing::Test {
   void tick() {
     waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
     if (const auto others = size_t(other_streams_bytes_per_s_ * (kTick / 1.0s)))
-      pressure_->note_other_stream(others, others);
+      pressure_->note_other_stream(others, others / compression_);
     pressure_->step(now_, Seq(admitted_));
     for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
-      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes), /*opens_entry=*/false);
+      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes),
+                               size_t(kMessageBytes) / compression_, /*opens_entry=*/false);
     }
     on_the_way_.push_back(admitted_);
     while (std::ssize(on_the_way_) > 1 + deciding_time_ / kTick) on_the_way_.pop_front();
