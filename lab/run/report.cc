@@ -128,12 +128,15 @@ Json hosts(const std::vector<HostUse>& uses) {
   return json;
 }
 
-Json unready_nodes(std::vector<Unreadiness> all) {
+Json unready_nodes(const Report& report) {
+  std::vector<Unreadiness> all = report.unready;
   std::ranges::sort(all, {},
                     [](const Unreadiness& each) { return std::pair(each.first_s, each.node); });
   uint64_t answers = 0;
   Json first = Json::array();
+  std::vector<size_t> by_host(report.hosts.size());
   for (const Unreadiness& each : all) {
+    ++by_host.at(report.host_of.empty() ? 0 : report.host_of.at(NodeId(each.node)));
     answers += each.answers;
     if (first.size() == kMostShown) continue;
     first.push_back({{"node", each.node},
@@ -141,7 +144,7 @@ Json unready_nodes(std::vector<Unreadiness> all) {
                      {"last_s", each.last_s},
                      {"reason", each.reason}});
   }
-  return {{"nodes", all.size()}, {"answers", answers}, {"first", first}};
+  return {{"nodes", all.size()}, {"answers", answers}, {"by_host", by_host}, {"first", first}};
 }
 
 Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
@@ -171,7 +174,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"evidence", report.evidence},
                {"problems", report.problems}};
   if (report.least_retention) json["retention_s"] = to_seconds(*report.least_retention);
-  if (scenario.watches_readiness) json["unready"] = unready_nodes(report.unready);
+  if (scenario.watches_readiness) json["unready"] = unready_nodes(report);
   if (report.floor) json["floor"] = true;
   json.update(latency);
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);

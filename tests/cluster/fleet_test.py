@@ -166,7 +166,9 @@ class Fleet(unittest.TestCase):
             links = [[10, 1], [10, 19], [10, 9], [10, 11], [10, 13], [10, 16]]''')
         self.finish()
         self.assertIn(10, [each["node"] for each in json.loads(self.summary(1).read_text())["report"]["unready"]])
-        self.assertGreater(self.merge()["unready"]["nodes"], 0)
+        unready = self.merge()["unready"]
+        self.assertGreater(unready["by_host"][1], 0)
+        self.assertEqual(sum(unready["by_host"]), unready["nodes"])
 
     def test_the_floor_carries_one_copy_to_every_log_and_is_not_merged_with_a_run(self):
         self.begin(MORE_THAN_THE_LOGS_HOLD + LIAR_AND_CUT, "--floor")
