@@ -74,7 +74,12 @@ Validity EntryValidator::check_next(Sealed next, const Entry* previous, Sealed d
   if (controller_.has_ended(settings_.epoch, previous)) return kPastEndOfEpoch;
   if (belies_receipt(is_after_gap ? entry.header().first_seq : seq_after(previous), entry))
     return kBeliesReceipt;
-  if (&descendant.entry != &entry && check_seal(descendant) == kValid) return kValid;
+  const bool has_new_seal = !previous || previous->seal_digest() != entry.seal_digest();
+  seals_ += has_new_seal;
+  if (&descendant.entry != &entry && check_seal(descendant) == kValid) {
+    chained_seals_ += has_new_seal;
+    return kValid;
+  }
   // planted: no-signature-check
   return has_good_seal(next) ? kValid : kUnsigned;
 }

@@ -55,6 +55,9 @@ class EntryValidator {
   // Whether the entry is the controller's, whatever else is wrong with it.
   bool is_signed(const Entry& entry) { return check_seal({entry}) == Validity::kValid; }
   uint64_t signature_checks() const { return signature_checks_; }  // so far, good or bad
+  // The seals that check_next() has met, and those of them for which a descendant has served.
+  uint64_t seals() const { return seals_; }
+  uint64_t chained_seals() const { return chained_seals_; }
 
  private:
   Validity check_origin(const Entry& entry) const;
@@ -70,6 +73,8 @@ class EntryValidator {
   Digest good_seal_{};
   const Verifier* its_verifier_ = nullptr;
   uint64_t signature_checks_ = 0;
+  uint64_t seals_ = 0;
+  uint64_t chained_seals_ = 0;
 };
 
 }  // namespace toruscast

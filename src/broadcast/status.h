@@ -85,6 +85,8 @@ struct SourceStatus {
   bool abstains = false;
 
   uint64_t signature_checks = 0;  // at a decision, for want of a MAC
+  uint64_t seals = 0;             // of the entries that came up for a decision
+  uint64_t chained_seals = 0;     // those of them that a later entry's seal has covered
   uint64_t late_macs = 0;         // that came after their entries were decided
   Index last_mac;                 // the highest entry for which one has come
   bool on_spares = false;         // spare trees have lately decided its entries

@@ -29,6 +29,8 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .port = source_port(),
       .forgot = source_port() && context_.store.acceptor_state(source()).forgot,
       .signature_checks = validator_.signature_checks(),
+      .seals = validator_.seals(),
+      .chained_seals = validator_.chained_seals(),
       .late_macs = macs_.late(),
       .last_mac = macs_.last(),
       .on_spares = window_open_ && spares_.have_decided_lately(now),

@@ -73,6 +73,8 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"forgot", source.forgot},
           {"on_spares", source.on_spares},
           {"signature_checks", source.signature_checks},
+          {"seals", source.seals},
+          {"chained_seals", source.chained_seals},
           {"late_macs", source.late_macs},
           {"last_mac", source.last_mac.value},
           {"idle_ms", milliseconds_or_null(source.idle_for)},

@@ -116,6 +116,9 @@ TEST_F(NodeThatCatchesUp, ChecksOnlyTheNewestSignatureOfAChain) {
   catch_up_on(entries);
   EXPECT_EQ(relay.log->next(Solo::kSource), Index(21));
   EXPECT_LE(relay.key->checks, 5) << "one for each wave of pulls";
+  const SourceStatus status = relay.node->status(relay.now).sources[0];
+  EXPECT_EQ(status.seals, 20u);
+  EXPECT_EQ(status.signature_checks + status.chained_seals, 20u);
 }
 
 TEST_F(NodeThatCatchesUp, TakesNoForgeryThatATrueEntryComesAfter) {
