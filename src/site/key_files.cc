@@ -61,4 +61,13 @@ Result<> add_secret_key(const fs::path& file, const std::string& secret) {
   return fail("cannot write {}: {}", file.string(), std::strerror(errno));
 }
 
+bool is_secret_of(const KeyRecord& record, const std::string& secret) {
+  const Result<NodeKeyBytes> node_secret = parse_node_key(secret);
+  if (node_secret && record.node == node_public_key(*node_secret)) return true;
+  const auto signer = parse_signer(secret);
+  const auto verifier = parse_verifier(record.signing);
+  const ByteSpan statement = as_bytes("toruscast key test");
+  return signer && verifier && (*verifier)->verify(statement, (*signer)->sign(statement));
+}
+
 }  // namespace toruscast

@@ -27,4 +27,7 @@ Result<> save_key_record(const KeyRecord& record, const std::filesystem::path& f
 // folder are made if they are missing, and the caller must then sync them.
 Result<> add_secret_key(const std::filesystem::path& file, const std::string& secret);
 
+// Whether this is the secret of the record's node key or signing key.
+bool is_secret_of(const KeyRecord& record, const std::string& secret);
+
 }  // namespace toruscast

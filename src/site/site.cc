@@ -80,6 +80,29 @@ Result<std::vector<KeyRecord>> Site::load_key_records() const {
   return records;
 }
 
+// A host that has made a new key has its only copy. If hosts/HOST kept the file with the old one,
+// giving the host its files would overwrite that copy. The old secret is kept, since the record may
+// be a mistake.
+Result<> Site::set_replaced_secrets_aside() const {
+  const Result<std::vector<KeyRecord>> records = load_key_records();
+  TRY(records);
+  for (NodeId node; node.value < records->size(); ++node) {
+    const KeyRecord& record = (*records)[node.value];
+    const auto is_named = [&](const std::string& secret) { return is_secret_of(record, secret); };
+    for (const bool is_signing_key : {false, true}) {
+      if (is_signing_key ? record.signing.empty() : !record.node) continue;
+      const fs::path file = secret_file({.node = node, .is_signing_key = is_signing_key});
+      const Result<std::vector<std::string>> secrets = read_secret_keys(file);
+      if (!secrets || std::ranges::any_of(*secrets, is_named)) continue;
+      const fs::path aside = folder_ / "replaced-keys" / inventory_.hosts[node.value];
+      for (const std::string& secret : *secrets)
+        TRY(add_secret_key(aside / file.filename(), secret));
+      fs::remove(file);
+    }
+  }
+  return {};
+}
+
 Result<NodeKeyBytes> Site::default_site_key() const {
   const fs::path file = folder_ / "site-keys/site.key";
   if (!fs::exists(file)) TRY(add_secret_key(file, generate_node_key().secret_key));
@@ -123,6 +146,7 @@ Result<ManifestDraft> Site::draft(const ManifestArchive& archive) const {
 
 // A record is taken to mean that the host has the secret, so the secrets are synced first.
 Result<> Site::save_new_keys(const ManifestDraft& draft) const {
+  TRY(set_replaced_secrets_aside());
   if (draft.new_keys.empty()) return {};
   for (const ManifestDraft::NewKey& key : draft.new_keys)
     TRY(add_secret_key(secret_file(key), key.secret));
@@ -163,6 +187,7 @@ std::vector<NodeId> Site::hosts_with_other_grants() const {
 }
 
 Result<std::vector<NodeId>> Site::write_hosts() const {
+  TRY(set_replaced_secrets_aside());
   const std::string manifest = history_to_text(installed_.value());
   std::vector<fs::path> stale_manifests;
   fs::path good_manifest;  // its links need not be read

@@ -3,6 +3,7 @@
 //     hosts/HOST/       that host's files. Its secrets need not stay here once it has them
 //     keys/HOST.toml    its public keys
 //     manifests/        see archive.h
+//     replaced-keys/    secrets that hosts/ had for keys which their hosts have since replaced
 //     site-keys/        the secret site keys that sign unless others are named
 #pragma once
 
@@ -50,6 +51,7 @@ class Site {
   std::filesystem::path home(NodeId node) const;
   std::filesystem::path record_file(NodeId node) const;
   Result<std::vector<KeyRecord>> load_key_records() const;
+  Result<> set_replaced_secrets_aside() const;
   Result<NodeKeyBytes> default_site_key() const;
   Config config_for(NodeId node) const;
 

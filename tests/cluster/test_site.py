@@ -128,6 +128,19 @@ class Init(SiteTest):
             self.assert_fails(run("toruscast", "init", self.inventory), advice)
             self.assertEqual(self.files(), before)
 
+    def test_giving_a_host_its_files_leaves_the_keys_that_it_has_made_since(self):
+        host, files = self.nodes[0], {use: self.nodes[0].folder / f"{use}.key" for use in ("node", "signing")}
+        self.push(host)
+        former = {use: file.read_bytes() for use, file in files.items()}
+        lines = [succeed("toruscast", "key", "make", use, file) for use, file in files.items()]
+        (self.dir / "site/keys/cn0.toml").write_bytes(b"".join(lines))
+        made = {use: file.read_bytes() for use, file in files.items()}
+        succeed("toruscast", "config", "sign", self.inventory, "--out", self.dir / "change")
+        self.push(host)
+        self.assertEqual({use: file.read_bytes() for use, file in files.items()}, made)
+        self.assertEqual({use: (self.dir / f"site/replaced-keys/cn0/{use}.key").read_bytes() for use in files}, former)
+        self.assertTrue((self.dir / "site/hosts/cn1/node.key").exists())
+
     def test_it_makes_no_second_first_manifest(self):
         site = self.inventory.parent
         shutil.rmtree(site / "keys")
