@@ -29,6 +29,7 @@ class OverdueTimer {
   // Cuts the present wait short, if it is to be longer than this.
   void hasten(Duration at_most) { deadline_ = std::min(deadline_, since_ + at_most); }
 
+  std::optional<Index> watched() const { return watched_; }
   Time deadline() const { return watched_ ? deadline_ : Time::max(); }
   // The entry that is overdue, once.
   std::optional<Index> fire(Time now);

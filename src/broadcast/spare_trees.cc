@@ -85,7 +85,7 @@ void SpareTrees::close_all() {
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
-Time SpareTrees::open_lanes(bool is_held_up, Time now) {
+Time SpareTrees::open_lanes(bool is_held_up, bool awaits_bytes, Time now) {
   const Tally& tally = own_.tally();
   // Each timer would learn of an overload by firing, so all of them also follow the round trips.
   const Duration timeout = context_.round_trips.spare_timeout();
@@ -94,6 +94,11 @@ Time SpareTrees::open_lanes(bool is_held_up, Time now) {
     OverdueTimer& timer = timers_[port.value];
     if (is_held_up) {
       timer.stop();
+    } else if (awaits_bytes) {
+      // A slow parent brings its votes in bursts, and each ends in a short wait for bytes. If that
+      // reset the timer of a later entry, this node would follow the slow one for good.
+      if (timer.watched() && (context_.is_congested() || tally.majority_for(*timer.watched())))
+        timer.stop();
     } else if (const auto newest = tally.newest(own_.routes().in[port.value])) {
       timer.watch(*newest, timeout, now);
     }

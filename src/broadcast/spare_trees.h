@@ -30,8 +30,9 @@ class SpareTrees {
   void close_all();
 
   // Opens the lanes that this node or its children need. Spares bring more votes, so it opens none
-  // for its own sake while it `is_held_up` by something else. Returns when to call it again.
-  Time open_lanes(bool is_held_up, Time now);
+  // for its own sake while it `is_held_up` by something else. While it `awaits_bytes`, only an
+  // entry that lacks votes goes on being timed. Returns when to call it again.
+  Time open_lanes(bool is_held_up, bool awaits_bytes, Time now);
 
   bool have_decided_lately(Time now) const { return now < lately_until_; }
   size_t tally_bytes() const;

@@ -32,8 +32,8 @@ void Stream::report(Time now, bool tick) {
   const bool is_held_up = yields_ || waits_for_disk_;  // then decide() has not looked
   if (is_held_up) ask_for_step();
   if (window_open_) {
-    agenda_.wake_by(spares_.open_lanes(
-        is_held_up || waits_for_manifest_ || (!kept_up_ && puller_.awaits_bytes()), now));
+    agenda_.wake_by(spares_.open_lanes(is_held_up || waits_for_manifest_,
+                                       !kept_up_ && puller_.awaits_bytes(), now));
   }
   agenda_.wake_by(review_at_);
   if (!tick || committed_ >= next() || drain_.has_started()) agenda_.ask_for_tick();
