@@ -9,9 +9,11 @@ namespace {
 
 // 25 hops then take 16 of the 25 ms that they may, which leaves room for the commit and the disks.
 constexpr Duration kUsualInterval = 1250us;
-// The interval doubles until the node waits for a core for at most this part of it. Doubling keeps
-// the phases in step, also between neighbours whose intervals differ.
-constexpr int kIntervalsPerCoreWait = 4;
+// The interval doubles until it is this multiple of how long the node has lately waited for a core.
+// Doubling keeps the phases in step, also between neighbours whose intervals differ.
+constexpr int kCoreWaitFactor = 6;
+// A machine with cores to spare takes up to this long, which does not count as a wait.
+constexpr Duration kUsualCoreWait = 200us;
 constexpr Duration kCoreWaitPeriod = 50ms;
 constexpr int kCoreWaitSmoothing = 4;
 // 25 hops must still take well under the time after which a node counts as lagging.
@@ -80,16 +82,18 @@ bool Pacer::allow_interruption() {
   return !is_short_of_cores() && interruptions_++ < kMostInterruptions;
 }
 
-// One long stall, such as a pause, counts for too little to change the interval.
-void Pacer::note_core_wait(Duration waited, Time now) {
-  const double part = std::min(1.0 * waited / (now - std::exchange(core_wait_noted_at_, now)), 0.5);
-  const auto in_an_interval = std::chrono::duration_cast<Duration>(part * interval_);
-  typical_core_wait_ += (in_an_interval - typical_core_wait_) / kCoreWaitSmoothing;
+// It goes by the mean length of one wait, which is about the same for all nodes of a machine. The
+// sum of the waits would slow the busiest nodes first, and those are the controllers. One long
+// stall counts for too little to change the interval, even on a node that seldom leaves its core.
+void Pacer::note_core_waits(CoreWaits waits, Time now) {
+  const int64_t intervals = (now - std::exchange(core_waits_noted_at_, now)) / interval_;
+  const Duration mean = waits.time / std::max({waits.count, intervals, int64_t{1}});
+  typical_core_wait_ += (std::min(mean, interval_ / 2) - typical_core_wait_) / kCoreWaitSmoothing;
   choose_interval();
 }
 
-bool Pacer::wants_core_wait(Time now) const {
-  return !is_fixed_ && now >= core_wait_noted_at_ + kCoreWaitPeriod;
+bool Pacer::wants_core_waits(Time now) const {
+  return !is_fixed_ && now >= core_waits_noted_at_ + kCoreWaitPeriod;
 }
 
 // The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
@@ -101,7 +105,9 @@ void Pacer::set_slow_links(bool are_slow) {
   if (!is_fixed_) choose_interval();
 }
 
-Duration Pacer::interval_for_cores() const { return kIntervalsPerCoreWait * typical_core_wait_; }
+Duration Pacer::interval_for_cores() const {
+  return kCoreWaitFactor * (typical_core_wait_ - kUsualCoreWait);
+}
 
 bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInterval; }
 

@@ -8,6 +8,13 @@
 
 namespace toruscast {
 
+// How often a thread has been ready to run and was then given a core, and how long that took in
+// all.
+struct CoreWaits {
+  int64_t count = 0;
+  Duration time{};
+};
+
 // Says when a node may take its next turn. Waking up and writing to six links costs far more than
 // the bytes do, so a busy node takes one turn in each interval, and frames gather meanwhile. A
 // quiet node has turns saved up, and passes an entry on at once.
@@ -37,10 +44,10 @@ class Pacer {
   // Whether something urgent may break the rest once more.
   bool allow_interruption();
   // A node that waits for a core takes fewer turns, since more would only add to that wait.
-  // Whenever the pacer wants to know, tell it for how long the loop has waited since it was last
+  // Whenever the pacer wants to know, tell it of the loop's waits since it was last
   // told.
-  bool wants_core_wait(Time now) const;
-  void note_core_wait(Duration waited, Time now);
+  bool wants_core_waits(Time now) const;
+  void note_core_waits(CoreWaits waits, Time now);
   // For how much of a link's round trip the packets themselves may be waiting for a core.
   Duration packet_wait() const;
 
@@ -53,8 +60,8 @@ class Pacer {
   const uint32_t diameter_;
   const double phase_;  // where in each interval this node's turn lies, from 0 to 1
   Duration interval_;
-  Duration typical_core_wait_{};  // in one interval
-  Time core_wait_noted_at_;
+  Duration typical_core_wait_{};
+  Time core_waits_noted_at_;
   bool has_slow_links_ = false;
   Time next_;
   Time next_commit_;

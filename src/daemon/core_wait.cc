@@ -11,16 +11,18 @@
 namespace toruscast {
 
 // The file has three numbers: the nanoseconds on a core, those in its queue, and the time slices.
-Duration take_core_wait() {
+CoreWaits take_core_waits() {
   thread_local const Fd file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
-  thread_local long long waited_before_ns = 0;
+  thread_local CoreWaits before;
   std::array<char, 64> text{};
-  long long waited_ns = 0;
+  long long ns = 0;
+  long long count = 0;
   if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0 ||
-      std::sscanf(text.data(), "%*s %lld", &waited_ns) != 1) {
+      std::sscanf(text.data(), "%*s %lld %lld", &ns, &count) != 2) {
     return {};
   }
-  return 1ns * (waited_ns - std::exchange(waited_before_ns, waited_ns));
+  return {count - std::exchange(before.count, count),
+          1ns * ns - std::exchange(before.time, 1ns * ns)};
 }
 
 }  // namespace toruscast

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/time.h"
+#include "assembly/pacer.h"
 
 namespace toruscast {
 
-// For how long the calling thread has been ready to run, but without a core, since it last asked.
-// It is the kernel's own account, and is always zero on one built without CONFIG_SCHED_INFO.
-Duration take_core_wait();
+// Those of the calling thread, since it last asked. They are the kernel's own account, so there are
+// none on one built without CONFIG_SCHED_INFO.
+CoreWaits take_core_waits();
 
 }  // namespace toruscast

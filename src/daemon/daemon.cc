@@ -166,7 +166,7 @@ class Daemon {
     TRY(check_files(now));
     reload_config();
     const Time clients = clients_.serve(now);
-    if (pacer_.wants_core_wait(now)) pacer_.note_core_wait(take_core_wait(), now);
+    if (pacer_.wants_core_waits(now)) pacer_.note_core_waits(take_core_waits(), now);
     news_.report(core_.assembly(), now);
     const Time watchdog = supervisor_.step(core_.assembly(), now);
     if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once

@@ -28,8 +28,10 @@ void wait_behind_a_rival() {
   while (!has_rival_ended) continue;
 
   const Time asked_at = std::chrono::steady_clock::now();
-  EXPECT_GE(take_core_wait(), 20ms);
-  const Duration since = take_core_wait();
+  const CoreWaits waits = take_core_waits();
+  EXPECT_GE(waits.time, 20ms);
+  EXPECT_GT(waits.count, 0);
+  const Duration since = take_core_waits().time;
   EXPECT_LE(since, std::chrono::steady_clock::now() - asked_at + 1ms);
 }
 

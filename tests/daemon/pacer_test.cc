@@ -16,14 +16,14 @@ WallTime wall_at(Time now) { return WallTime(now.time_since_epoch() + 500'000h +
 Duration busy_interval(auto&& pacer, Duration turn_cost, Duration core_wait = {}) {
   Time now = std::max(pacer.next(), Time(1h));
   Time halfway;
-  Duration waited{};
+  CoreWaits waits;
   for (int turn = 1; turn <= 2000; ++turn) {
     pacer.note_entry();
     pacer.begin_turn(now, wall_at(now), turn);
     if (turn == 1000) halfway = pacer.next();
-    if (pacer.wants_core_wait(now)) pacer.note_core_wait(std::exchange(waited, {}), now);
+    if (pacer.wants_core_waits(now)) pacer.note_core_waits(std::exchange(waits, {}), now);
     now = std::max(pacer.next(), now + turn_cost) + core_wait;
-    waited += core_wait;
+    waits = {waits.count + 1, waits.time + core_wait};
   }
   return (pacer.next() - halfway) / 1000;
 }
@@ -54,11 +54,24 @@ TEST(Pacer, NeverMakesANodeRestThatHasACoreAndLongTurns) {
   EXPECT_TRUE(pacer.allow_interruption());
 }
 
+// Half of its time goes to waiting, as that of a busy controller beside a job does.
+TEST(Pacer, IsNotShortOfCoresIfItsWaitsAreManyAndBrief) {
+  Pacer pacer = make_pacer();
+  for (Time now(1h); now < Time(1h + 10s); now += 50ms) pacer.note_core_waits({125, 25ms}, now);
+  EXPECT_TRUE(pacer.allow_interruption());
+}
+
+TEST(Pacer, IsNotShortOfCoresIfItsWaitsAreLongAndRare) {
+  Pacer pacer = make_pacer();
+  for (Time now(1h); now < Time(1h + 10s); now += 50ms) pacer.note_core_waits({1, 4ms}, now);
+  EXPECT_TRUE(pacer.allow_interruption());
+}
+
 TEST(Pacer, KeepsItsIntervalAfterOneLongWaitForACore) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
   const Time now = pacer.next() + 10s;
-  pacer.note_core_wait(10s, now);
+  pacer.note_core_waits({1, 10s}, now);
   for (int entry = 0; entry < 100; ++entry) pacer.note_entry();
   pacer.begin_turn(now, wall_at(now), 0);
   EXPECT_EQ(pacer.next(), now + 1250us);
