@@ -89,6 +89,9 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     manifests_ = std::make_unique<reconfig::ManifestService>(settings_, *options_.manifests, disk_,
                                                              quorum_options_.has_lost_disk);
   }
+  version_marks_file_ = std::make_unique<results::ResultFile>(
+      disk_, version_marks_, settings_,
+      results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
@@ -137,6 +140,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);
   router_->add(*result_service_, Router::Order::kBeforeProtocol);
+  cursors_ = std::make_unique<CursorWitnesses>(settings_, disk_, node_->links(), *quorum_,
+                                               options_.manifests);
+  router_->add(cursors_->service(), Router::Order::kBeforeProtocol);
   owners_ = std::make_unique<standby::Owners>(settings_, *keeper_, store, *quorum_);
   equip_controller();
 }
@@ -230,7 +236,8 @@ Time Assembly::step(Time now) {
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (chore_ == Chore::kNone && !log_->is_making_room()) {
-    wake = std::min(wake, std::max(result_file_->due_at(), now));
+    for (const results::ResultFile* file : small_files())
+      wake = std::min(wake, std::max(file->due_at(), now));
   }
   return std::min(wake, keeper_->step(now, log_->waits_for_state()));
 }
@@ -276,7 +283,7 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     chore_ = Chore::kManifest;
   } else if ((chore = log_->begin_chore(wall_time))) {
     chore_ = Chore::kLog;
-  } else if (!log_->is_making_room() && (chore = result_file_->begin_chore(now))) {
+  } else if (!log_->is_making_room() && (chore = begin_small_file(now))) {
     chore_ = Chore::kResults;
   } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
@@ -292,12 +299,22 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
   return chore;
 }
 
+// They take turns, so that on a slow disk a busy one starves no other.
+std::unique_ptr<Commit> Assembly::begin_small_file(Time now) {
+  const auto files = small_files();
+  for (size_t tried = 0; tried < files.size(); ++tried) {
+    small_file_ = (small_file_ + 1) % files.size();
+    if (std::unique_ptr<Commit> chore = files[small_file_]->begin_chore(now)) return chore;
+  }
+  return nullptr;
+}
+
 void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
   if (kind == Chore::kManifest) manifests_->finish_chore(std::move(chore), now);
-  if (kind == Chore::kResults) result_file_->finish_chore(std::move(chore));
+  if (kind == Chore::kResults) small_files()[small_file_]->finish_chore(std::move(chore));
   if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));

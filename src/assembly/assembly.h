@@ -2,6 +2,7 @@
 // the state and the pacer, joined together. The daemon and the simulator both run this class.
 #pragma once
 
+#include "assembly/cursor_witnesses.h"
 #include "assembly/large_values.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
@@ -58,8 +59,8 @@ class Assembly {
   bool is_own_state_topic(std::string_view topic) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
-  // The manifest's, the log's, the results', the state's or a probe of an idle disk, one at a time:
-  // all change the directory.
+  // The manifest's, the log's, a small file's, the state's or a probe of an idle disk,
+  // one at a time: all change the directory.
   std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
   void finish_chore(std::unique_ptr<Commit> chore, Time now);
 
@@ -80,11 +81,15 @@ class Assembly {
   const results::ResultStore& result_store() const { return result_store_; }
   const results::ResultFile& result_file() const { return *result_file_; }
   results::Collector* result_collector() const { return result_service_->collector(); }
-  results::CursorVersions& cursor_versions() const { return result_service_->cursor_versions(); }
+  results::CursorService& cursor_service() const { return cursors_->service(); }
   const VersionMarks& version_marks() const { return version_marks_; }
   Pacer& pacer() { return pacer_; }
 
  private:
+  std::array<results::ResultFile*, 3> small_files() const {
+    return {version_marks_file_.get(), &cursors_->file(), result_file_.get()};
+  }
+  std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
   void own_up_to_lost_pledges(ManifestVersion known);
   void give_up_retired_holes();
@@ -97,6 +102,7 @@ class Assembly {
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
   VersionMarks version_marks_;
+  std::unique_ptr<results::ResultFile> version_marks_file_;
   bool has_lost_disk_ = false;  // until its mark is removed
   Lsn owned_up_at_;
   std::unique_ptr<state::Notary> notary_;  // on a controller
@@ -116,6 +122,7 @@ class Assembly {
   std::unique_ptr<results::ResultFile> result_file_;
   std::unique_ptr<results::LoggedResults> logged_results_;
   std::unique_ptr<results::ResultService> result_service_;
+  std::unique_ptr<CursorWitnesses> cursors_;
 
   enum class Chore {
     kNone,
@@ -127,6 +134,7 @@ class Assembly {
     kProbe
   } chore_ = Chore::kNone;
   Time chore_began_;
+  size_t small_file_ = 0;                     // whose chore is kResults
   std::optional<uint64_t> free_after_state_;  // until the log has been told
   Time disk_answered_;                        // when a commit or a probe last finished
   uint64_t damage_events_ = 0;

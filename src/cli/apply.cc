@@ -23,6 +23,10 @@ using Run = RunQueue::Run;
 constexpr Duration kRefreshEvery = 1s;
 // The same while it waits for the daemon, or for the node to catch up with a source.
 constexpr Duration kRetryEvery = 100ms;
+// The same while the witnesses of the cursor are about to answer.
+constexpr Duration kPollEvery = 10ms;
+// A request to stop must not wait long for a daemon that hangs.
+constexpr Duration kLastReportWait = 500ms;
 
 // What a shell reports for a program that it cannot run.
 constexpr int kCannotRun = 127;
@@ -49,6 +53,7 @@ class Applier {
   Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held)
       : options_(options),
         cursor_(cursor),
+        restore_check_(options, cursor),
         plan_(options, cursor),
         queue_(options.jobs),
         reporter_(options.socket, cursor.path(), options.topics,
@@ -72,6 +77,7 @@ class Applier {
     }
     TRY(cursor_.save());
     report_last_version();
+    TRY(cursor_.save());  // with what the answer has said
     // Any other end must show in the node's health.
     if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
     TRY(obstacle_);
@@ -93,8 +99,11 @@ class Applier {
   }
 
   void talk_to_node() try {
+    const Duration patience = is_stopping_ ? kLastReportWait : Duration::max();
+    const client::WaitLimit limit(steady_clock::now() +
+                                  std::min<Duration>(patience, trials_.time_left()));
+    if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
     if (is_stopping_) return;
-    const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
     if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
@@ -109,10 +118,13 @@ class Applier {
 
   void refresh() {
     if (!reader_ || reader_->is_outdated())
-      reader_.emplace(options_, cursor_, plan_, queue_, reconcilers_);
+      reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_);
     stop_reading_at(reader_->refresh());
-    is_connected_ = has_checked_ = true;
-    refresh_at_ = steady_clock::now() + (reader_->awaits_a_source() ? kRetryEvery : kRefreshEvery);
+    is_connected_ = true;
+    has_checked_ |= reader_->is_subscribed();
+    refresh_at_ = steady_clock::now() + (!reader_->is_subscribed()    ? kPollEvery
+                                         : reader_->awaits_a_source() ? kRetryEvery
+                                                                      : kRefreshEvery);
   }
 
   void stop_reading_at(Result<> outcome) {
@@ -178,6 +190,7 @@ class Applier {
     const Time now = steady_clock::now();
     Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
     wake = std::min(wake, now + trials_.time_left());
+    if (reader_) wake = std::min(wake, restore_check_.report_due_at());
     if (reader_ && may_start()) {
       for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
     }
@@ -238,9 +251,10 @@ class Applier {
     if (cursor_.version < UINT64_MAX) ++cursor_.version;
   }
 
-  // A request to stop must not wait for a daemon that hangs.
-  void report_last_version() const try {
-    if (reader_ && !is_stopping_) client::register_cursor(options_.socket, cursor_.registration());
+  void report_last_version() try {
+    const client::WaitLimit limit(is_stopping_ ? steady_clock::now() + kLastReportWait
+                                               : Time::max());
+    if (reader_) restore_check_.report(/*is_last=*/true);
   } catch (const client::Error& error) {
     warn(error.what());
   }
@@ -273,6 +287,7 @@ class Applier {
   const StopRequests stops_;  // first, so that a stop takes effect last
   const ApplyOptions& options_;
   CursorFile& cursor_;
+  RestoreCheck restore_check_;
   ApplyPlan plan_;
   RunQueue queue_;
   client::Reporter reporter_;
@@ -301,7 +316,7 @@ Result<> open_and_run(const ApplyOptions& options) try {
       options.cursor, {text(node.json, "cluster"), node.json.at("epoch"), node.self.value},
       {options.topics.begin(), options.topics.end()});
   TRY(cursor);
-  const bool is_new = cursor->origin() != CursorFile::Origin::kLoaded;
+  const bool is_new = cursor->is_new();
   const bool is_foreign = cursor->origin() == CursorFile::Origin::kOfAnotherNode;
   if (is_foreign)
     warn(fmt::format("{} was kept for another node, so a new cursor takes its place",
@@ -317,6 +332,13 @@ Result<> open_and_run(const ApplyOptions& options) try {
     for (const StreamDescription& stream : description.streams)
       cursor->places[stream.source].begin =
           from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
+  }
+  // The witnesses of an earlier epoch are gone. A cursor that has seen its end needs none of them.
+  for (const StreamDescription& stream : description.streams) {
+    if (cursor->is_of_earlier_epoch() &&
+        cursor->places[stream.source].passed < stream.earlier_epoch_end)
+      cursor->places[stream.source].in_doubt_until =
+          std::max(cursor->places[stream.source].in_doubt_until, stream.earlier_epoch_end);
   }
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());

@@ -13,22 +13,31 @@ using enum Place::Begin;
 void ApplyPlan::renew(reply::Streams description, bool is_same_daemon) {
   description_ = std::move(description);
   if (!is_same_daemon) ends_.clear();
-  const Place of_new_source = awaits_the_present() ? Place{.begin = kFromNow} : Place();
-  for (const StreamDescription& each : streams())
-    cursor_.places.try_emplace(each.source, of_new_source);
+  const Place of_new_source = place_of_new_source();
+  for (StreamDescription& each : description_.streams) {
+    const Place& place = cursor_.places.try_emplace(each.source, of_new_source).first->second;
+    for (size_t i = 0; i < each.roles.size(); ++i) {
+      TopicRole& its = each.roles[i];
+      const auto known = place.retirements.find(options_.topics.at(i));
+      if (known != place.retirements.end() && known->second.first == its.retired_in)
+        its.last_seq = std::min(its.last_seq, known->second.second);
+    }
+  }
   for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 
 // Until some stream is ready, the node may be on an old manifest, as after a reimage. The sources
 // that it then comes to know are not new, and their orders may have run before.
-bool ApplyPlan::awaits_the_present() const {
-  const auto any_is = [this](Place::Begin begin) {
-    return std::ranges::any_of(streams(), [&](const StreamDescription& each) {
-      const auto place = cursor_.places.find(each.source);
-      return each.is_configured && place != cursor_.places.end() && place->second.begin == begin;
-    });
-  };
-  return any_is(kFromNow) && !any_is(kBegun);
+Place ApplyPlan::place_of_new_source() const {
+  std::set<Place::Begin> begins;
+  Place place;
+  for (const auto& [source, other] : cursor_.places) {
+    if (!knows(source) || !stream(source).is_configured) continue;
+    begins.insert(other.begin);
+    if (other.in_doubt_until == Place::kThePresent) place.in_doubt_until = Place::kThePresent;
+  }
+  if (begins.contains(kFromNow) && !begins.contains(kBegun)) place.begin = kFromNow;
+  return place;
 }
 
 bool ApplyPlan::knows(Source source) const {
@@ -70,9 +79,12 @@ bool ApplyPlan::is_state_anywhere(const std::string& topic) const {
 
 void ApplyPlan::begin(const StreamDescription& stream) {
   Place& place = cursor_.places.at(stream.source);
-  if (place.begin == kBegun || !stream.is_ready) return;
+  if (!stream.is_ready) return;
+  const Seq present = std::max(stream.delivered, stream.newest_seq);
+  if (place.in_doubt_until == Place::kThePresent) place.in_doubt_until = present;
+  if (place.begin == kBegun) return;
   if (place.begin == kFromNow) {
-    place.passed = std::max(stream.delivered, stream.newest_seq);
+    place.passed = present;
     place.anchor = stream.newest;
   }
   // Orders that state has replaced are not due to a new cursor: they could bring an old value back.
@@ -123,6 +135,8 @@ void ApplyPlan::catch_up(const StreamDescription& stream) {
   bool may_have_orders = false;
   for (const std::string& topic : options_.topics) {
     const TopicRole& its = role(stream, topic);
+    if (its.kind == kRetired && its.last_seq <= here.seq)
+      place.retirements[topic] = {its.retired_in, its.last_seq};
     const std::pair key(stream.source, topic);
     if (!is_ending(stream, topic)) {
       ends_.erase(key);

@@ -55,7 +55,7 @@ class ApplyPlan {
   bool is_excluded(Source source) const {
     return options_.source && *options_.source != source.value;
   }
-  bool awaits_the_present() const;
+  Place place_of_new_source() const;
   const StreamDescription* chosen() const;
   bool chosen_keeps(const std::string& topic) const;
   bool is_state_anywhere(const std::string& topic) const;

@@ -15,8 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr uint64_t kLargestExactInJson = uint64_t{1} << 53;
-
 std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.dump()))); }
 
 bool lock_byte(const Fd& file, int operation, off_t byte) {
@@ -72,8 +70,6 @@ Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
   Result<Fd> lock = lock_cursor(file);
   TRY(lock);
   cursor.lock_ = std::move(*lock);
-  std::random_device entropy;
-  cursor.id_ = std::uniform_int_distribution<uint64_t>(1, kLargestExactInJson)(entropy);
   if (fs::exists(file)) TRY(cursor.load());
   return cursor;
 }
@@ -100,10 +96,20 @@ Result<> CursorFile::load() try {
       json.value("epoch", uint64_t{0}) == owner_.epoch && json.at("node") != owner_.node;
   origin_ = is_foreign ? Origin::kOfAnotherNode : Origin::kLoaded;
   if (is_foreign) return {};
+  if (json.value("restored", false)) origin_ = Origin::kRestored;
   // Whoever has taken the checksum out means the cursor to stand where it does.
-  if (!checksum.empty()) {
-    id_ = json.value("id", id_);
-    version = saved_version_ = json.value("version", version);
+  if (checksum.empty()) origin_ = Origin::kEdited;
+  is_of_earlier_epoch_ = json.value("epoch", owner_.epoch) != owner_.epoch;
+  secret_ = json.value("secret", "");
+  version = saved_version_ = json.value("version", version);
+  generation = saved_generation_ = json.value("generation", generation);
+  is_witnessed = json.value("witnessed_as", "") == witnessed_as();
+  for (const Json& each : json.value("in_doubt", Json::array()))
+    places[source_of(each)].in_doubt_until.value = each.at("seq");
+  for (const Json& each : json.value("retired", Json::array())) {
+    auto& [retired_in, last_seq] = places[source_of(each)].retirements[each.at("topic")];
+    retired_in.value = each.at("in");
+    last_seq.value = each.at("seq");
   }
   for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
   for (const Json& each : json.at("anchors")) {
@@ -138,10 +144,14 @@ Result<> CursorFile::save() {
             {"epoch", owner_.epoch},
             {"node", owner_.node},
             {"topics", topics_},
-            {"id", id_},
+            {"secret", secret_},
+            {"generation", generation},
+            {"restored", origin_ == Origin::kRestored},
+            {"witnessed_as", is_witnessed ? witnessed_as() : ""},
             {"version", version},
             {"exclusive", exclusive}};
-  json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = Json::array();
+  json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =
+      Json::array();
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
     const auto add = [&json, id = source.value](const char* list, Json item) {
@@ -151,6 +161,8 @@ Result<> CursorFile::save() {
     if (place.begin != Place::Begin::kBegun)
       add("not_begun", {{"from_start", place.begin == Place::Begin::kFromStart}});
     if (place.after() > Seq()) add("after", {{"seq", place.after().value}});
+    if (place.in_doubt_until > place.after())
+      add("in_doubt", {{"seq", place.in_doubt_until.value}});
     if (place.passes_over_messages() && place.anchor.index > Index())
       add("anchors", {{"entry", to_string(place.anchor)}});
     // Orders have finished behind one that has not, and must not run again with it.
@@ -161,6 +173,8 @@ Result<> CursorFile::save() {
       }
       add("ahead", {{"seq", place.last_finished.value}, {"unfinished", unfinished}});
     }
+    for (const auto& [topic, at] : place.retirements)
+      add("retired", {{"topic", topic}, {"in", at.first.value}, {"seq", at.second.value}});
     for (const auto& [topic, at] : place.no_orders)
       no_orders[{source.value, topic}] = {at.index.value, at.seq.value};
   }
@@ -169,18 +183,31 @@ Result<> CursorFile::save() {
   std::string text = json.dump() + "\n";
   if (text == saved_) return {};
 
-  TRY(replace_durably(file_, text, 0644));
+  TRY(replace_durably(file_, text, 0600));
   saved_ = std::move(text);
   saved_version_ = version;
+  saved_generation_ = generation;
   return {};
 }
 
 request::RegisterCursor CursorFile::registration() const {
-  return {sha256(as_bytes(file_.native())), id_, saved_version_};
+  return {sha256(as_bytes(file_.native())), has_secret() ? sha256(as_bytes(secret_)) : Digest(),
+          saved_version_, saved_generation_, is_witnessed};
+}
+
+// The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.
+std::string CursorFile::witnessed_as() const {
+  return to_hex(
+      sha256(as_bytes(fmt::format("{} {} {}", owner_.epoch, ::geteuid(), file_.native()))));
+}
+
+void CursorFile::make_secret() {
+  std::random_device entropy;
+  while (secret_.size() < 32) secret_ += fmt::format("{:08x}", entropy());
 }
 
 void CursorFile::discard_restored() {
-  origin_ = Origin::kRestored;
+  if (has_secret()) origin_ = Origin::kRestored;
   for (auto& [source, place] : places) place = {.begin = Place::Begin::kFromNow};
 }
 

@@ -23,6 +23,8 @@ struct NoOrders {
 struct Place {
   enum class Begin { kBegun, kFromStart, kFromNow };
 
+  static constexpr Seq kThePresent{UINT64_MAX};  // until the node has caught up with the source
+
   // A new cursor begins a source only once the node has caught up with it.
   Begin begin = Begin::kBegun;
   // Every message up to here has been dealt with, but for the orders in `unfinished`.
@@ -30,10 +32,15 @@ struct Place {
   // With the topic of each, which is empty until the order has been read in this process.
   std::map<Seq, std::string> unfinished;
   Seq last_finished;  // the highest seq of an order that has run
+  // The orders up to here may have run after this file was copied, and nobody can tell any more.
+  Seq in_doubt_until;
   // An entry that is no older than the message at `passed`. Its digest covers all before it, and so
   // tells this stream from another with the same seqs. Its index is 0 if it is not known.
   EntryId anchor;
   std::map<std::string, NoOrders> no_orders;  // by topic
+  // For each retired topic, its `retired_in` and `last_seq`. The node may come to forget the
+  // second.
+  std::map<std::string, std::pair<ManifestVersion, Seq>> retirements;
 
   // Every message up to here has been dealt with.
   Seq after() const { return unfinished.empty() ? passed : unfinished.begin()->first - 1; }
@@ -58,27 +65,37 @@ class CursorFile {
     uint64_t epoch = 0;
     uint32_t node = 0;
   };
-  enum class Origin { kLoaded, kMissing, kOfAnotherNode, kRestored };
+  enum class Origin { kLoaded, kEdited, kMissing, kOfAnotherNode, kRestored };
 
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
   static Result<CursorFile> open(const std::filesystem::path& file, const Owner& owner,
                                  const std::set<std::string>& topics);
 
-  // Unless it is kLoaded, the cursor is empty. That of another node has passed this one's orders.
   Origin origin() const { return origin_; }
+  // That of another node has passed this one's orders, and so is not loaded.
+  bool is_new() const { return origin_ == Origin::kMissing || origin_ == Origin::kOfAnotherNode; }
+  bool is_of_earlier_epoch() const { return is_of_earlier_epoch_; }
   const std::filesystem::path& path() const { return file_; }
   // While any process holds this open, the next `apply` with this cursor waits.
   int lock() const { return lock_.get(); }
   // Power loss leaves the old file or the new. It writes nothing if nothing has changed.
   Result<> save();
+  uint64_t saved_version() const { return saved_version_; }
+  bool has_secret() const { return !secret_.empty(); }
+  // Unless it has one.
+  void make_secret();
   // What the node is told of the file, as it was last saved.
   request::RegisterCursor registration() const;
   // Forgets all places of a file that has come back from a backup: each source begins at the
   // present.
   void discard_restored();
 
-  // Rises with each order that has run. The node's neighbours remember it, so an old copy shows.
+  // Rises with each order that has run. The node's witnesses remember it, so an old copy shows.
   uint64_t version = 1;
+  // That of the newest cursor with this path that this one knows of, which is normally itself.
+  uint64_t generation = 0;
+  // A quorum of the sentinels have stored a version, so one that has none has lost it.
+  bool is_witnessed = false;
   // A source without a place has been added since the cursor began, so all its orders are due.
   std::map<Source, Place> places;
   // The topics on which only the controller that --source names still counts.
@@ -86,6 +103,7 @@ class CursorFile {
 
  private:
   Result<> load();
+  std::string witnessed_as() const;
 
   std::filesystem::path file_;
   Fd lock_;
@@ -93,8 +111,11 @@ class CursorFile {
   std::set<std::string> topics_;
   Origin origin_ = Origin::kMissing;
   std::string saved_;  // the text of the last save
-  uint64_t id_ = 0;    // random, since cursors in two containers can have the same path
+  // It authenticates the versions, and tells apart cursors that have one path in two containers.
+  std::string secret_;
+  bool is_of_earlier_epoch_ = false;
   uint64_t saved_version_ = 0;
+  uint64_t saved_generation_ = 0;
 };
 
 }  // namespace toruscast::cli

@@ -18,10 +18,12 @@ bool can_judge_gap(const StreamDescription& stream, Seq last) {
 
 }  // namespace
 
-OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor, ApplyPlan& plan,
-                         RunQueue& queue, Reconcilers& reconcilers)
+OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor,
+                         RestoreCheck& restore_check, ApplyPlan& plan, RunQueue& queue,
+                         Reconcilers& reconcilers)
     : options_(options),
       cursor_(cursor),
+      restore_check_(restore_check),
       plan_(plan),
       queue_(queue),
       reconcilers_(reconcilers),
@@ -39,6 +41,8 @@ void OrderReader::expect_same_daemon() const {
 
 Result<> OrderReader::refresh() {
   TRY(renew_plan());
+  // State needs no witnesses, but should come after the orders that it has replaced.
+  if (!restore_check_.is_done() && !restore_check_.is_overdue()) return {};
   if (!std::exchange(is_subscribed_, true)) subscribe();
   for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh();
   return {};
@@ -48,9 +52,15 @@ Result<> OrderReader::renew_plan() {
   reply::Streams description = client::describe_topics(options_.socket, options_.topics);
   expect_same_daemon();
   plan_.renew(std::move(description), std::exchange(has_plan_, true));
-  check_version();
+  if (!restore_check_.is_done()) {
+    TRY(restore_check_.advance());
+    // The streams may have been described before the witnesses were within reach.
+    if (restore_check_.is_done()) return renew_plan();
+    if (!restore_check_.is_overdue()) return {};
+  }
+  restore_check_.report();
   for (const StreamDescription& stream : plan_.streams()) {
-    if (!checked_.contains(stream.source) && !is_in_doubt_) TRY(check(stream));
+    if (!checked_.contains(stream.source) && restore_check_.is_done()) TRY(check(stream));
     if (checked_.contains(stream.source)) {
       plan_.catch_up(stream);
     } else if (plan_.has_any_role(stream) && reported_waiting_.insert(stream.source).second) {
@@ -58,21 +68,6 @@ Result<> OrderReader::renew_plan() {
     }
   }
   return {};
-}
-
-// The neighbours say what they remember before they send any entry. So an old cursor is at least in
-// doubt by the time that an order has been read, or that a stream is ready.
-void OrderReader::check_version() {
-  has_unchecked_order_ = false;
-  const auto known = client::register_cursor(options_.socket, cursor_.registration());
-  const bool is_old = known.version > cursor_.version;
-  cursor_.version = std::max(cursor_.version, known.version);
-  is_in_doubt_ = known.is_in_doubt && !options_.from_start;
-  if (options_.from_start || (!is_old && !is_in_doubt_)) return;
-  if (is_old) cursor_.discard_restored();
-  queue_.drop_waiting();
-  checked_.clear();
-  followed_.clear();
 }
 
 Result<> OrderReader::begin(const StreamDescription& stream) {
@@ -103,7 +98,7 @@ Result<> OrderReader::check(const StreamDescription& stream) {
   const Source source = stream.source;
   Place& place = cursor_.places.at(source);
   TRY(begin(stream));
-  if (place.begin != Place::Begin::kBegun) return {};
+  if (place.begin != Place::Begin::kBegun || place.in_doubt_until == Place::kThePresent) return {};
   const StreamCheck::Verdict verdict = stream_check_.check(stream, place);
   expect_same_daemon();
   if (verdict == StreamCheck::kNotYet) return {};
@@ -200,12 +195,11 @@ Result<> OrderReader::read() {
       if ((frame.flags.value & reply::Delivery::kState) != 0) {
         changed.emplace(frame.message.topic, frame.source);
       } else if (followed_.contains(frame.source)) {
-        take_order(frame);
+        outcome = take_order(frame);
       }
     }
   }
   report_earlier_epochs();
-  if (has_unchecked_order_) check_version();
   TRY(outcome);
   if (has_new_source) return refresh();
   for (const auto& [topic, source] : changed) {
@@ -218,23 +212,41 @@ Result<> OrderReader::read() {
   return {};
 }
 
-void OrderReader::take_order(const reply::Delivery& frame) {
+Result<> OrderReader::take_order(const reply::Delivery& frame) {
   client::Delivery order = client::to_delivery(frame);
   const Source source(order.source);
   const Seq seq(order.seq);
   Place& place = cursor_.places.at(source);
   const bool is_due = plan_.is_due(source, seq, order.message.topic);
+  if (is_due && seq <= place.in_doubt_until) return fail("{}", describe_doubt(source, seq));
   // If the node has just lost the value, the next subscription waits for it or reports a gap.
   if (is_due && frame.blob.is_set()) {
     order.message.file =
         client::open_value(options_.socket, source, frame.blob.value, 0ms).file_or_throw();
   }
   place.passed = std::max(place.passed, seq);
-  if (!is_due || queue_.is_running(order.source, order.seq)) return;
-  has_unchecked_order_ |= !plan_.stream(source).is_ready;
+  if (!is_due || queue_.is_running(order.source, order.seq)) return {};
   place.unfinished[seq] = order.message.topic;
   const bool is_job = options_.parallel || (order.message.to && !options_.serial);
   queue_.add(std::move(order), /*is_serial=*/!is_job);
+  return {};
+}
+
+// The count also takes in the messages between them that are for other nodes or topics.
+std::string OrderReader::describe_doubt(Source source, Seq first) const {
+  uint64_t count = 0;
+  for (const StreamDescription& stream : plan_.streams()) {
+    const Place& place = cursor_.places.at(stream.source);
+    const Seq after = stream.source == source ? first - 1 : place.after();
+    const Seq last =
+        std::min(place.in_doubt_until, std::max(stream.delivered, stream.earlier_epoch_end));
+    if (plan_.follows_orders(stream) && last > after) count += last - after;
+  }
+  return fmt::format(
+      "up to {} orders are in doubt, from {}:{} on. If {} is from a backup they may have run "
+      "already, and the other nodes cannot tell. To run them, start once with --from-start. To go "
+      "on without them, remove that file",
+      count, source, first, options_.cursor);
 }
 
 Result<> OrderReader::take_gap(const reply::Gap& gap) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/reconciler.h"
+#include "cli/restore_check.h"
 #include "cli/run_queue.h"
 #include "cli/stream_check.h"
 #include "client/connection.h"
@@ -18,10 +19,10 @@ using Reconcilers = std::map<std::string, Reconciler>;  // by topic
 // at.
 class OrderReader {
  public:
-  OrderReader(const ApplyOptions& options, CursorFile& cursor, ApplyPlan& plan, RunQueue& queue,
-              Reconcilers& reconcilers);
+  OrderReader(const ApplyOptions& options, CursorFile& cursor, RestoreCheck& restore_check,
+              ApplyPlan& plan, RunQueue& queue, Reconcilers& reconcilers);
 
-  // Asks the node how its streams stand. The first call also subscribes.
+  // Asks the node how its streams stand. It subscribes once the RestoreCheck is done or overdue.
   Result<> refresh();
   // Takes a batch of what has arrived, without waiting.
   Result<> read();
@@ -29,6 +30,7 @@ class OrderReader {
   void expect_same_daemon() const;
 
   int fd() const { return connection_.fd(); }
+  bool is_subscribed() const { return is_subscribed_; }
   // The last read() has left something that fd() may not show.
   bool has_more() const { return has_more_; }
   // The subscription leaves out a source, until the node has more of it.
@@ -38,18 +40,19 @@ class OrderReader {
 
  private:
   Result<> renew_plan();
-  void check_version();
   Result<> begin(const StreamDescription& stream);
   Result<> check(const StreamDescription& stream);
   bool may_follow(const StreamDescription& stream) const;
   void subscribe();
   std::optional<Seq> first_to_run_again(Source source, Seq from) const;
-  void take_order(const reply::Delivery& frame);
+  Result<> take_order(const reply::Delivery& frame);
   Result<> take_gap(const reply::Gap& gap);
+  std::string describe_doubt(Source source, Seq first) const;
   void report_earlier_epochs();
 
   const ApplyOptions& options_;
   CursorFile& cursor_;
+  RestoreCheck& restore_check_;
   ApplyPlan& plan_;
   RunQueue& queue_;
   Reconcilers& reconcilers_;
@@ -58,10 +61,8 @@ class OrderReader {
   bool has_plan_ = false;
   bool is_subscribed_ = false;
   bool has_more_ = false;
-  bool is_in_doubt_ = false;          // the cursor may be an old copy
-  bool has_unchecked_order_ = false;  // taken since check_version(), which may have been too early
-  std::set<Source> checked_;          // their streams are the cursor's
-  std::set<Source> followed_;         // by the subscription
+  std::set<Source> checked_;   // their streams are the cursor's
+  std::set<Source> followed_;  // by the subscription
   std::set<Source> reported_waiting_;
   std::map<Source, Seq> unjudged_gaps_;  // the last seq of a gap that the node knows too little of
   std::map<Source, std::vector<Seq>> of_earlier_epochs_;  // orders that are yet to be reported

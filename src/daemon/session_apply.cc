@@ -38,6 +38,8 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const Co
   } else if (controller.ever_had(topic, core.settings().manifest)) {
     role.kind = TopicRole::kRetired;
     role.last_seq = last_seq_of(topic, controller, core).value_or(Seq(UINT64_MAX));
+    const auto changes = controller.topic_changes.find(topic);
+    if (changes != controller.topic_changes.end()) role.retired_in = changes->second.back().version;
   }
   // The manifest has dropped the state, and the controller has yet to say so.
   if (role.kind != TopicRole::kState && kept != table.topics().end())
@@ -67,6 +69,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     const Source source = controller.source;
     StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
     stream.is_configured = true;
+    stream.earlier_epoch_end = controller.earlier_epoch_end;
     // Orders need no quorum, and the requests for state are judged one by one.
     const SourceStatus& judged = status.of(source);
     stream.is_ready =
@@ -96,14 +99,12 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
 
 Session::Progress Session::handle(const request::RegisterCursor& request, Turn) {
   // With the user in the name, nobody can make another's cursor seem old, which would skip orders.
-  Bytes name;
-  Writer{name}(uint32_t{user().value_or(UINT32_MAX)}, request.name, request.id);
-  reply::CursorRegistered reply{core_.cursors().add(request.name)};
-  if (user()) {
-    results::CursorVersions& versions = core_.assembly().cursor_versions();
-    reply.version = versions.report(sha256(name), request.version);
-    reply.is_in_doubt = versions.is_in_doubt(sha256(name));
-  }
+  request::RegisterCursor of_user = request;
+  of_user.name =
+      sha256(FixedBuffer<36>(uint32_t{user().value_or(UINT32_MAX)}, request.name).bytes());
+  reply::CursorRegistered reply =
+      core_.assembly().cursor_service().report(of_user, core_.time_for_answer());
+  reply.is_first_use = core_.cursors().add(request.name);
   return answer(reply);
 }
 

@@ -40,6 +40,13 @@ class Gossip {
   News take_news() { return std::exchange(news_, {}); }
   // Its version's number is 0 if there is none yet.
   const Statement& statement(SentinelId sentinel) const { return origins_[sentinel].statement; }
+  // The neighbour that last brought its news first, unless that link has gone down.
+  std::optional<Port> feeder(SentinelId sentinel) const {
+    for (Port port; port.value < peers_.size(); ++port) {
+      if (peers_[port.value].feeds[sentinel]) return port;
+    }
+    return std::nullopt;
+  }
   // The sentinel's own time at the last heartbeat of that statement.
   uint64_t time_us(SentinelId sentinel) const;
 

@@ -100,6 +100,12 @@ class QuorumService final : public Service, public Quorum {
   bool was_ever_forced() const { return was_ever_forced_; }
   bool is_forced() const { return forced_quorum_.has_value(); }
   QuorumStatus status(Time now) const;
+  // The run of its newest statement. Nothing unless the sentinel is heard.
+  std::optional<uint64_t> run_of(SentinelId sentinel, Time now) const {
+    if (newest_as_of_[sentinel] < now + suspended_ - kFreshFor) return std::nullopt;
+    return gossip_.statement(sentinel).version.run;
+  }
+  std::optional<Port> port_towards(SentinelId sentinel) const { return gossip_.feeder(sentinel); }
 
   // This many sentinels include an honest member of every quorum.
   size_t witnesses() const {

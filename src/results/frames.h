@@ -37,15 +37,8 @@ struct ResultAnswers {
   auto fields() { return std::tie(source, number, answers); }
 };
 
-// To a neighbour: the names and versions of cursors of `apply`. See CursorVersions.
-struct CursorReport {
-  static constexpr uint8_t kType = 114;
-  std::vector<std::pair<Digest, uint64_t>> senders;
-  std::vector<std::pair<Digest, uint64_t>> receivers;  // as the sender remembers them
-  auto fields() { return std::tie(senders, receivers); }
-};
-
-using ResultFrames = FrameSet<kResultsRange, ResultQuery, ResultAnswers, CursorReport>;
+// The rest of kResultsRange is in cursor_frames.h.
+using ResultFrames = FrameSet<FrameRange{kResultsRange.first, 119}, ResultQuery, ResultAnswers>;
 
 // What the controller signs. Its hash names the query in the MAC of each answer.
 Bytes signed_statement(ResultQuery query, const ClusterId& cluster);

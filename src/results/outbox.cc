@@ -44,6 +44,11 @@ void Outbox::send_answer(Port port, Source source, uint64_t number, ByteSpan ans
   queue.bytes += answer.size();
 }
 
+void Outbox::send(Port port, Bytes frame) {
+  Queue& queue = queues_[port.value];
+  if (queue.takes(frame.size())) push(queue, {.bytes = std::move(frame)});
+}
+
 Time Outbox::flush(Time now) {
   Time wake = Time::max();
   for (Port port; items_ > 0 && port.value < shape_.links(); ++port) {

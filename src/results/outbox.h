@@ -23,13 +23,15 @@ class Outbox {
   void send_query(const ResultQuery& query, NodeId root, NodeId self, std::optional<Port> parent);
   // Answers to one query that follow each other share a frame.
   void send_answer(Port port, Source source, uint64_t number, ByteSpan answer);
+  // Any other frame, whole.
+  void send(Port port, Bytes frame);
   // Returns when to call it again.
   Time flush(Time now);
 
  private:
   struct Item {
     Source source;
-    std::optional<uint64_t> answers_to;  // if unset, the bytes are a whole query
+    std::optional<uint64_t> answers_to;  // if unset, the bytes are a whole frame
     Bytes bytes;
 
     size_t cost() const { return bytes.size() + 2 * sizeof(Item); }

@@ -7,15 +7,14 @@ size_t ResultService::most_bytes(const Settings& settings) {
   const bool is_controller =
       std::ranges::count(settings.controllers, settings.self, &Controller::node) > 0;
   return settings.shape.links() * Outbox::kBytesPerLink + Responder::most_bytes(nodes) +
-         CursorVersions::most_bytes(settings) + (is_controller ? Collector::most_bytes(nodes) : 0);
+         (is_controller ? Collector::most_bytes(nodes) : 0);
 }
 
 ResultService::ResultService(const Settings& settings, Links& links, LocalResults& local)
     : settings_(settings),
       local_(local),
       outbox_(settings.shape, links),
-      responder_(settings, outbox_, local),
-      cursor_versions_(settings, links) {
+      responder_(settings, outbox_, local) {
   adopt();
 }
 
@@ -46,19 +45,12 @@ bool ResultService::handle(Port port, const ResultAnswers& answers) {
   return !collector_ || collector_->receive(port, answers);
 }
 
-void ResultService::link_up(Port port) {
-  outbox_.link_up(port);
-  cursor_versions_.link_up(port);
-}
+void ResultService::link_up(Port port) { outbox_.link_up(port); }
 
-void ResultService::link_down(Port port) {
-  outbox_.link_down(port);
-  cursor_versions_.link_down(port);
-}
+void ResultService::link_down(Port port) { outbox_.link_down(port); }
 
 Time ResultService::step(Time now) {
   last_step_ = now;
-  cursor_versions_.send();
   const Time responder = responder_.step(now);
   const Time collector = collector_ ? collector_->step(now) : Time::max();
   return std::min({responder, collector, outbox_.flush(now)});

@@ -4,7 +4,6 @@
 
 #include "broadcast/service.h"
 #include "results/collector.h"
-#include "results/cursor_versions.h"
 #include "results/responder.h"
 
 namespace toruscast::results {
@@ -18,7 +17,7 @@ class ResultService final : public Service {
   // The settings have a new version, or new secrets.
   void adopt();
 
-  FrameRange frames() const override { return kResultsRange; }
+  FrameRange frames() const override { return ResultFrames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
   void link_down(Port port) override;
@@ -27,20 +26,15 @@ class ResultService final : public Service {
   // Null unless this node is a controller that shares a key with each node.
   Collector* collector() { return collector_ ? &*collector_ : nullptr; }
   const Responder& responder() const { return responder_; }
-  CursorVersions& cursor_versions() { return cursor_versions_; }
 
  private:
   bool handle(Port port, const ResultQuery& query);
   bool handle(Port port, const ResultAnswers& answers);
-  bool handle(Port port, const CursorReport& frame) {
-    return cursor_versions_.receive(port, frame);
-  }
 
   const Settings& settings_;
   LocalResults& local_;
   Outbox outbox_;
   Responder responder_;
-  CursorVersions cursor_versions_;
   std::optional<Collector> collector_;
   Time last_step_;
 };

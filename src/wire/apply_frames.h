@@ -23,12 +23,13 @@ struct TopicRole {
   Index kept_from;
   // For kRetired, no message after this seq has the topic.
   Seq last_seq;
+  ManifestVersion retired_in;  // tells one retirement from the next. It is 0 if no version did it.
   // If the source has dropped the topic's state, the last seq that may have been state.
   Seq state_until;
   // If the node withholds some of the source's keys after a revocation, the reason.
   std::string withheld;
 
-  auto fields() { return std::tie(kind, kept_from, last_seq, state_until, withheld); }
+  auto fields() { return std::tie(kind, kept_from, last_seq, retired_in, state_until, withheld); }
 };
 
 struct StreamDescription {
@@ -37,12 +38,13 @@ struct StreamDescription {
   bool is_ready = false;
   Seq delivered;
   EntryId newest;
-  Seq newest_seq;  // the last that `newest` has. It is below `delivered` right after a skip.
+  Seq newest_seq;         // the last that `newest` has. It is below `delivered` right after a skip.
+  Seq earlier_epoch_end;  // the last seq before the latest renumbering
   std::vector<TopicRole> roles;  // in the order of the request's topics
 
   auto fields() {
     return std::tie(source, is_configured, is_ready, delivered, newest.index, newest.digest,
-                    newest_seq, roles);
+                    newest_seq, earlier_epoch_end, roles);
   }
 };
 
@@ -59,9 +61,15 @@ struct DescribeTopics {
 struct RegisterCursor {
   static constexpr uint8_t kType = 16;
   Digest name{};
-  uint64_t id = 0;
-  uint64_t version = 0;  // as it is on disk
-  auto fields() { return std::tie(name, id, version); }
+  Digest secret{};            // zeros if it has none yet
+  uint64_t version = 0;       // as it is on disk
+  uint64_t generation = 0;    // likewise. Each new cursor of a name has a higher one.
+  bool is_witnessed = false;  // as an earlier reply has said, in this epoch
+  bool is_trusted = false;    // the witnesses are to store the version, and are not only asked
+  bool is_last = false;       // the client is about to exit, and the host may be shutting down
+  auto fields() {
+    return std::tie(name, secret, version, generation, is_witnessed, is_trusted, is_last);
+  }
 };
 
 }  // namespace request
@@ -87,8 +95,15 @@ struct CursorRegistered {
   bool is_first_use = false;
   // The highest that this user's cursor of that name is known to have had.
   uint64_t version = 0;
-  bool is_in_doubt = false;  // neighbours that have yet to speak may raise it
-  auto fields() { return std::tie(is_first_use, version, is_in_doubt); }
+  uint64_t generation = 0;  // of the newest of this user's cursors with that name
+  enum Evidence : uint8_t {
+    kAwaited,  // witnesses that have yet to speak may raise the version
+    kComplete,
+    kLost,  // too few sentinels still have the cursor's record
+  };
+  uint8_t evidence = kAwaited;
+  bool is_witnessed = false;  // a quorum of the sentinels have its record on disk
+  auto fields() { return std::tie(is_first_use, version, generation, evidence, is_witnessed); }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the
 // node's newest, so its digest covers those messages and the one that may follow this reply.

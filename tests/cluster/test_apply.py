@@ -11,7 +11,7 @@ import time
 import unittest
 
 from faults import begin_again, configure, copy_folder, flip_a_bit_in, start, stop, stream, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, known_issue, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 from manifests import (change_manifest, controller_setting, give_manifest, manifest_version, push, refound, sign,
                        without_controller)
 
@@ -209,7 +209,7 @@ class ApplyTest(ClusterTest):
         self.wait_handed(4)
         self.assertEqual(self.handed(), ["0:1 done", "0:2 k", "0:3003 k", "4:1 k"])
 
-    def pass_a_gap_long_after_a_retirement(self, restart):
+    def pass_a_gap_long_after_a_retirement(self, restart, forgets=False):
         self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
@@ -222,6 +222,8 @@ class ApplyTest(ClusterTest):
         for _ in range(40):
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
         self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
+        if forgets:  # as by a reimage or a renumbering
+            (self.node.data / "version-marks").unlink()
         if restart:
             self.restart_node()
         self.nodes[4].publish(b":", key="next")
@@ -990,9 +992,25 @@ class Retirements(ApplyTest):
     def test_a_gap_long_after_a_retirement_stops_nothing(self):
         self.pass_a_gap_long_after_a_retirement(restart=False)
 
-    @known_issue("--accept-gaps")
     def test_a_gap_long_after_a_retirement_stops_nothing_after_a_restart(self):
         self.pass_a_gap_long_after_a_retirement(restart=True)
+
+    def test_nor_if_only_the_cursor_remembers_the_retirement(self):
+        self.pass_a_gap_long_after_a_retirement(restart=True, forgets=True)
+
+    def test_nor_if_only_the_node_has_seen_the_retirement(self):
+        self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.retire_launch_on_source_0()
+        for _ in range(40):
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        self.assertGreater(min(line["seq"] for line in self.node.dump() if line["source"] == 0), 2)
+        self.restart_node()
+        self.nodes[4].publish(b":", key="next")
+        self.start_apply()
+        wait_until(lambda: {"source": 0, "seq": 41} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: self.handed() == ["0:1 done", "4:1 next"], "it has the next order")
 
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
         self.publish_and_wait(message_line(b":", key="done"))

@@ -4,7 +4,7 @@ import signal
 import unittest
 
 from faults import copy_folder, send_signal, start, stop
-from harness import known_issue, wait_until
+from harness import wait_until
 from test_orders import OrdersTest, order
 
 
@@ -76,10 +76,10 @@ class RestoredCursor(BackupTest):
         self.cursor.unlink()
         self.assertEqual(self.apply("--from-start", "--count", "3").returncode, 0)
         self.cursor.write_bytes(mine)
-        self.run_order("new")
+        self.assert_fails(self.apply("--count", "1"), "up to 1 orders are in doubt, from 0:3 on")
+        self.assertEqual(self.apply("--from-start", "--count", "1").returncode, 0)
         self.assertEqual(self.handed()[5:], ["last"])
 
-    @known_issue("an order ran again")
     def test_a_restored_host_whose_neighbours_have_restarted_meanwhile(self):
         self.restore()
         stop(self.neighbours)
@@ -91,7 +91,7 @@ class RestoredCursor(BackupTest):
 class BesideSilentNeighbours(BackupTest):
     SHAPE = "3x3x3"
 
-    def test_orders_wait_until_enough_neighbours_have_spoken(self):
+    def test_two_restarted_and_two_paused_neighbours_hide_no_restore(self):
         self.restore()
         restarted, paused = self.neighbours[:2], self.neighbours[2:]
         stop(restarted)
@@ -100,7 +100,7 @@ class BesideSilentNeighbours(BackupTest):
         self.node.start()
         self.node.wait_delivered(0, 3)
         self.start_apply()
-        wait_until(lambda: "waiting" in self.said.read_text() or len(self.handed()) > 2, "it has looked")
+        wait_until(lambda: "old copy" in self.said.read_text() or len(self.handed()) > 2, "it has decided")
         send_signal(paused, signal.SIGCONT)
         self.assert_nothing_runs_again()
 

@@ -1,0 +1,86 @@
+#include "cli/restore_check.h"
+
+#include "cli/output.h"
+#include "client/state_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+using std::chrono::steady_clock;
+using enum reply::CursorRegistered::Evidence;
+
+constexpr Duration kOverdueAfter = 3s;
+constexpr Duration kReportEvery = 100ms;
+// A cursor that may be an old copy goes on so far ahead, that no witness has a later version.
+constexpr uint64_t kVersionLeap = uint64_t{1} << 32;
+
+}  // namespace
+
+Result<> RestoreCheck::advance() {
+  if (is_done_) return {};
+  // The user has said where it is to stand.
+  const bool is_chosen = options_.from_start || cursor_.origin() == CursorFile::Origin::kEdited ||
+                         (options_.from_now && cursor_.is_new());
+  const reply::CursorRegistered known =
+      client::register_cursor(options_.socket, cursor_.registration());
+  if (is_chosen) {
+    for (auto& [source, place] : cursor_.places) place.in_doubt_until = Seq();
+  } else if (known.evidence == kAwaited) {
+    // Even a cursor that is known to be old waits, since a restored rack alone has an old present.
+    if (steady_clock::now() > started_ + kOverdueAfter && !std::exchange(is_overdue_, true)) {
+      warn(
+          fmt::format("waiting until this node's neighbours and the sentinels have confirmed "
+                      "that {} is not from a backup",
+                      options_.cursor));
+    }
+    return {};
+  }
+  if (is_chosen || !confirm(known))
+    cursor_.version = std::max(cursor_.version, known.version) + kVersionLeap;
+  if (!cursor_.has_secret() || known.generation > cursor_.generation) {
+    // The clock stands in for witnesses that have not been waited for.
+    const uint64_t clock = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    cursor_.generation = std::max(known.generation + 1, clock);
+    cursor_.make_secret();
+  }
+  TRY(cursor_.save());
+  is_done_ = true;
+  is_overdue_ = false;
+  return {};
+}
+
+bool RestoreCheck::confirm(const reply::CursorRegistered& known) {
+  // The backup may be from before a reimage, before an upgrade, or before the first cursor. But the
+  // newer cursor may also be that of another container.
+  const bool is_replaced = known.generation > cursor_.generation;
+  const bool has_begun = std::ranges::any_of(
+      cursor_.places, [](const auto& each) { return each.second.begin == Place::Begin::kBegun; });
+  if (known.version > cursor_.version || (is_replaced && !has_begun)) {
+    cursor_.discard_restored();
+    return false;
+  }
+  if (!is_replaced && known.evidence == kComplete) return true;
+  for (auto& [source, place] : cursor_.places) place.in_doubt_until = Place::kThePresent;
+  return false;
+}
+
+void RestoreCheck::report(bool is_last) {
+  if (!is_done_) return;
+  request::RegisterCursor request = cursor_.registration();
+  request.is_trusted = true;
+  request.is_last = is_last;
+  reported_at_ = steady_clock::now();
+  const reply::CursorRegistered known = client::register_cursor(options_.socket, request);
+  reported_version_ = request.version;
+  cursor_.is_witnessed |= known.is_witnessed;
+  cursor_.generation = std::max(cursor_.generation, known.generation);
+  // The same copy has come back before, and has taken the same leap.
+  if (known.version > cursor_.version) cursor_.version = known.version + kVersionLeap;
+}
+
+Time RestoreCheck::report_due_at() const {
+  const bool is_due = is_done_ && cursor_.saved_version() != reported_version_;
+  return is_due ? reported_at_ + kReportEvery : Time::max();
+}
+
+}  // namespace toruscast::cli
