@@ -16,7 +16,7 @@ constexpr size_t kMaxKeyBytes = 1024;
 constexpr size_t kMaxPublishIdBytes = 64;
 constexpr size_t kMaxSignatureBytes = 512;
 constexpr size_t kMaxCountersignatureBytes = 64;
-constexpr size_t kMaxStampBytes = 1024;
+constexpr size_t kMaxStampBytes = 1100;
 // Entries under one signature. As many again may wait at a controller while those are signed.
 constexpr size_t kMaxStretchEntries = 16;
 

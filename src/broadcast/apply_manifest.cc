@@ -75,7 +75,7 @@ void drop_from_groups(const Controller& dropped, Settings& settings) {
     const ManifestVersion left_at = dropped.right(topic) != TopicRight::kFrozen
                                         ? settings.manifest
                                         : dropped.topic_changes.at(topic).back().version;
-    group.members[dropped.source] = {left_at, left_at};
+    group.members[dropped.source].dropped_for = left_at;
   }
 }
 

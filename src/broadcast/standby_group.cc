@@ -14,6 +14,17 @@ std::optional<Source> first_owner(std::string_view topic, const Manifest* parent
   return std::nullopt;
 }
 
+void join(StandbyGroup& group, Source source, ManifestVersion version, const StandbyGroups& all) {
+  if (group.members.contains(source)) return;
+  size_t slot = 0;
+  const auto uses_slot = [&](const StandbyGroup& other) {
+    const auto member = other.members.find(source);
+    return member != other.members.end() && member->second.claim_slot == slot;
+  };
+  while (std::ranges::any_of(all | std::views::values, uses_slot)) ++slot;
+  group.members[source] = {.joined_at = version, .claim_slot = slot};
+}
+
 }  // namespace
 
 void follow_standby_groups(StandbyGroups& groups, const Manifest* parent,
@@ -23,20 +34,14 @@ void follow_standby_groups(StandbyGroups& groups, const Manifest* parent,
       if (groups.contains(topic)) continue;
       StandbyGroup& group =
           groups[topic] = {manifest.version, first_owner(topic, parent, manifest)};
-      if (group.first_owner) group.members.try_emplace(*group.first_owner);
+      if (group.first_owner) join(group, *group.first_owner, manifest.version, groups);
     }
   }
   for (auto next = groups.begin(); next != groups.end();) {
     auto& [topic, group] = *next;
     std::vector<Source> listed = manifest.keepers_of(topic);
     std::ranges::copy(manifest.standbys_of(topic), std::back_inserter(listed));
-    for (const Source source : listed) group.members.try_emplace(source);
-    for (auto& [source, member] : group.members) {
-      member.fenced_for = member.revoked_at;
-      const ControllerRecord* record = manifest.controller(source);
-      if (record && record->state == ControllerState::kStopping)
-        member.revoked_at = manifest.version;
-    }
+    for (const Source source : listed) join(group, source, manifest.version, groups);
     next = listed.empty() ? groups.erase(next) : std::next(next);
   }
 }

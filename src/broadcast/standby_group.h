@@ -11,9 +11,12 @@ namespace toruscast {
 // version in which no controller keeps it or stands by for it.
 struct StandbyGroup {
   struct Member {
-    // The version that last revoked it while it was a member, or 0.
-    ManifestVersion revoked_at;
-    ManifestVersion fenced_for;  // the same, once that revocation has its fence
+    ManifestVersion joined_at;
+    // If a renumbering has dropped its stream, the version in which it lost the topic; else 0.
+    ManifestVersion dropped_for;
+    // Which of the member's TermClaims is for this topic. What an earlier group has left there is
+    // of a version before `joined_at`.
+    size_t claim_slot = 0;
   };
   ManifestVersion formed_at;
   std::optional<Source> first_owner;  // It owns the topic until the first takeover.

@@ -18,11 +18,28 @@ bool has_unkept_past(const Controller& controller, const state::Table& table,
          std::ranges::count(changes->second, TopicRight::kOrdered, &TopicChange::before) > 0;
 }
 
-Index first_fence_after(ManifestVersion version, const Controller& controller) {
+std::optional<Index> first_fence_after(ManifestVersion version, const Controller& controller) {
   for (const ControllerKey& key : controller.keys) {
     if (key.starts_after && key.first_version > version) return key.starts_after->index;
   }
-  return {};
+  return std::nullopt;
+}
+
+// A claim counts for no more than the fence after it, so a revocation ends any. And it counts for
+// no less than the fence before it, so a successor cannot hide its predecessor's behind a low one.
+Term within_fences(const TermClaim& claim, const Controller& controller) {
+  Term term{claim.version, claim.number, controller.source};
+  Generation ended;
+  for (const ControllerKey& key : controller.keys) {
+    if (!key.starts_after) continue;
+    const Term fence{key.first_version, 0, controller.source};
+    // planted: a-claim-outranks-its-fence
+    if (ended == claim.generation) return std::min(term, fence);
+    // planted: a-successor-forgets-its-term
+    term = std::max(term, fence);
+    ++ended;
+  }
+  return term;
 }
 
 }  // namespace
@@ -30,9 +47,8 @@ Index first_fence_after(ManifestVersion version, const Controller& controller) {
 std::string Ownership::explain() const {
   if (revoked == newest) {
     return fmt::format(
-        "source {} was revoked or removed, and may have owned this topic. Run `toruscast "
-        "take-over` on the "
-        "controller that is to own it",
+        "source {} was revoked or removed, or has erased its term, and may have owned this topic. "
+        "Run `toruscast take-over` on the controller that is to own it",
         newest.source);
   }
   if (newest.number == 0)
@@ -48,58 +64,75 @@ Owners::Cache& Owners::cache_of(std::string_view topic) {
   return caches_[std::string(topic)] = {state::slot_of(topic, kTermKey)};
 }
 
+Term Owners::highest_claim(std::string_view topic, Source member) const {
+  const StandbyGroup& group = group_of(topic);
+  const auto& [joined_at, dropped_for, slot] = group.members.at(member);
+  const bool has_term = member == group.first_owner || dropped_for > ManifestVersion();
+  const Term given = has_term ? Term{dropped_for, 0, member} : Term();
+
+  const Controller* controller = settings_.controller(member);
+  const EntryPtr newest = controller ? store_.newest(member) : nullptr;
+  const TermClaims claims = newest ? newest->term_claims() : TermClaims();
+  if (slot >= claims.size() || claims[slot] == TermClaim()) return given;
+  const Term claimed = within_fences(claims[slot], *controller);
+  return claimed.version < joined_at ? given : std::max(given, claimed);
+}
+
 Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, Source member) {
   const StandbyGroup& group = group_of(topic);
   if (!settings_.controller(member)) return std::nullopt;  // A renumbering has dropped it.
   const Controller& controller = *settings_.controller(member);
-  const state::Table& table = keeper_.table(member);
-  const bool is_kept = state::keeps_topic(controller, table, topic);
-  const bool is_fenced = group.members.at(member).fenced_for > ManifestVersion();
-  const bool has_receipt = state::good_state_until(controller) > Seq();
-  // The attacker's last stamp may be false, so it is no use to wait for that table.
-  if (is_fenced && !has_receipt && table.at() <= controller.fence()) return std::nullopt;
-
-  // After a skip the table is proven only for an entry from before the gap.
-  const EntryPtr newest = store_.newest(member);
   const auto lacks_state = [member] {
     return fail("this node lacks part of source {}'s state, and is asking its neighbours", member);
   };
+  // After a skip the claims and the table are those of an entry from before the gap.
+  const EntryPtr newest = store_.newest(member);
   if (store_.next(member) != (newest ? newest->index() : Index()) + 1) return lacks_state();
+
+  const Term claimed = highest_claim(topic, member);
+  const bool has_claimed = claimed.version > ManifestVersion();
+  if (!has_claimed && member != group.first_owner) return LoggedRecord();
+
+  const state::Table& table = keeper_.table(member);
+  const std::optional<Index> fence = first_fence_after(group.formed_at, controller);
+  const bool has_receipt = state::good_state_until(controller) > Seq();
+  // The attacker's last stamp may be false, so it is no use to wait for that table.
+  if (fence && !has_receipt && table.at() <= controller.fence()) return std::nullopt;
   // planted: an-unproven-table-has-no-claim
   if (!table.is_proven()) return lacks_state();
   if (newest && controller.is_void(*newest))
     return fail("this node has delivered past the fence of source {}; see its status", member);
 
-  Cache& cache = cache_of(topic);
-  const auto row = is_kept ? table.rows().find(cache.slot) : table.rows().end();
-  LoggedRecord blank;
-  if (member == group.first_owner) {
-    blank.claimed.source = blank.held.source = member;
-    blank.keys = TermRecord::kWhole;
-    blank.may_lack_keys = has_unkept_past(controller, table, topic);
+  const bool is_kept = state::keeps_topic(controller, table, topic);
+  if (!has_claimed) {
+    // The first owner keeps its term only with a table that has outlasted every fence.
+    if (fence && !(has_receipt && is_kept && table.topics().find(topic)->second <= *fence))
+      return std::nullopt;
+    LoggedRecord first{{claimed, TermRecord::kWhole, claimed}};
+    first.may_lack_keys = has_unkept_past(controller, table, topic);
+    return first;
   }
-  if (row == table.rows().end()) {
-    // Only a table that has outlasted every fence, with a receipt, shows that there never was one.
-    const bool is_certain = !is_fenced || (has_receipt && is_kept &&
-                                           table.topics().find(topic)->second <=
-                                               first_fence_after(group.formed_at, controller));
-    // planted: a-successor-forgets-its-term
-    return is_certain ? std::optional(blank) : std::nullopt;
-  }
-  if (state::is_withheld(controller, row->second)) return std::nullopt;
+  const auto row = is_kept ? table.rows().find(cache_of(topic).slot) : table.rows().end();
+  if (row == table.rows().end() || state::is_withheld(controller, row->second)) return std::nullopt;
+  const std::optional<LoggedRecord> record = read_record(topic, member, row->second);
+  if (!record) return lacks_state();
+  // planted: a-record-may-belie-its-claim
+  return record->claimed == claimed ? record : std::nullopt;
+}
 
+// Nothing if the node lacks the value. One that is malformed claims no term.
+std::optional<LoggedRecord> Owners::read_record(std::string_view topic, Source member,
+                                                const state::Row& row) {
+  Cache& cache = cache_of(topic);
   auto& [hash, record] = cache.records[member];
-  if (hash == row->second.hash) return record;
+  if (hash == row.hash) return record;
   const Result<Bytes> value = state::read_value(member, topic, cache.slot, keeper_);
-  if (!value) return lacks_state();
+  if (!value) return std::nullopt;
   Bytes scratch;
   const std::optional<TermRecord> decoded =
       TermRecord::decode(decompress(state::decode_value(*value)->message.data, scratch));
-  // Before the topic had a standby, any of its publishers could use that key.
-  const bool is_sound =
-      decoded && decoded->claimed.source == member && decoded->claimed.version >= group.formed_at;
-  hash = row->second.hash;
-  return record = is_sound ? LoggedRecord{*decoded, row->second.index, row->second.seq} : blank;
+  hash = row.hash;
+  return record = {decoded.value_or(TermRecord()), row.index, row.seq};
 }
 
 Result<Ownership> Owners::ownership(std::string_view topic) {
@@ -108,12 +141,13 @@ Result<Ownership> Owners::ownership(std::string_view topic) {
     const Result<std::optional<LoggedRecord>> found = record_of(topic, source);
     TRY(found);
     const std::optional<LoggedRecord>& record = *found;
-    const Term claimed = record ? record->claimed : Term{member.fenced_for, 0, source};
+    const Term claimed = record ? record->claimed : highest_claim(topic, source);
     sum.newest = std::max(sum.newest, claimed);
     if (!record) {
       sum.revoked = std::max(sum.revoked, std::optional(claimed));
     } else if (record->keys == TermRecord::kCopying) {
-      std::optional<Term>& begun = record->held.is_revocation() ? sum.revoked : sum.being_copied;
+      // No controller copies from itself, so such a term is that of its revoked predecessor.
+      std::optional<Term>& begun = record->held.source == source ? sum.revoked : sum.being_copied;
       begun = std::max(begun, std::optional(record->held));
     } else if (record->keys == TermRecord::kWhole &&
                (!sum.holder || record->held > sum.holder->held)) {

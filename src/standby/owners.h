@@ -24,12 +24,16 @@ struct Ownership {
   std::optional<LoggedRecord> holder;  // of the whole keys of the highest term
   // The highest term that is known to have begun, because a member is copying its keys.
   std::optional<Term> being_copied;
-  // If a revocation has made a member's record worthless: a term above all that it can have begun.
+  // If a member's record is worthless: the highest term that such a member may have begun.
   std::optional<Term> revoked;
 
   // Null from a claim until its term has begun.
   const LoggedRecord* owner() const {
     return holder && holder->held == newest ? &*holder : nullptr;
+  }
+  // Whether the highest claim is that controller's own, and not that of a revoked predecessor.
+  bool is_claimed_by(Source source) const {
+    return newest.source == source && newest.number > 0 && revoked != newest;
   }
   // For the operator, if there is no owner().
   std::string explain() const;
@@ -47,8 +51,11 @@ class Owners {
 
   // These fail while the node lacks part of a member's table.
   Result<Ownership> ownership(std::string_view topic);
-  // Nothing if a revocation has made it worthless.
+  // Nothing if it is worthless, because it is withheld or the member has erased or forged it.
   Result<std::optional<LoggedRecord>> record_of(std::string_view topic, Source member);
+  // The highest term that the member has claimed, whatever its record says. Call it only if
+  // record_of() succeeds.
+  Term highest_claim(std::string_view topic, Source member) const;
   // It also fails while the topic has no owner.
   Result<LoggedRecord> owner(std::string_view topic);
 
@@ -72,6 +79,8 @@ class Owners {
     return settings_.standby_groups.find(topic)->second;
   }
   Cache& cache_of(std::string_view topic);
+  std::optional<LoggedRecord> read_record(std::string_view topic, Source member,
+                                          const state::Row& row);
 
   const Settings& settings_;
   state::Keeper& keeper_;

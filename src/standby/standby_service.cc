@@ -107,7 +107,7 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
   if (!ownership) return Refusal{Refusal::kNotReady, ownership.error()};
   const Term& newest = ownership->newest;
   if (!ownership->owner()) {
-    const bool is_coming = newest.source == parts_.own && newest.number > 0;
+    const bool is_coming = ownership->is_claimed_by(parts_.own);
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
   if (newest.source == parts_.own) return if_source ? std::nullopt : check_bare_seqs(message);

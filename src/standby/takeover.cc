@@ -43,18 +43,25 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
   const Term newest = ownership->newest;
   if (ownership->owner() && newest.source == parts_.own) return newest;
 
-  const bool has_claimed = newest.source == parts_.own && newest.number > 0;
-  const Consent consent = accepts_risk ? Consent{true, true} : has_claimed ? consent_ : Consent();
+  const bool has_claimed = ownership->is_claimed_by(parts_.own);
+  accepts_risk |= has_claimed && accepts_risk_;
   // A claim stops the topic, so it is not made for a takeover that cannot end.
   const Result<> is_possible =
-      check_donor(*ownership, consent).and_then([&] { return check_room(*ownership); });
+      check_donor(*ownership, accepts_risk).and_then([&] { return check_room(*ownership); });
   if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
-  if (!has_claimed) return claim_above(*ownership, consent);
-  consent_ = consent;
+  if (!has_claimed) return claim_above(*ownership, accepts_risk);
+  accepts_risk_ = accepts_risk;
   return newest;
 }
 
-tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, Consent consent) {
+tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bool accepts_risk) {
+  const StandbyGroup& group = parts_.settings.standby_groups.at(topic_);
+  if (group.members.at(parts_.own).claim_slot >= kMaxTermClaims) {
+    return refuse(Refusal::kInvalid,
+                  fmt::format("this controller had {} other topics with standbys when it was given "
+                              "this one, counting those that it has lost, and that is the most",
+                              kMaxTermClaims));
+  }
   const Term& newest = ownership.newest;
   const ManifestVersion version = parts_.settings.manifest;
   const Term term{version, newest.version < version ? 1 : newest.number + 1, parts_.own};
@@ -65,26 +72,26 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, Co
                               newest.source));
   }
   // The claim of a revoked controller's successor must not hide that its record was lost.
-  const Term revoked{parts_.settings.standby_groups.at(topic_).members.at(parts_.own).fenced_for, 0,
-                     parts_.own};
+  const Term revoked = parts_.owners.highest_claim(topic_, parts_.own);
   TermRecord record = parts_.owners.record_of(topic_, parts_.own)
                           ->value_or(LoggedRecord{{term, TermRecord::kCopying, revoked}});
   record.claimed = term;
   return write(record).map([&](Seq) {
-    consent_ = consent;
+    accepts_risk_ = accepts_risk;
     donor_.reset();
     return term;
   });
 }
 
-Result<> Takeover::check_donor(const Ownership& ownership, Consent consent) const {
+Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) const {
+  if (accepts_risk) return {};
   const std::optional<LoggedRecord>& holder = ownership.holder;
   const std::optional<Term> held = holder ? std::optional(holder->held) : std::nullopt;
   std::string doubt;
-  if (holder && ownership.revoked > held && !consent.revoked_terms) {
+  if (holder && ownership.revoked > held) {
     doubt = fmt::format("source {} was revoked or removed, and may have owned the topic",
                         ownership.revoked->source);
-  } else if (ownership.being_copied > held && !consent.lost_terms) {
+  } else if (ownership.being_copied > held) {
     doubt = fmt::format("source {} has owned the topic, and this node lacks the keys of that time",
                         ownership.being_copied->source);
   } else {
@@ -93,6 +100,16 @@ Result<> Takeover::check_donor(const Ownership& ownership, Consent consent) cons
   return fail("{}. Add --accept-risk to go on {}", doubt,
               holder ? fmt::format("with those of source {}, which may be older", holder->source())
                      : "without any keys");
+}
+
+// Until its fence, a revoked member's record still counts, and may deny that its term has begun.
+Result<> Takeover::check_fences() const {
+  for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
+    const Controller* controller = parts_.settings.controller(source);
+    if (controller && controller->state == ControllerState::kStopping)
+      return fail("source {} is being revoked, and has no fence yet", source);
+  }
+  return {};
 }
 
 Result<> Takeover::check_room(const Ownership& ownership) const {
@@ -128,8 +145,8 @@ Result<> Takeover::check_room_for_blobs(const Ownership& ownership) const {
       bytes, parts_.settings.max_state_value_bytes);
 }
 
-// Once a member is fenced, or has left and is dropped by a renumbering, its record no longer shows
-// that it had not taken the topic over. So the owner claims a later term while that record stands.
+// Once a member has left and is dropped by a renumbering, no entry shows that it had not taken the
+// topic over. So the owner claims a later term while that member's stream is still there.
 bool Takeover::must_renew(const Ownership& ownership, Time now) const {
   const auto is_out_since = [&](const auto& member) {
     const Controller* controller = parts_.settings.controller(member.first);
@@ -138,11 +155,11 @@ bool Takeover::must_renew(const Ownership& ownership, Time now) const {
                                             controller->topic_changes.contains(topic_)
                                         ? controller->topic_changes.at(topic_).back().version
                                         : ManifestVersion();
-    return std::max(member.second.revoked_at, left_at) > ownership.newest.version;
+    return left_at > ownership.newest.version;
   };
   return ownership.owner() && ownership.newest.source == parts_.own &&
          std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since) &&
-         parts_.owners.age(topic_, now) <= kFreshFor;
+         check_fences() && parts_.owners.age(topic_, now) <= kFreshFor;
 }
 
 Time Takeover::step(Time now) {
@@ -151,11 +168,9 @@ Time Takeover::step(Time now) {
     obstacle_ = ownership.error();
     return Time::max();
   }
-  // planted: an-owner-sleeps-through-a-revocation
   if (must_renew(*ownership, now))
-    return claim_above(*ownership, {.revoked_terms = true}) ? now : now + kRetryAfter;
-  const Term& newest = ownership->newest;
-  if (ownership->owner() || newest.source != parts_.own || newest.number == 0) {
+    return claim_above(*ownership, /*accepts_risk=*/false) ? now : now + kRetryAfter;
+  if (ownership->owner() || !ownership->is_claimed_by(parts_.own)) {
     donor_.reset();
     copy_.reset();
     obstacle_.clear();
@@ -172,12 +187,14 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
   // planted: a-copy-does-not-wait-for-its-claim
   if (!donor_ && parts_.owners.uncontested(topic_, parts_.own, now).index < own.index)
     return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
-  TRY(check_donor(ownership, consent_));
+  // planted: a-takeover-does-not-wait-for-the-fence
+  TRY(check_fences());
+  TRY(check_donor(ownership, accepts_risk_));
   if (!ownership.holder || ownership.holder->source() != parts_.own)
     return copy_keys(ownership, now);
   TermRecord begun = own;
   begun.held = own.claimed;
-  const bool loses_keys = consent_.lost_terms && !check_donor(ownership, {});
+  const bool loses_keys = !check_donor(ownership, /*accepts_risk=*/false);
   begun.may_lack_keys |= loses_keys;
   if (loses_keys || own.has_lost_keys()) begun.lost_keys_in = begun.held;
   const auto seq = write(begun);
@@ -189,8 +206,6 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   const std::optional<LoggedRecord>& holder = ownership.holder;
   const Term& term = ownership.newest;
   const Controller* controller = holder ? parts_.settings.controller(holder->source()) : nullptr;
-  if (controller && controller->state == ControllerState::kStopping)
-    return fail("source {} is being revoked, and has no fence yet", controller->source);
   const Donor donor =
       holder ? Donor{holder->held, controller->generation(), state::good_state_until(*controller)}
              : Donor();
@@ -222,7 +237,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
       controller &&
       parts_.keeper.table(controller->source).topics().find(topic_)->second <= controller->fence();
   const bool loses_keys =
-      holder ? !check_donor(ownership, {}) ||
+      holder ? !check_donor(ownership, /*accepts_risk=*/false) ||
                    (controller && !state::withheld_slots(
                                        *controller, parts_.keeper.table(controller->source), topic_)
                                        .empty())

@@ -41,11 +41,6 @@ class Takeover {
   const std::string& obstacle() const { return obstacle_; }
 
  private:
-  // What it may pass over when it chooses the keys to begin with.
-  struct Consent {
-    bool revoked_terms = false;
-    bool lost_terms = false;
-  };
   // The copy starts again if any of this changes.
   struct Donor {
     std::optional<Term> term;
@@ -55,8 +50,9 @@ class Takeover {
   };
 
   Result<Ownership> current_ownership();
-  tl::expected<Term, Refusal> claim_above(const Ownership& ownership, Consent consent);
-  Result<> check_donor(const Ownership& ownership, Consent consent) const;
+  tl::expected<Term, Refusal> claim_above(const Ownership& ownership, bool accepts_risk);
+  Result<> check_donor(const Ownership& ownership, bool accepts_risk) const;
+  Result<> check_fences() const;
   Result<> check_room(const Ownership& ownership) const;
   Result<> check_room_for_blobs(const Ownership& ownership) const;
   bool must_renew(const Ownership& ownership, Time now) const;
@@ -68,7 +64,7 @@ class Takeover {
   const ControllerParts parts_;
   const std::string topic_;
   Seq written_;  // the last record's seq
-  Consent consent_;
+  bool accepts_risk_ = false;
   std::optional<Donor> donor_;  // once it has noted that its rows are being replaced
   std::optional<TableCopy> copy_;
   std::string obstacle_;

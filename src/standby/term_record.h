@@ -1,7 +1,8 @@
 // What a controller says about its part in a topic that has standbys. See docs/guide/standby.md.
 //
 // The record is the value of a reserved key of that topic, in the controller's own table. So it
-// outlives retention and comes back after a reimage as all state does.
+// outlives retention and comes back after a reimage as all state does. It counts only if it has the
+// same claim as the controller's newest entry, which cannot take one back: wire/term_claims.h.
 #pragma once
 
 #include <optional>
@@ -15,11 +16,9 @@ struct Term {
   // The manifest's version at the claim. A revocation thus outranks any number that an attacker has
   // used up.
   ManifestVersion version;
-  uint64_t number = 0;
+  uint32_t number = 0;
   Source source;
 
-  // No controller claims such a term. It stands for any that a revoked controller may have had.
-  bool is_revocation() const { return number == 0 && version > ManifestVersion(); }
   auto operator<=>(const Term&) const = default;
   auto fields() { return std::tie(version, number, source); }
 };

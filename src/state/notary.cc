@@ -1,6 +1,7 @@
 #include "state/notary.h"
 
 #include "state/revocation.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast::state {
 namespace {
@@ -20,6 +21,8 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   if (last) {
     const Header& header = last->header();
     repeated_ = decode_stamp(last->stamp());
+    // planted: a-restart-forgets-its-claims
+    claims_ = last->term_claims();
     chosen_under_ = repeated_.chosen_under(header.manifest);
     // Until it has fetched the table it repeats this stamp, and not the attacker's own.
     if (generation_of(header.incarnation) < controller_.generation())
@@ -147,7 +150,26 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
                                                   settings_.max_state_keys)};
   }
   draft_->put({index, seq, message}, false);
+  if (message.key == kTermKey) note_claim(message);
   return std::nullopt;
+}
+
+// A term record begins with the version and the number of the term that it claims.
+void Notary::note_claim(const StoredMessage& term_record) {
+  // Before the topic has a standby, any of its publishers can use that key.
+  const auto group = settings_.standby_groups.find(term_record.topic);
+  if (group == settings_.standby_groups.end()) return;
+  const auto member = group->second.members.find(controller_.source);
+  if (member == group->second.members.end()) return;
+  const size_t slot = member->second.claim_slot;
+
+  TermClaim claim{controller_.generation()};
+  Bytes scratch;
+  Reader in(decompress(term_record.data, scratch));
+  in(claim.version, claim.number);
+  if (!in.ok() || slot >= kMaxTermClaims) return;
+  claims_.resize(std::max(claims_.size(), slot + 1));
+  claims_[slot] = std::max(claims_[slot], claim);
 }
 
 std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& transaction) const {
@@ -184,10 +206,10 @@ Bytes Notary::stamp() const {
   if (!draft_) {
     Stamp stamp = repeated_;
     if (chosen_under_ < controller_.terms_since) stamp.repeated_from = chosen_under_;
-    return encode_stamp(stamp);
+    return encode_stamp(stamp, claims_);
   }
-  if (draft_->topics().empty() && dropped_.empty()) return {};
-  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_});
+  if (draft_->topics().empty() && dropped_.empty() && claims_.empty()) return {};
+  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_}, claims_);
 }
 
 }  // namespace toruscast::state

@@ -47,6 +47,7 @@ class Notary final : public Stamper {
   Topics still_kept(const Stamp& stamp) const;
   bool choose_topics(const Stamp& earlier);
   Stamp as_successor(Stamp revoked, const Header& last) const;
+  void note_claim(const StoredMessage& term_record);
   bool should_keep(std::string_view topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 
@@ -58,6 +59,7 @@ class Notary final : public Stamper {
   Stamp repeated_;  // while there is no draft
   std::optional<Table> draft_;
   DroppedTopics dropped_;
+  TermClaims claims_;  // A successor keeps them too.
 };
 
 }  // namespace toruscast::state

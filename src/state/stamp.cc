@@ -14,12 +14,13 @@ constexpr uint64_t kDroppedFollow = 0;
 // The list numbered 1 is from before the manifest, and is passed over.
 constexpr uint64_t kRepeated = uint64_t{1} << 32;  // plus the version
 
-static_assert(sizeof(Digest) + kMaxStateTopics * (kItemBytes + kMaxTopicBytes) + 2 * kItemBytes <=
+static_assert(sizeof(Digest) + kMaxStateTopics * (kItemBytes + kMaxTopicBytes) + 3 * kItemBytes +
+                  kMaxTermClaims * kTermClaimBytes <=
               kMaxStampBytes);
 
 }  // namespace
 
-Bytes encode_stamp(const Stamp& stamp) {
+Bytes encode_stamp(const Stamp& stamp, const TermClaims& claims) {
   Bytes bytes;
   Writer out(bytes);
   out(stamp.fingerprint);
@@ -28,6 +29,7 @@ Bytes encode_stamp(const Stamp& stamp) {
   for (const auto& [topic, last] : stamp.dropped) out(std::string_view(topic), last);
   if (stamp.repeated_from > ManifestVersion())
     out(std::string_view(), kRepeated + stamp.repeated_from.value);
+  append_term_claims(bytes, claims);
   return bytes;
 }
 
@@ -40,6 +42,7 @@ Stamp decode_stamp(ByteSpan bytes) {
     uint64_t place = 0;
     in(topic, place);
     if (topic.empty()) {
+      if (place == kTermClaimsFollow) break;
       list = place;
       if (place / kRepeated == 1) stamp.repeated_from = ManifestVersion(uint32_t(place));
     } else if (list) {

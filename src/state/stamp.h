@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "wire/hash.h"
+#include "wire/term_claims.h"
 
 namespace toruscast::state {
 
@@ -33,7 +34,8 @@ struct Stamp {
   }
 };
 
-Bytes encode_stamp(const Stamp& stamp);
+// The claims are read back with Entry::term_claims().
+Bytes encode_stamp(const Stamp& stamp, const TermClaims& claims = {});
 // What is empty, malformed or has too many topics keeps no topic.
 Stamp decode_stamp(ByteSpan bytes);
 

@@ -390,6 +390,15 @@ bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& signing_k
          (covers(signing_key.commitment_of(signature_)) || covers({}));
 }
 
+TermClaims Entry::term_claims() const {
+  return read_term_claims(stamp_, generation_of(header_.incarnation));
+}
+
+bool Entry::follows(const Entry* previous) const {
+  return toruscast::follows(header_, previous) &&
+         (!previous || keeps_term_claims(term_claims(), previous->term_claims()));
+}
+
 bool follows(const Header& header, const Entry* previous) {
   // A controller may begin a new chain of ids. It may not name ids that it never sent, which its
   // successor would wait for in vain.

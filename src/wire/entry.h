@@ -14,6 +14,7 @@
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 #include "wire/signing.h"
+#include "wire/term_claims.h"
 
 namespace toruscast {
 
@@ -211,6 +212,7 @@ class Entry {
     return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
   }
   ByteSpan stamp() const { return stamp_; }
+  TermClaims term_claims() const;
   // Nothing unless the entry replaces its controller's offers.
   std::optional<BlobOffers> offers() const;
   bool names_blobs() const { return names_blobs_; }
@@ -233,7 +235,8 @@ class Entry {
   // Whether it is signed by the first key, and the second has countersigned that very signature.
   bool countersigned_by(const ClusterId&, const Verifier& signing_key,
                         const Verifier& node_key) const;
-  bool follows(const Entry* previous) const { return toruscast::follows(header_, previous); }
+  // Whether its header follows, and it lowers none of the terms that were claimed before.
+  bool follows(const Entry* previous) const;
 
  private:
   // Sets ids_after_.

@@ -473,10 +473,22 @@ BUGS = {
         (WHOLE, ""),
     ],
     "a-successor-forgets-its-term": [
-        ("is_certain ?", "true ?"),
-    ],
-    "an-owner-sleeps-through-a-revocation": [
         (WHOLE, ""),
+    ],
+    "a-takeover-does-not-wait-for-the-fence": [
+        (WHOLE, ""),
+    ],
+    "an-entry-may-lower-a-claim": [
+        ("return false", "return true"),
+    ],
+    "a-restart-forgets-its-claims": [
+        (WHOLE, ""),
+    ],
+    "a-claim-outranks-its-fence": [
+        ("std::min(term, fence)", "term"),
+    ],
+    "a-record-may-belie-its-claim": [
+        (WHOLE, "return record;"),
     ],
 }
 
@@ -600,8 +612,12 @@ SCRIPTED = {
     "a-copy-misses-late-deletions": ("standby_test", "Standby.ALateTransaction*"),
     "a-takeover-keeps-its-old-keys": ("standby_test", "Standby.APublishOfAnEarlier*"),
     "a-removed-owner-takes-its-keys-along": ("standby_test", "Standby.AnOwnerThatLeaves*"),
-    "a-successor-forgets-its-term": ("standby_test", "Standby.OldValuesComeBack*"),
-    "an-owner-sleeps-through-a-revocation": ("standby_test", "Standby.TheOwnerGoesOn*"),
+    "a-successor-forgets-its-term": ("standby_test", "Compromised.ASuccessorCannotHide*"),
+    "a-takeover-does-not-wait-for-the-fence": ("standby_test", "Compromised.ATakeoverDuring*"),
+    "an-entry-may-lower-a-claim": ("standby_test", "Ways/ErasedTerm.*"),
+    "a-restart-forgets-its-claims": ("standby_test", "Standby.OldValuesComeBack*"),
+    "a-claim-outranks-its-fence": ("standby_test", "Compromised.ARevocationOutranks*"),
+    "a-record-may-belie-its-claim": ("standby_test", "Ways/ErasedTerm.*"),
 }
 
 # These run in CI. Each but the first has once been in the system.

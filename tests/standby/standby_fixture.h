@@ -1,0 +1,85 @@
+// The fixtures of the scripted tests of standby controllers.
+#pragma once
+
+#include "tests/standby/standby_world.h"
+
+namespace toruscast::lab {
+
+using testing::HasSubstr;
+constexpr NodeId kReader{1};
+
+class Standby : public testing::Test {
+ protected:
+  explicit Standby(WorldOptions options = StandbyWorld::on("4x4x4")) : world(std::move(options)) {}
+  void SetUp() override { ASSERT_TRUE(world.set_up()); }
+  void TearDown() override { EXPECT_EQ(world.violation(), ""); }
+
+  Keys read() {
+    const Result<Keys> keys = world.read(kReader);
+    return keys ? *keys : Keys{{"refused", keys.error()}};
+  }
+  Assembly& at(Source source) { return world.controller(source).assembly(); }
+  void add_ballast(Source owner) {
+    for (int key = 0; key < 8; ++key)
+      ASSERT_TRUE(world.put(owner, fmt::format("ballast-{}", key), std::string(60'000, 'x')));
+  }
+  // Then it takes about a second to copy the ballast.
+  void slow_down(Source source) {
+    ASSERT_TRUE(world.change(source, [](auto& policy) { policy.rate.bytes_per_s = 400'000; }));
+  }
+  bool has_row(Source source, std::string_view key, Seq after = {}) {
+    const state::Rows& rows = at(source).keeper().table(source).rows();
+    const auto row = rows.find(state::slot_of(kShared, key));
+    return row != rows.end() && row->second.seq > after;
+  }
+  // As a client of a controller that does not know, or does not care, that it is deposed.
+  void force(Source source, const MessageView& message) {
+    ASSERT_TRUE(at(source).node().publish(message));
+  }
+  void take_topic_from(Source source) {
+    ASSERT_TRUE(world.change(source, [](ControllerPolicy& policy) {
+      policy.topics = {"routes"};
+      policy.state_topics = policy.standby_topics = {};
+    }));
+  }
+  void revoke(Source source, Seq good_state_until = {}) {
+    const ManifestChange change =
+        world.sign_revocation({source, good_state_until, /*unused_seqs=*/0});
+    const auto is_in_force = [&] {
+      const auto progress =
+          at(world.kCarrier).manifests().pusher().push(change, world.clock().now());
+      return progress && progress->stage == reconfig::ChangeProgress::Stage::kInForce;
+    };
+    ASSERT_TRUE(world.run_until(is_in_force, 30s));
+  }
+  void start_successor(Source source) {
+    world.kill(world.host(source));
+    world.reimage_controller(source);
+    world.controller(source).start();
+    ASSERT_TRUE(world.becomes_ready());
+  }
+
+  StandbyWorld world;
+  const Source a = world.first, b = world.second, c = world.third;
+};
+
+class StandbyWithShortLogs : public Standby {
+ protected:
+  StandbyWithShortLogs() : Standby(options()) {}
+  static WorldOptions options() {
+    WorldOptions options = StandbyWorld::on("4x4");
+    options.machine.log = {.segment_bytes = 256 * KiB, .retain_bytes = 2 * MiB};
+    options.skip_gaps = true;
+    return options;
+  }
+  void trim_the_claim() { trim(at(b).owners().owner(kShared)->index); }
+  void trim(Index entry) {
+    for (int order = 0; order < 100; ++order) {
+      world.publish(b, 50'000);
+      world.run_for(50ms);
+    }
+    ASSERT_FALSE(at(c).log().read(b, entry));
+  }
+};
+
+}  // namespace toruscast::lab
