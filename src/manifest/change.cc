@@ -94,6 +94,7 @@ Result<> remove_controller(Manifest& next, Source source) {
     // It needs its fence first. The fence step removes one that has no topics.
     record->policy.topics.clear();
     record->policy.state_topics.clear();
+    record->policy.standby_topics.clear();
   } else {
     record->state = ControllerState::kRemoved;
   }

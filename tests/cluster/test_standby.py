@@ -56,6 +56,15 @@ class StandbyTest(FaultTest):
 
 
 class Commands(StandbyTest):
+    def test_one_change_revokes_a_standby_and_removes_it(self):
+        self.put(self.first, "key", b"1")
+        stop([self.first])
+        push(self.second, sign(self, without_controller(26), options=["--revoke", 26]))
+        self.assertEqual(self.read(), {"key": b"1"})
+        start([self.first])
+        self.first.wait_ready()
+        self.put(self.first, "key", b"2")
+
     def test_values_deletions_and_large_values_go_there_and_back(self):
         large, other = os.urandom(700_000), os.urandom(100_000)
         wanted = {"stays": b"1", "goes": b"2", "large": large, "twin": large, "k" * 500: b"3"}
