@@ -56,7 +56,7 @@ Their 16 seeds do not find a copy that does not wait for its claim, which only a
 - **A controller that leaves the manifest drops its keys, as any other does.** The signer cannot know that it is the owner. Its record would go too, and the owner before it would be back in force with old values.
 - **Settling need not look at the manifest's version.** An owner that lacked the version which added the standby would acknowledge writes after the takeover.
   This is the one change for a site without standbys: a node settles nothing on statements of a version that it has yet to get.
-- **A revoked controller's record can be ignored.** Its successor begins with an empty table, so a takeover would be undone. It counts as a claim instead, which the running owner outbids while the stream drains.
+- **A revoked controller's record can be ignored.** Its successor begins with an empty table, so a takeover would be undone. The first mend for that was [wrong too](#a-claim-that-is-taken-back).
 - **A rollout's record can be copied like any value.** It names seqs of the old owner. And `apply` held on to the old owner's open trial until its lease ended, so that no new rollout of the key found a node.
 
 ## What an independent check found
@@ -70,3 +70,23 @@ The audit had passed over 130 seeds by then.
   A dropped controller now counts as revoked, and a missing record proves something only in a table that has outlasted every fence.
 - `apply` missed deletions across a takeover of a topic that had become state late. One flag had stood both for keys that were never kept and for keys that were lost.
 - A takeover that could not fit `max_state_value_bytes` stopped the topic. It is now refused before the claim.
+
+## A claim that is taken back
+
+The record was the only trace of a term, and its controller could write it. A compromised owner that deleted, garbled or lowered it put the owner before back in force, and so did one that stamped an empty table.
+Every node then served the replaced values, and the deposed owner took writes again. A revocation counted as a claim by the revoked member, but a running owner outbid that by itself, on the word of the attacker's record. So the old values outlasted the revocation.
+All twelve cases of the test `ErasedTerm` failed. Only the last option below was built.
+
+| | why not |
+|---|---|
+| The table refuses to delete or lower that row | A stamp can drop the whole topic, and a reimaged node takes the table that the stamp names. |
+| A deposed owner notes that in its own record | The usual deposed owner is dead. It may come back after the logs have lost both the claim and its erasure. |
+| Any member's revocation stops the topic until a takeover | Revoking an idle standby would stop `get` on every node. Every such takeover would need `--accept-risk`, which then tells the operator nothing. |
+| **Each stamp repeats the controller's highest claims, and an entry that lowers one does not continue the stream** | |
+
+The rule lies in `Entry::follows`, beside the one that keeps seqs from going back, so acceptors, relays and the log all apply it. Every node has each stream's newest entry, even after a reimage.
+It adds 12 bytes, and 10 for each topic, to the entries of a controller that has ever claimed one. A first encoding of up to 304 bytes left no room for the largest message.
+The owner's automatic claim at a revocation is gone, and a topic now stays readable if a bystander is revoked while the owner is down.
+
+A revocation already outranked the highest possible term, and no controller could pass old keys off as those of another's term. With claims that never fall, a successor would have inherited that highest term for ever.
+So a claim names its generation, and counts only as a term between the fences around it.
