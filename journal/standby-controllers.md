@@ -90,3 +90,6 @@ The owner's automatic claim at a revocation is gone, and a topic now stays reada
 
 A revocation already outranked the highest possible term, and no controller could pass old keys off as those of another's term. With claims that never fall, a successor would have inherited that highest term for ever.
 So a claim names its generation, and counts only as a term between the fences around it.
+
+One of the new tests found another bug. A node noted what a sentinel held only while that entry was unsettled, so just the first eleven counted towards *uncontested*.
+If one of those died before the node was first asked, it refused every read of the topic until the owner's next entry. Every sentinel that states the settled entry now counts.

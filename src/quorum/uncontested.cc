@@ -13,6 +13,14 @@ void QuorumService::advance(Uncontested& progress, Time now) {
     return tracker_of(position.source).has(store_, position);
   };
   const StreamTracker& own = tracker_of(progress.source);
+  const StreamTracker::Mark settled{own.settled(), own.settled_seq()};
+  // The tracker notes what a sentinel holds only while that is unsettled. Those that came later
+  // must count too, or one dead sentinel of the first quorum would leave the entry contested.
+  const auto held_by = [&](SentinelId sentinel) {
+    const Position& position = own.newest(sentinel);
+    const bool holds_settled = position.held >= settled.index && is_logged(position);
+    return std::max(own.held(sentinel), holds_settled ? settled : StreamTracker::Mark());
+  };
   // As for settling, a word counts no longer than a sentinel answers for it after losing its disk.
   const Time oldest = now + suspended_ - kFreshFor;
   const SentinelSet known = (is_forced() ? has_manifest_ : has_manifest_of_sound_).newest;
@@ -30,12 +38,11 @@ void QuorumService::advance(Uncontested& progress, Time now) {
       for (const Source rival : progress.rivals)
         its.positions.push_back(tracker_of(rival).newest(sentinel));
       if (is_forced() || std::ranges::none_of(its.positions, &Position::in_doubt))
-        its.waiting = {own.held(sentinel), newest_as_of_[sentinel]};
+        its.waiting = {held_by(sentinel), newest_as_of_[sentinel]};
       count_if_logged();
     }
     if (its.counted.as_of >= oldest) marks[sentinel] = its.counted.held;
   }
-  const StreamTracker::Mark settled{own.settled(), own.settled_seq()};
   progress.last = std::max(progress.last, std::min(settled, reached_by(quorum(), marks)));
 }
 

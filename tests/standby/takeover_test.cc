@@ -19,6 +19,19 @@ TEST_F(Standby, TakesOverFromAnOwnerThatIsGoneWithItsRack) {
   EXPECT_TRUE(world.is_in_service());
 }
 
+// No node has been asked before, and each has seen the write settle on another eleven sentinels.
+TEST_F(Standby, EveryNodeAnswersAfterSentinelsThatSettledTheLastWriteHaveDied) {
+  ASSERT_TRUE(world.put(a, "key", "1"));
+  world.run_for(1s);
+  const auto sentinels = at(a).settings().sentinels;
+  for (const size_t dying : {1, 2}) world.kill(sentinels[dying].node);
+  world.run_for(2 * kFreshFor);
+  for (const NodeId node : world.nodes()) {
+    if (!world.machine(node).running()) continue;
+    ASSERT_EQ(world.read(node), (Keys{{"key", "1"}})) << node.value;
+  }
+}
+
 TEST_F(Standby, AnOwnerThatWasPausedAcknowledgesNothingMore) {
   ASSERT_TRUE(world.put(a, "key", "old"));
   world.controller(a).set_paused(true);
