@@ -10,14 +10,10 @@ LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& p
       held_(ledger.messages().size()) {}
 
 void LogCheck::read(Source source, Seq seq, const MessageView& message) {
-  // What lies before a reported gap counts as trimmed.
-  if (const auto gap = leeway_.skipped.find(source);
-      gap != leeway_.skipped.end() && seq <= gap->second + 1) {
-    firsts_.erase(source);
-  }
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
-  const bool may_skip = leeway_.damaged || (first && leeway_.trimmed);
+  const bool is_excused = (first && leeway_.trimmed) || is_skipped(source, previous + 1, seq - 1);
+  const bool may_skip = leeway_.damaged || is_excused;
   if (seq <= previous || (seq != previous + 1 && !may_skip)) {
     ledger_.accuse(Wrong::kOutOfOrder, node_, source, seq);
   }
@@ -25,7 +21,8 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
 
   if (const auto wrong = judge(source, seq, message))
     return ledger_.accuse(*wrong, node_, source, seq);
-  if (seq == unbroken_[source] + 1 || (first && leeway_.trimmed)) unbroken_[source] = seq;
+  if (seq == unbroken_[source] + 1 || (is_excused && previous == unbroken_[source]))
+    unbroken_[source] = seq;
 }
 
 std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& message) {
@@ -70,6 +67,12 @@ void LogCheck::compare_with_shown(const Heads& shown) {
   }
 }
 
+bool LogCheck::is_skipped(Source source, Seq first, Seq last) const {
+  return std::ranges::any_of(leeway_.skipped, [&](const Gap& gap) {
+    return gap.source == source && gap.first <= first && last <= gap.last;
+  });
+}
+
 bool LogCheck::is_trimmed(size_t index) const {
   const auto first = firsts_.find(ledger_.messages()[index].source);
   return leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second;
@@ -88,7 +91,8 @@ std::map<Source, uint64_t> LogCheck::missing() const {
     if (held_[index] || !ledger_.is_acknowledged(index)) continue;
     const Source source = ledger_.messages()[index].source;
     if (ledger_.is_compromised(source)) continue;
-    if (!is_trimmed(index)) ++counts[source];
+    const Seq seq = ledger_.seq_of(index);
+    if (!is_trimmed(index) && !is_skipped(source, seq, seq)) ++counts[source];
   }
   for (const auto& [source, owed] : ledger_.acknowledged_heads()) {
     const Seq held = unbroken_.contains(source) ? unbroken_.at(source) : Seq();

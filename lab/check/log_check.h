@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "lab/load/gap.h"
 #include "lab/load/ledger.h"
 #include "lab/load/payloads.h"
 #include "wire/entry.h"
@@ -17,7 +18,7 @@ class LogCheck {
     bool damaged = false;  // a fault has spoiled its disk, and it never got the chance to repair it
     // For an equivocator: the data of all that it signs besides the planned messages.
     std::map<Source, std::set<std::string, std::less<>>> rivals;
-    Heads skipped;  // it may lack anything up to these, since it has reported a gap there
+    std::vector<Gap> skipped;  // it may lack these, since it has reported them
   };
 
   LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);
@@ -45,6 +46,7 @@ class LogCheck {
 
  private:
   std::optional<Wrong> judge(Source source, Seq seq, const MessageView& message);
+  bool is_skipped(Source source, Seq first, Seq last) const;
   bool is_trimmed(size_t index) const;
   bool is_exact(size_t index, const MessageView& message);
 

@@ -108,7 +108,7 @@ void Watcher::note(Post& post, const client::Delivery& delivery) {
     ledger_.accuse(Wrong::kOutOfOrder, post.node, source, seq);
   }
   post.gaps.messages += gap;
-  if (gap > 0) post.gaps.ends[source] = seq - 1;
+  if (gap > 0) post.gaps.each.push_back({source, seq - gap, seq - 1});
   if (ledger_.is_unplanned(delivery.message.id, source) ||
       ledger_.is_allowed_change(delivery.message.topic)) {
     // Only the logs can show whether the nodes agree on it.

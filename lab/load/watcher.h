@@ -7,6 +7,7 @@
 #include "lab/cluster/cluster.h"
 #include "lab/load/arrivals.h"
 #include "lab/load/delivery_check.h"
+#include "lab/load/gap.h"
 #include "lab/scenario/scenario.h"
 #include "toruscast/client.h"
 
@@ -34,7 +35,7 @@ class Watcher {
   const Arrivals& arrivals(NodeId node) const { return posts_.at(node).arrivals; }
   struct Gaps {
     uint64_t messages = 0;
-    Heads ends;  // the last seq of each source's last gap
+    std::vector<Gap> each;
   };
   // What the node has told its subscriber that it cannot show.
   const Gaps& gaps(NodeId node) const { return posts_.at(node).gaps; }

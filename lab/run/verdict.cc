@@ -121,7 +121,7 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
         .trimmed = scenario.may_trim_logs,
         .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
         .rivals = rivals_of_equivocators(scenario),
-        .skipped = scenario.skips_gaps ? watcher.gaps(node).ends : Heads()};
+        .skipped = scenario.skips_gaps ? watcher.gaps(node).each : std::vector<Gap>()};
     LogCheck check(node, leeway, ledger, payloads);
     const Result<> read = read_log(cluster.folder().data(node), check);
     check.compare_with_shown(watcher.heads(node));

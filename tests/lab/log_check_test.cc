@@ -45,10 +45,15 @@ TEST_F(LogCheckTest, PassesAnExactLogWithOrWithoutTheUnansweredMessage) {
 }
 
 TEST_F(LogCheckTest, LetsALogLackOnlyTheGapThatItHasReported) {
-  EXPECT_TRUE(log_of({1, 3}, {.trimmed = true, .skipped = {{kSource, Seq(2)}}}).missing().empty());
+  const auto skipping = [](uint64_t seq) {
+    return LogCheck::Leeway{.trimmed = true, .skipped = {{kSource, Seq(seq), Seq(seq)}}};
+  };
+  EXPECT_TRUE(log_of({1, 3}, skipping(2)).missing().empty());
   EXPECT_EQ(ledger_.charges().total(), 0);
-  log_of({1, 4}, {.trimmed = true, .skipped = {{kSource, Seq(2)}}});
+  EXPECT_EQ(log_of({1, 4}, skipping(2)).missing()[kSource], 1);
   EXPECT_EQ(charged(Wrong::kOutOfOrder), 1);
+  EXPECT_EQ(log_of({1, 4}, skipping(3)).missing()[kSource], 1);
+  EXPECT_EQ(charged(Wrong::kOutOfOrder), 2);
 }
 
 TEST_F(LogCheckTest, FailsAMessageWithoutAnIdFromAnHonestController) {
