@@ -4,19 +4,27 @@
 import argparse
 import collections
 import gc
+import json
+import pathlib
 import statistics
 import sys
 
 import promises  # noqa: F401 (it adds to PROMISES)
+import promises_changes  # noqa: F401
+import promises_clients  # noqa: F401
 import promises_features  # noqa: F401
 import promises_controllers  # noqa: F401
 import promises_data_path  # noqa: F401
 import promises_history  # noqa: F401
+import promises_ledger  # noqa: F401
 import promises_log  # noqa: F401
 import promises_macs  # noqa: F401
+import promises_orders  # noqa: F401
+import promises_quorum  # noqa: F401
 import promises_service  # noqa: F401
 import promises_spares  # noqa: F401
 import record as records
+from catalogue import AS_WORDED
 from evidence import PROMISES, drop_hostile_claims
 
 
@@ -51,7 +59,7 @@ def load(record):
             f"in {len(rates)} s: {statistics.mean(rates):.0f} a second, and {statistics.median(rates):.0f} in the median second")
 
 
-def report(folders, needed=()):
+def report(folders, needed=(), counts_file=None):
     """Prints a line for each promise, and returns whether all held and those named in `needed` had evidence."""
     gc.disable()  # Millions of events, and none of them garbage.
     record = drop_hostile_claims(records.read(folders))
@@ -59,14 +67,20 @@ def report(folders, needed=()):
         print("FAILED: the record has no cluster, or no acknowledged publish")
         return False
     print(summary(record), load(record), sep="\n")
-    held = True
+    held, counts = True, {}
     for promise in PROMISES:
         count, wrong, examples = judge(promise, record)
-        verdict = "FAILED" if wrong else "held" if count else "untried"
+        counts[promise.__name__] = count, wrong
+        differs = promise.__name__ in AS_WORDED.values()
+        verdict = ("DIFFERS" if differs else "FAILED") if wrong else "held" if count else "untried"
+        if not count and promise.__name__ in needed:
+            verdict = "MISSING"
         print(f"{verdict:8}{count:>9}  {promise.__name__}: {promise.__doc__}")
         if wrong:
             print(f"{wrong:>17}  wrong, first:", *examples, sep="\n" + " " * 21)
-        held &= not wrong and (count > 0 or promise.__name__ not in needed)
+        held &= verdict not in ("FAILED", "MISSING")
+    if counts_file:
+        pathlib.Path(counts_file).write_text(json.dumps(counts))
     return held
 
 

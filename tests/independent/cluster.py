@@ -1,6 +1,7 @@
 """The nodes of a cluster that run on this machine, and the clients that load and watch them."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import math
@@ -114,10 +115,13 @@ class Cluster:
         self.shape = config["shape"]
         self.controllers = list(listed_controllers(folder))
         self.keepers = [node for node, listed in listed_controllers(folder).items() if "state_topics" in listed]
-        self.trims = config["log"]["retain_bytes"] > 0
+        # No run fills the 8 GiB that the shipped retention is sure to keep, so such a log must stay whole.
+        self.trims = 0 < config["log"]["retain_bytes"] < 8 << 30
+        self.more_queries = []  # Each is called again and again while the load runs, with random numbers of its own.
+        self.cleanup = contextlib.ExitStack()
         self.nodes = {n: Node(folder, n, self.recorder) for n in numbers or range(size_of(self.shape))}
         self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers,
-                           retain_bytes=config["log"]["retain_bytes"], skew_s=1 if numbers else 0)
+                           retain_bytes=config["log"]["retain_bytes"] * self.trims, skew_s=1 if numbers else 0)
         self._quiet, self._ending = threading.Event(), threading.Event()
 
     def neighbours(self, node):
@@ -157,10 +161,14 @@ class Cluster:
             for n in self.controllers if n in self.nodes])
         self._askers = [threading.Thread(target=self._ask, args=(query, random.Random(seed)), daemon=True)
                         for query in (self._wait_for_all, self._get_any)]
+        self._askers += [threading.Thread(target=self._ask, args=(query, random.Random(f"{seed}/{n}")), daemon=True)
+                         for n, query in enumerate(self.more_queries)]
         for asker in self._askers:
             asker.start()
 
     def stop_load(self):
+        if not all(asker.is_alive() for asker in self._askers):
+            raise RuntimeError("a recording client has failed")
         self._quiet.set()
         self.publishers.finish()
         for asker in self._askers:
@@ -219,7 +227,7 @@ class Cluster:
                 return False
             if linked and not all(link["up"] for link in status["links"]):
                 return False
-            return all(heads_of(status)[source] >= seq for source, seq in heads.items())
+            return all(heads_of(status).get(source, 0) >= seq for source, seq in heads.items())
 
         def all_there():
             behind[:] = [n for n, done in zip(behind, in_parallel(there, behind)) if not done]
@@ -254,3 +262,4 @@ class Cluster:
         self._ending.set()
         for node in self.nodes.values():
             node.end()
+        self.cleanup.close()

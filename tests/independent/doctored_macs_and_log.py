@@ -22,6 +22,10 @@ def sound_record():
     for node in (2, 3):
         add(f"good at {node}", "counted", 1, node=node, source=0, macs="good", entries=200, checks=0, late_macs=0,
             macs_in_step=True)
+    for count in events.values():
+        count |= {"seals": 190, "chained": 0}
+    events["good at 2"] |= {"late_macs": 1, "chained": 1}
+    events["none"] |= {"checks": 80, "chained": 110}
     events["good at 3"] |= {"checks": 60, "late_macs": 60}  # The scheduler was unkind to it.
     add("acceptor", "status", 3, node=1, alarms=[PROPOSED], heads={"0": 0}, peak_bytes=40, bound_bytes=50)
     add("bystander", "status", 3, node=2, alarms=[], heads={"0": 0})
@@ -50,7 +54,11 @@ DOCTORINGS = [
     ("macs_spare_checks", "good at 3", {"checks": 200, "late_macs": 200}),
     ("macs_spare_checks", "good", {"macs_in_step": False}),
     ("macs_spare_checks", "good", {"entries": 0, "checks": 0, "late_macs": 0}),
+    ("macs_spare_checks", "good at 2", {"late_macs": 2}),
+    ("macs_spare_checks", "good at 2", {"checks": 2}),
     ("no_mac_means_a_check", "none", {"checks": 0}),
+    ("no_mac_means_a_check", "none", {"checks": 79}),
+    ("no_mac_means_a_check", "none", {"checks": 0, "chained": 190}),
     ("no_mac_means_a_check", "none", {"entries": 0}),
     ("no_mac_means_a_check", "at risk", {"checks": 0}),
     ("forgers_raise_an_alarm", "victim", {"alarms": []}),

@@ -4,6 +4,8 @@ import collections
 import math
 import statistics
 
+from record import OWN
+
 # The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
 BOUND_S = 30
 
@@ -18,6 +20,10 @@ MOST_OF_LOG_READ = 0.8
 
 # Spares count as closed at a node that has delivered this many messages of every source without a copy from one.
 CALM_MESSAGES = 10
+
+# What a link's `problem` must say of each kind of impostor.
+REFUSALS = {"stranger": ["an unknown key"], "old key": ["an unknown key"], "stale epoch": ["a stale epoch"],
+            "swapped cables": ["a swapped cable", "a flipped axis", "a misplaced neighbour"]}
 
 PROMISES = []
 
@@ -63,7 +69,7 @@ def first_acks(record, held):
 
 
 def reaches(status, heads):
-    return all(status["heads"][str(source)] >= seq for source, seq in heads.items())
+    return all(status["heads"].get(str(source), 0) >= seq for source, seq in heads.items())
 
 
 def trims(record):
@@ -143,6 +149,19 @@ def is_forgeable(record, source, seq):
                for attack in record["compromised"])
 
 
+def is_void(record, source, first, last):
+    """Whether these are exactly the seqs that a revoked controller's successor has left out."""
+    return any((attack["node"], attack["last_seq"] + 1, attack["last_seq"] + attack.get("unused", 0))
+               == (source, first, last) for attack in record["compromised"])
+
+
+def bookkeeping(record):
+    """(source, seq) of the messages of rollouts, standbys and ends of epochs, on controllers that were asked for such."""
+    sources = {source for event in record["bookkeeping"] for source in event["sources"]}
+    return {(source, seq) for _, source, seq, mark in (deliveries(record) if sources else ())
+            if source in sources and mark.startswith(OWN)}
+
+
 def fence_before(record, source, seq):
     """The last seq that stood at this source's latest revocation before `seq`, or 0."""
     return max((attack["last_seq"] for attack in record["compromised"]
@@ -152,7 +171,8 @@ def fence_before(record, source, seq):
 def drop_hostile_claims(record):
     """Nothing is promised of what a compromised controller tells its own clients."""
     for attack in record["compromised"]:
-        for kind in ("ack", "refused", "status", "get", "arrival", "torus"):
+        # An honest one that is revoked refuses what it would have taken, and is held to all else.
+        for kind in ("refused",) if attack.get("honest") else ("ack", "refused", "status", "get", "arrival", "torus"):
             record[kind] = [event for event in record[kind] if not (
                 event.get("node", event.get("source")) == attack["node"]
                 and attack["since"] < event["t"] and event.get("since", event["t"]) < attack["clean_at"]

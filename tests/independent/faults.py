@@ -110,6 +110,7 @@ class Faults:
         wait_until(lambda: (status := node.status()) and is_behind_retention(status))
         time.sleep(2)
         queries.get(self.cluster.recorder, node, source, publisher.slot_key(source, 1))
+        queries.survey(self.cluster.recorder, node)
         self.cluster.recorder.note("outrun", since=since, node=node.id, source=source, seq=lacks[str(source)])
 
     def reimage(self):

@@ -13,7 +13,7 @@ COUNTED_ENTRIES = 200  # of each source, at each node
 
 
 # What one status says of one source. `entry` and `mac` are the last indexes for which the node has each.
-Counters = collections.namedtuple("Counters", "entry mac checks late_macs")
+Counters = collections.namedtuple("Counters", "entry mac checks late_macs seals chained")
 
 
 def is_in_step(counters):
@@ -163,7 +163,7 @@ class MacFaults(ControllerFaults):
                         if s["node"] == status["node"] or pair in done:
                             continue
                         taken[pair] = Counters(int(s["last_entry"].split(":")[0]), s["last_mac"],
-                                               s["signature_checks"], s["late_macs"])
+                                               s["signature_checks"], s["late_macs"], s["seals"], s["chained_seals"])
                         if is_enough(pair, taken[pair]) and (expected(*pair) != "good" or is_in_step(taken[pair])):
                             done.add(pair)
                 return len(done) == len(taken)
@@ -179,4 +179,5 @@ class MacFaults(ControllerFaults):
             end = after[pair]
             self._note("counted", node=pair[0], source=pair[1], macs=expected(*pair), entries=end.entry - start.entry,
                        checks=end.checks - start.checks, late_macs=end.late_macs - start.late_macs,
+                       seals=end.seals - start.seals, chained=end.chained - start.chained,
                        macs_in_step=is_in_step(start) and is_in_step(end))

@@ -45,15 +45,19 @@ def version_at(node):
     return (node.status() or {"manifest": {"version": 0}})["manifest"]["version"]
 
 
+def note_change(cluster, carrier, file, after, valid=True):
+    """A change travels as a message of its carrier's, whose key is the version that it comes `after`."""
+    data = base64.b64decode(file.read_text().partition(":")[2])[:-32]
+    message = {"topic": "toruscast.manifest", "key": str(after), "bytes": len(data), "retry_id": False, "valid": valid}
+    mark = fingerprint(message["topic"], message["key"], hashlib.sha256(data).hexdigest())
+    cluster.recorder.note("send", source=carrier.id, fingerprint=mark, message=message)
+
+
 def sign_and_push(cluster, carrier, *options, numbers=None):
     """Returns once these nodes, by default all, have the change. It is a message of the carrier's."""
     file = cluster.folder / "change"
     toruscast("config", "sign", inventory(cluster), "--out", file, *options)
-    data = base64.b64decode(file.read_text().partition(":")[2])[:-32]
-    message = {"topic": "toruscast.manifest", "key": str(version_at(carrier)), "bytes": len(data), "retry_id": False,
-               "valid": True}
-    mark = fingerprint(message["topic"], message["key"], hashlib.sha256(data).hexdigest())
-    cluster.recorder.note("send", source=carrier.id, fingerprint=mark, message=message)
+    note_change(cluster, carrier, file, version_at(carrier))
     toruscast("config", "push", file, "--socket", carrier.socket)
     version = version_at(carrier)
     for number in cluster.nodes if numbers is None else numbers:

@@ -69,6 +69,8 @@ class Node:
         self.dumped_heads = {}
         self._edits = []
         self._forges_windows = False
+        self._most_log_bytes = 0
+        self.release = ""  # what the names of its programs end in
         self._disk_control = None
         self._recorder = recorder
 
@@ -121,7 +123,10 @@ class Node:
         return self.said().splitlines()[-1]
 
     def _spawn(self, *command):
-        environment = dict(os.environ)
+        environment, limits = dict(os.environ), self.config["log"]
+        # A log whose limit has been lowered is still as long as the earlier limit allowed.
+        self._most_log_bytes = limits["retain_bytes"] and max(self._most_log_bytes,
+                                                              limits["retain_bytes"] + limits["segment_bytes"])
         if self._disk_control:
             library = pathlib.Path(shutil.which("toruscastd")).with_name("libfaulty_disk.so").resolve(strict=True)
             environment |= {"LD_PRELOAD": str(library), "FAULTY_DISK": str(self._disk_control)}
@@ -131,7 +136,7 @@ class Node:
 
     def start(self):
         self._note("start")
-        program = ["toruscast-lab", "rogue", *self.own_limits] if self.own_limits else ["toruscastd"]
+        program = ["toruscast-lab", "rogue", *self.own_limits] if self.own_limits else ["toruscastd" + self.release]
         self._spawn(*program, "--config", self.config_file)
         threading.Thread(target=self._watch_start, args=[self.process], daemon=True).start()
 
@@ -180,7 +185,7 @@ class Node:
         since, forged_before, process = time.time(), self._forges_windows, self.process
         status = ask_status(self.socket)
         if status:
-            is_daemon = process and process is self.process and process.args[0] == "toruscastd"  # and not a rogue
+            is_daemon = process and process is self.process and process.args[0].startswith("toruscastd")  # and not a rogue
             self.note_status(status, since, is_daemon, forged_before)
         return status
 
@@ -197,6 +202,8 @@ class Node:
                    bad_copies=sum(link["bad_copies"] for link in status["links"]),
                    lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
                    peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"],
+                   manifest=[status["manifest"]["version"], status["manifest"]["digest"]],
+                   log_bytes=status["log"]["disk_bytes"], most_log_bytes=self._most_log_bytes,
                    bound_bytes=status.get("memory_bound_bytes") if is_daemon else None)
 
     def _peak_bytes(self):
@@ -210,6 +217,9 @@ class Node:
         """Records the log on disk. `when` is "crashed", "running", "rotten" or "final"."""
         if not self.data.exists():
             return self._note("dump", when=when, error="no data folder", messages=[])
+        # The tests' next release gives segments another name, which `log dump` does not know. It opens them by either.
+        for path in self.data.glob("next-segment*"):
+            path.rename(path.with_name(path.name.removeprefix("next-")))
         messages, error = readers().submit(read_log, self.data).result()
         self._note("dump", when=when, error=error, messages=messages)
         self.dumped_heads = {source: seq for source, seq, _ in messages}

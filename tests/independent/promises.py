@@ -8,17 +8,19 @@ import bisect
 import collections
 import re
 
-from evidence import (BOUND_S, attacks_between, by_node, covers, deliveries, during, fence_before, final_logs,
-                      first_acks, is_forgeable, kept_from, last_before, lost_to_rot, may_have_holes, promise, reaches,
-                      rogues_of, rotted_at, skippable, trims)
+from evidence import (BOUND_S, attacks_between, bookkeeping, by_node, covers, deliveries, during, fence_before,
+                      final_logs, first_acks, is_forgeable, is_void, kept_from, last_before, lost_to_rot,
+                      may_have_holes, promise, reaches, rogues_of, rotted_at, skippable, trims)
+from record import OWN
 
 
 @promise
 def exact_bytes(record):
     """A node delivers only the topic, key and bytes that the source sent."""
     sent = {(send["source"], send["fingerprint"]) for send in record["send"]}
+    own = bookkeeping(record)
     for node, source, seq, mark in deliveries(record):
-        real = (source, mark) in sent or is_forgeable(record, source, seq)
+        real = (source, mark) in sent or (source, seq) in own or is_forgeable(record, source, seq)
         yield None if real else f"node {node} has {source}:{seq} as {mark}, never sent"
 
 
@@ -36,7 +38,7 @@ def one_value(record):
 @promise
 def in_order(record):
     """Each source's seq k comes right after k-1, in a subscription and in a log."""
-    sessions = collections.defaultdict(list)
+    sessions, hidden = collections.defaultdict(list), bookkeeping(record)
     for event in record["deliver"]:
         sessions[event["node"], event["since"]].append(event)
     for session in record["subscribe"]:
@@ -44,6 +46,8 @@ def in_order(record):
         for event in sessions[session["node"], session["since"]]:
             source, seq = event["source"], event["seq"]
             before, last[source] = last.get(source, seq - 1 - event["gap"] if trims(record) else 0), seq
+            while before + 1 < seq and (source, before + 1) in hidden:
+                before += 1
             yield None if seq == before + 1 + event["gap"] else (
                 f"the subscriber of node {event['node']} has {source}:{seq} after {before}, with a gap of {event['gap']}")
     skips, trimming = by_node(record["skip"]), trims(record)
@@ -52,7 +56,7 @@ def in_order(record):
         lost = lost_to_rot(record, dump["node"]) if rotted_at(record, dump["node"]) < dump["t"] else set()
         for source, seq, _ in dump["messages"]:
             before, last[source] = last.get(source, seq - 1 if trimming else 0), seq
-            named = (source, before + 1, seq - 1) in lost
+            named = (source, before + 1, seq - 1) in lost or is_void(record, source, before + 1, seq - 1)
             yield None if seq == before + 1 or (skipped and seq > before) or named else (
                 f"the {dump['when']} log of node {dump['node']} has {source}:{seq} after {before}")
 
@@ -95,9 +99,9 @@ def all_or_none(record):
     """What any node delivered, acknowledged or not, ends up in every log and every subscription."""
     anywhere = {(source, seq) for _, source, seq, _ in deliveries(record)}
     holders = {f"node {node}": (log.keys(), may_have_holes(record, node)) for node, log in final_logs(record).items()}
-    seen = by_node(record["deliver"])
+    seen, hidden = by_node(record["deliver"]), bookkeeping(record)
     for node in by_node(record["subscribe"]):
-        holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]}, True
+        holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]} | hidden, True
     for name, (held, with_holes) in holders.items():
         first = kept_from(record, held, with_holes)
         missing = {(source, seq) for source, seq in anywhere - held if seq >= first[source]}
@@ -112,8 +116,11 @@ def sent_once(record):
     for source, seq, mark in sightings | {(ack["source"], ack["seq"], ack["fingerprint"]) for ack in record["ack"]}:
         if not is_forgeable(record, source, seq):  # A revoked controller's successor forgets the ids.
             seqs[mark, fence_before(record, source, seq)].add(seq)
+    # A key's deletions all look alike, and a take-over publishes each value again.
+    recurring = {send["fingerprint"] for send in record["send"] if send["message"].get("recurs")}
     for (mark, _), found in seqs.items():
-        yield None if len(found) == 1 else f"{mark} has the seqs {sorted(found)}"
+        if mark not in recurring and not mark.startswith(OWN):
+            yield None if len(found) == 1 else f"{mark} has the seqs {sorted(found)}"
 
 
 @promise

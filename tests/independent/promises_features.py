@@ -7,7 +7,7 @@ import bisect
 import collections
 import itertools
 
-from evidence import attacks_between, by_node, deliveries, during, last_before, promise, rogues_of, trims
+from evidence import attacks_between, by_node, deliveries, during, is_void, last_before, promise, rogues_of, trims
 from record import fingerprint
 
 
@@ -153,4 +153,5 @@ def gaps_are_real(record):
         held = any(m[0] == source and seq - event["gap"] <= m[1] < seq for dump in dumps[node]
                    if last_before(damage[node], dump["t"]) < event["since"] and event["t"] < dump["t"]
                    for m in dump["messages"])
-        yield f"node {node} showed a needless gap before {source}:{seq}" if held or not trims(record) else None
+        has_cause = trims(record) or is_void(record, source, seq - event["gap"], seq - 1)
+        yield f"node {node} showed a needless gap before {source}:{seq}" if held or not has_cause else None

@@ -23,7 +23,9 @@ def macs_spare_checks(record):
     """A node with the right keys and no fault on a shortest path to it gets every MAC, and few of them late."""
     counts_of = collections.defaultdict(list)
     for count in counted(record, "good"):
-        right = count["macs_in_step"] and count["checks"] == count["late_macs"] and count["entries"] > 0
+        # Each check is for a late MAC, and each late MAC costs a check, unless a later seal has covered its own.
+        is_even = 0 <= count["late_macs"] - count["checks"] <= count["chained"]
+        right = count["macs_in_step"] and is_even and count["entries"] > 0
         yield None if right else (f"{describe(count)} by {count['t']}, and {count['late_macs']} MACs were late"
                                   + ("" if count["macs_in_step"] else "; its MACs never caught up"))
         counts_of[count["node"], count["source"]].append(count)
@@ -43,12 +45,13 @@ def macs_spare_checks(record):
 
 @promise
 def no_mac_means_a_check(record):
-    """A node whose key is stale or missing checks signatures, and so does somebody behind a dead or lying node."""
+    """A node without MACs checks each seal that no later one covers, and somebody behind a fault checks most."""
     def checks(count):
         return count["checks"] > MOST * count["entries"] > 0
 
     for count in counted(record, "none"):
-        yield None if checks(count) else f"{describe(count)} by {count['t']}"
+        right = count["entries"] > 0 and count["checks"] >= count["seals"] - count["chained"] > 0
+        yield None if right else f"{describe(count)} by {count['t']}: {count['seals']} seals, {count['chained']} chained"
     if at_risk := counted(record, "at risk"):
         yield None if any(map(checks, at_risk)) else "no node behind a fault checked signatures"
 

@@ -5,9 +5,12 @@ import itertools
 import tempfile
 import unittest
 
+import catalogue
 import check
 import doctored
+import doctored_cuts
 import doctored_data_path
+import doctored_features
 import doctored_macs_and_log
 import doctored_service
 import doctored_spares
@@ -17,7 +20,8 @@ from promises import missing_span
 
 
 # Each has a sound record of its own, for its own checks.
-SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log, doctored_service)
+SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log, doctored_service, doctored_cuts,
+          doctored_features)
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
 
 
@@ -194,6 +198,39 @@ class PromisesTest(unittest.TestCase):
     def test_every_check_has_a_doctored_record(self):
         self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS}
                          | {name for own in SUITES for name in own.CHECKS}, {p.__name__ for p in PROMISES})
+
+    def test_every_check_counts_towards_a_promise(self):
+        listed = {name for _, checks in catalogue.CATALOGUE.values() for name in checks.split()}
+        self.assertEqual(listed ^ set(catalogue.AS_WORDED.values()), {p.__name__ for p in PROMISES})
+
+    def test_the_table_adds_the_runs_up_and_hides_no_failure(self):
+        runs = [{"never_lost": (1000, 0), "durable": (5, 0), "ready_as_worded": (9, 7)},
+                {"never_lost": (1, 0), "durable": (5, 1), "no_stale_answer": (2, 1)}]
+        results = {line.split(" | ")[0][2:]: line.split(" | ")[-1][:-2] for line in catalogue.table(runs)}
+        self.assertEqual(results["U3"], "held in 1,001 cases")
+        self.assertEqual(results["B2"], "**BROKEN** in 1 of 10 cases")
+        self.assertEqual(results["B3"], "not exercised")
+        self.assertRegex(results["M3"], "broken as worded.* 7 of 9 cases.*BROKEN.* 1 of 2 cases")
+
+    def test_only_a_controller_that_was_asked_may_log_messages_of_its_own(self):
+        cases = [([0], record.OWN + "b", True), ([1], record.OWN + "b", False), ([0], "invented", False)]
+        for (sources, mark, excused), name in itertools.product(cases, ("exact_bytes", "in_order", "all_or_none")):
+            with self.subTest(name, sources=sources, mark=mark):
+                events = sound_record() | {"asked": {"kind": "bookkeeping", "t": 1, "sources": sources}}
+                del events["deliver b"]
+                events["final 0"]["messages"] = [A, [0, 2, mark], C]
+                self.assertEqual(not judge(name, events)[2], excused)
+
+    def test_a_revocation_excuses_exactly_the_seqs_that_it_leaves_out(self):
+        cases = [(1, 1, True), (1, 0, False), (1, 2, False), (0, 2, False)]
+        for (last_seq, unused, excused), name in itertools.product(cases, ("in_order", "gaps_are_real")):
+            with self.subTest(name, last_seq=last_seq, unused=unused):
+                events = trimmed_record()
+                events["cluster"]["retain_bytes"] = 0
+                events["final 1"]["messages"] = [A, C]
+                events["revoked"] = {"kind": "compromised", "since": 0, "clean_at": 1, "t": 1, "node": 0,
+                                     "last_seq": last_seq, "unused": unused}
+                self.assertEqual(not judge(name, events)[2], excused)
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):

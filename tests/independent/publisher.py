@@ -47,6 +47,8 @@ def payload_of(message):
     """It follows from the key, so that a later process can retry from the record alone."""
     size = message["bytes"]
     noise = hashlib.shake_128(message["key"].encode())
+    if "period" in message:
+        return noise.digest(message["period"]) * (size // message["period"])
     if not message.get("text"):
         return noise.digest(size)
     draws = noise.digest(size // 8 + 8)  # Four for a line, which has over 32 bytes.
@@ -186,6 +188,18 @@ class Publisher:
 
 def run(stop, *arguments):
     Publisher(*arguments).run(stop)
+
+
+def tables(stop, folder, source, socket, per_s):
+    """Sends 64 KiB at a time, in bursts of ten. Back-pressure counts all of that, though the logs get a sixteenth."""
+    connection = Connection(record.Recorder(folder, f"tables-{source}"), source, socket, lambda *_: None)
+    due = time.time()
+    while connection.usable() and not stop.wait(max(0, due - time.time())):
+        for _ in range(10):
+            connection.send({"topic": "routes", "key": f"table-{time.time_ns():x}", "bytes": MAX_BYTES, "text": True,
+                             "period": MAX_BYTES // 16, "retry_id": False, "valid": True})
+        due = max(due + 10 / per_s, time.time() - 1)
+    connection.close(wait_s=60)
 
 
 def flood(stop, folder, source, socket, size):

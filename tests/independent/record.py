@@ -12,10 +12,13 @@ import socket
 import threading
 import time
 
+OWN = "own-"  # begins the fingerprint of a message that the product itself makes, and whose bytes no client knows
+
 
 def fingerprint(topic, key, payload_sha256):
     """Stands for a whole message. No two messages have both key and payload in common."""
-    return hashlib.sha256(f"{topic}\n{key}\n{payload_sha256}".encode()).hexdigest()[:16]
+    is_own = key.startswith("\0rollout\0") or topic == "toruscast.end-of-epoch"
+    return OWN * is_own + hashlib.sha256(f"{topic}\n{key}\n{payload_sha256}".encode()).hexdigest()[:16]
 
 
 class Recorder:

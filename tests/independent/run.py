@@ -2,6 +2,7 @@
 """Runs a cluster on this machine through seeded faults, under load, and checks the record."""
 
 import argparse
+import math
 import os
 import pathlib
 import random
@@ -16,21 +17,28 @@ import check
 import cluster as clusters
 import sites
 from faults import Faults
+from faults_backstop import BackstopFaults
+from faults_changes import ChangeFaults
 from faults_controllers import ControllerFaults, Revocations
+from faults_cuts import CutFaults, NetworkFaults
 from faults_data_path import DataPathFaults
+from faults_features import FeatureFaults, ShortFeatureFaults
 from faults_history import HistoryFaults
 from faults_index import IndexFaults
 from faults_macs import MacFaults
 from faults_real_disk import RealDiskFaults
 from faults_service import LongServiceFaults, ServiceFaults
 from faults_spares import SpareFaults
+from faults_upgrade import UpgradeFaults
 
 SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
           "spares": SpareFaults, "data-path": DataPathFaults, "macs": MacFaults, "real-disk": RealDiskFaults,
-          "index": IndexFaults, "service": ServiceFaults, "service-long": LongServiceFaults}
+          "index": IndexFaults, "service": ServiceFaults, "service-long": LongServiceFaults, "cuts": CutFaults,
+          "features": FeatureFaults, "features-short": ShortFeatureFaults, "changes": ChangeFaults,
+          "upgrade": UpgradeFaults, "backstop": BackstopFaults}
 
 SKIPPED = 77  # The exit code by which CTest knows that a test could not run.
-OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
+UNSHARE = ["unshare", "--map-root-user"]
 
 # The checks for which a suite, played once through, must give evidence.
 NEEDED = {
@@ -56,7 +64,20 @@ NEEDED = {
     "service": """publishers_are_blocked small_orders_pass subscribers_keep_up crowds_lock_nobody_out
         damage_is_repaired_in_place far_readers_get_all starts_read_the_end starts_on_a_full_disk check_sees_trouble
         no_stale_answer flooders_are_held_back two_faults_stall_nothing""",
+    "cuts": """get_is_fresh ready_has_all_settled settling_takes_a_quorum cut_off_nodes_say_so the_rest_goes_on
+        ready_as_worded check_is_critical no_majority_no_delivery ids_belong_to_topics answers_keep_their_order
+        subscriptions_are_exact garbage_gets_goodbye rivals_have_no_winner foreign_topics_go_nowhere""",
+    "features-short": """results_are_true results_hide_nobody only_targets_run large_values_are_whole
+        large_values_arrive transactions_are_whole conditions_hold readings_are_current take_overs_lose_nothing
+        trials_are_not_values nodes_go_back""",
+    "changes": """pushes_tell_the_truth one_manifest ready_has_the_manifest wrong_wiring_gets_no_link
+        strangers_get_no_link old_keys_get_no_link procedures_lose_nothing new_keys_lose_nothing one_fence
+        revoked_state_is_withheld revocation_is_clean conditions_hold""",
+    "upgrade": "upgrades_lose_nothing old_releases_stay_out pushes_tell_the_truth two_faults_stall_nothing",
+    "backstop": "slow_liar_slows_nobody backstop_binds_the_surplus two_faults_stall_nothing",
 }
+NEEDED["features"] = NEEDED["features-short"] + """ results_outlast_restarts rollouts_keep_only_good_values
+    restored_hosts_repeat_nothing"""
 NEEDED["service-long"] = NEEDED["service"] + " scrub_finds_rot agreement forgot_ends"
 
 
@@ -64,8 +85,9 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", help="the folder of the programs, unless they are on PATH")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept only on failure")
-    parser.add_argument("--disk", default="/var/tmp", help="the same for the suite real-disk; not a tmpfs")
+    parser.add_argument("--disk", default="/var/tmp", help="the same for the suites real-disk and backstop; not a tmpfs")
     parser.add_argument("--keep-record", metavar="FOLDER", help="copy the record there, whatever the verdict")
+    parser.add_argument("--counts", metavar="FILE", help="write each check's counts of cases there, as JSON")
     parser.add_argument("--suite", choices=SUITES, default="nodes", help="which episodes to play")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="of faults; by default, each episode once")
@@ -120,6 +142,8 @@ def play(cluster, rng, arguments):
         watched.add(faults.library.id)
     if arguments.suite.startswith("service"):
         watched = {faults.read_node.id}
+    if arguments.suite == "backstop":  # Each subscriber has to decode over a gigabyte.
+        watched = {rng.choice(faults.relays)}
     settled = cluster.settle()
     cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix, arguments.suite == "nodes")
     for episode, *details in episodes(faults, arguments.seconds, arguments.only):
@@ -139,29 +163,43 @@ def play(cluster, rng, arguments):
     return settled
 
 
-def enter_mount_namespace():
-    """Starts this program again where it may mount a small disk, which goes away with it."""
-    if os.environ.get("TORUSCAST_OWN_MOUNTS"):
+def enter_namespace(kind):
+    """Starts this program again where it may "mount" a small disk, or cut the "net". Both go away with it."""
+    if os.environ.get("TORUSCAST_OWN_NAMESPACE"):
         return
-    if subprocess.run([*OWN_MOUNTS, "true"]).returncode:
-        print("skipped: a full disk needs a mount namespace, which this machine does not allow")
+    if subprocess.run([*UNSHARE, f"--{kind}", "true"]).returncode:
+        print(f"skipped: this suite needs a {kind} namespace, which this machine does not allow")
         sys.exit(SKIPPED)
-    os.execvpe("unshare", [*OWN_MOUNTS, sys.executable, "-B", *sys.argv], os.environ | {"TORUSCAST_OWN_MOUNTS": "1"})
+    os.execvpe("unshare", [*UNSHARE, f"--{kind}", sys.executable, "-B", *sys.argv],
+               os.environ | {"TORUSCAST_OWN_NAMESPACE": "1"})
+
+
+def in_different_planes(rng, shape, count):
+    sides = [int(side) for side in shape.split("x")]
+    places = zip(*(rng.sample(range(side), count) for side in sides))
+    return [sum(at * math.prod(sides[:axis]) for axis, at in enumerate(place)) for place in places]
 
 
 def main():
     arguments = parse_arguments()
+    suite = SUITES[arguments.suite]
     if arguments.suite.startswith("service"):
-        enter_mount_namespace()
+        enter_namespace("mount")
+    if issubclass(suite, NetworkFaults):
+        enter_namespace("net")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if arguments.bin:
         os.environ["PATH"] = os.path.abspath(arguments.bin) + os.pathsep + os.environ["PATH"]
-    parent = arguments.disk if arguments.suite == "real-disk" else arguments.dir
+    parent = arguments.disk if arguments.suite in ("real-disk", "backstop") else arguments.dir
     folder = pathlib.Path(tempfile.mkdtemp(prefix="independent-", dir=parent)).resolve()
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
     controllers = rng.sample(range(clusters.size_of(arguments.shape)), arguments.controllers)
-    if arguments.suite not in ("controllers", "revocations", "history"):
+    if issubclass(suite, NetworkFaults):
+        tables = dict(zip(in_different_planes(rng, arguments.shape, arguments.controllers), suite.TABLES))
+        sites.create_with(folder / "cluster", arguments.shape, clusters.size_of(arguments.shape), tables,
+                          shipped_log=suite is BackstopFaults)
+    elif arguments.suite not in ("controllers", "revocations", "history"):
         clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
     else:
         folder.chmod(0o755)  # Other users must reach the sockets.
@@ -175,7 +213,7 @@ def main():
     if arguments.keep_record:
         shutil.copytree(folder / "record", arguments.keep_record)
     once_through = arguments.seconds is None and not (arguments.suite == "nodes" and arguments.retain_mib)
-    held = check.report([folder / "record"], NEEDED[arguments.suite].split() if once_through else ())
+    held = check.report([folder / "record"], NEEDED[arguments.suite].split() if once_through else (), arguments.counts)
     if not settled:
         print("FAILED: the cluster did not settle, so the run ended early")
     if not (held and settled):

@@ -1,6 +1,8 @@
 """A cluster that is set up as docs/guide/install.md says, so that the runbook's commands work on it."""
 
+import json
 import random
+import re
 import shutil
 import subprocess
 
@@ -51,6 +53,22 @@ def create(folder, shape, size, controllers, retain_bytes, rate):
         text += CONTROLLER.format(node=node, state=', "state"' * keeps_state,
                                   bytes_per_s=int(max(rate, 200) * 10_000), entries_per_s=int(max(rate, 200)))
         text += 'state_topics = ["state"]\n' * keeps_state
+    install(folder, size, text)
+
+
+def create_with(folder, shape, size, tables, shipped_log):
+    """The controllers have the default rates. `tables` has each one's lists of topics, beyond those of the load."""
+    text = HEAD.format(shape=shape, size=size, last=size - 1, retain_bytes=0, net="1.1")
+    if shipped_log:
+        text = re.sub(r"\[log\].*?\n\n", "", text, flags=re.DOTALL)
+    for node, table in tables.items():
+        topics = ["launch", "routes", "policy", "jobs", *table.get("topics", []), *table.get("state_topics", [])]
+        text += f'\n[[controller]]\nhost = "cn{node}"\n'
+        text += "".join(f"{key} = {json.dumps(value)}\n" for key, value in (table | {"topics": topics}).items())
+    install(folder, size, text)
+
+
+def install(folder, size, text):
     (folder / "site").mkdir(parents=True)
     (folder / "site/inventory.toml").write_text(text)
     toruscast("init", folder / "site/inventory.toml")

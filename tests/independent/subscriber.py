@@ -26,7 +26,8 @@ class Subscriber:
     def _session(self):
         # Resume a little early: the end of a log is where a restart could change something.
         after = {source: max(0, seq - 50) for source, seq in self._position.items()}
-        command = ["toruscast", "subscribe", "--socket", self._socket, "--from-start", "--jsonl"]
+        command = ["toruscast", "subscribe", "--socket", self._socket, "--from-start", "--jsonl", "--all-targets",
+                   "--deletions"]
         for source, seq in after.items():
             command += ["--after", f"{source}:{seq}"]
         since = time.time()
@@ -42,7 +43,7 @@ class Subscriber:
                     self._deliver(json.loads(line), since)
 
     def _deliver(self, message, since):
-        digest = hashlib.sha256(base64.b64decode(message["data"])).hexdigest()
+        digest = hashlib.sha256(base64.b64decode(message.get("data", ""))).hexdigest()
         source, seq = message["source"], message["seq"]
         self.recorder.note("deliver", node=self._node, since=since, source=source, seq=seq, gap=message.get("gap", 0),
                            fingerprint=record.fingerprint(message["topic"], message["key"], digest))
