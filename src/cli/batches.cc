@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "cli/output.h"
+#include "cli/quorum_status.h"
 #include "cli/survey.h"
 #include "rollcall/restart_plan.h"
 
@@ -38,14 +39,17 @@ Result<> batches(const BatchesOptions& options) {
   // A script may not look at the exit status, so a plan that cannot be finished is not printed.
   const std::string wrong = fmt::to_string(fmt::join(describe(findings, node.hosts), "; "));
   if (!plan.indispensable.empty()) {
-    return fail(
-        "a restart of {} would stall a stream or lose the quorum. Mend the torus first, or name "
-        "only other hosts{}{}",
-        node.hosts.fold(plan.indispensable), wrong.empty() ? "" : "; already ", wrong);
+    return fail("a restart of {} would stall a stream or lose the quorum. {}",
+                node.hosts.fold(plan.indispensable),
+                wrong.empty()
+                    ? "This shape has too few links to spare them, so name only other hosts"
+                    : "Mend the torus first, or name only other hosts; already " + wrong);
   }
   if (plan.batches.empty()) return fail("none of these nodes is well; {}", wrong);
   if (!plan.unwell.empty())
     warn(fmt::format("left out, since they are not well: {}", node.hosts.fold(plan.unwell)));
+  if (const std::string change = QuorumStatus(node).unfinished_change(); !change.empty())
+    warn(change);
   if (options.json) {
     print_line(to_json(plan).dump());
     return {};

@@ -171,6 +171,8 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
   advise_on_stalls(node, findings, phrases);
   const QuorumStatus quorum(node);
   if (quorum.is_thin()) phrases.push_back(quorum.advice());
+  if (const std::string change = quorum.unfinished_change(); !change.empty())
+    phrases.push_back(change);
   if (phrases.empty()) return {kOk, fmt::format("all {} nodes are well", node.shape.nodes())};
   // A controller that is cut off hears of nobody who is stuck, so its own links count too.
   const bool grave = (quorum.is_lost() && !quorum.is_forced()) || !findings.alarms.empty() ||

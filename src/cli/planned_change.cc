@@ -17,6 +17,12 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
     TRY(about_file(options.base, reconfig::check_saved_fences(*saved, site.installed().version)));
   }
   if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
+  if (const Result<> known = check_level_is_known(archive->newest().site.level); !known) {
+    return fail(
+        "this folder has signed a rise, and {}. If that was never pushed, give --after N, with the "
+        "version that `toruscast config show` prints",
+        known.error());
+  }
   Result<ManifestDraft> draft = site.draft(*archive);
   TRY(draft);
   const auto revocation =

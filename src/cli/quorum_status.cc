@@ -10,6 +10,8 @@ QuorumStatus::QuorumStatus(const NodeStatus& node) : node_(node) {
     const NodeId id(sentinel.at("node").get<uint32_t>());
     const std::string state = text(sentinel, "state");
     ++count_;
+    choosing_ += sentinel.at("ballot") != "" && sentinel.at("ballot") != "in-doubt" &&
+                 sentinel.at("manifest") == node.json.at("manifest").at("certified");
     if (state == "working") {
       ++working_;
     } else {
@@ -29,6 +31,14 @@ std::string QuorumStatus::summary() const {
     line += fmt::format("; {}: {}", state, node_.hosts.fold(nodes));
   }
   return line;
+}
+
+std::string QuorumStatus::unfinished_change() const {
+  if (choosing_ <= node_.json.at("fault_budget").get<size_t>()) return "";
+  return fmt::format(
+      "{} sentinels have chosen a change that is not in force. Push it again, and if it raises the "
+      "level, roll no node back",
+      choosing_);
 }
 
 std::string QuorumStatus::advice() const {

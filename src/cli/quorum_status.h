@@ -18,12 +18,15 @@ class QuorumStatus {
   std::string summary() const;
   // The same, with what follows from it and what to do.
   std::string advice() const;
+  // A sentence, if more sentinels than may lie have chosen a change that is not in force.
+  std::string unfinished_change() const;
 
  private:
   const NodeStatus& node_;
   size_t count_ = 0;
   size_t needed_ = 0;
   size_t working_ = 0;
+  size_t choosing_ = 0;
   bool forced_ = false;
   std::map<std::string, std::vector<NodeId>> others_;  // by state
 };

@@ -11,6 +11,11 @@ Candidates::Account& Candidates::account_of(Source source) {
   return accounts_.try_emplace(source, fresh).first->second;
 }
 
+Time Candidates::published_since(const Digest& id) const {
+  const auto found = published_since_.find(id);
+  return found == published_since_.end() ? Time::min() : found->second;
+}
+
 void Candidates::note_logged(const Entry& entry) {
   for (const StoredMessage& message : entry.messages()) {
     ManifestVersion parent;
@@ -20,7 +25,7 @@ void Candidates::note_logged(const Entry& entry) {
     if (parent == place.parent) continue;
     Bytes scratch;
     const ByteSpan data = decompress(message.data, scratch);
-    place = {parent, Bytes(data.begin(), data.end())};
+    place = {parent, Bytes(data.begin(), data.end()), account_of(entry.source()).fresh_as_of};
   }
 }
 
@@ -35,26 +40,29 @@ Time Candidates::review(const Manifest& parent, Time now) {
   });
   if (std::exchange(parent_, parent.version) != parent.version) {
     for (auto& [source, account] : accounts_) account.drafts = 0;
+    published_since_.clear();
   }
   Time wake = Time::max();
   std::erase_if(unchecked_, [&](const auto& each) {
     const auto& [source, message] = each;
     if (message.parent != parent.version) return message.parent < parent.version;
     Account& account = account_of(source);
-    if (account.drafts >= kDraftsPerController) return true;
     if (now < account.refusals.available_at()) {
       wake = std::min(wake, account.refusals.available_at());
       return false;
     }
     Result<ManifestChange> change = decode_change(message.data);
-    const bool is_new = change && !valid_.contains(change->id());
+    const bool is_new =
+        account.drafts < kDraftsPerController && change && !valid_.contains(change->id());
     // planted: a-sentinel-chooses-an-unsigned-change
     if (is_new && check_pushable(*change) && apply_change(parent, *change)) {
       ++account.drafts;
-      add(std::move(*change));
+      add(*change);
     } else {
       account.refusals.spend(1, now);
     }
+    if (change && valid_.contains(change->id()))
+      published_since_[change->id()] = message.published_since;
     return true;
   });
   return wake;

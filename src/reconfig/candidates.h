@@ -19,6 +19,8 @@ class Candidates {
  public:
   // Show it each entry that is appended to the log, or restored.
   void note_logged(const Entry& entry);
+  // The entries that are yet to be logged were not settled at this time.
+  void note_fresh(Source source, Time as_of) { account_of(source).fresh_as_of = as_of; }
   // For a change that the sentinel has made or checked itself.
   void add(ManifestChange change);
 
@@ -28,16 +30,21 @@ class Candidates {
 
   // By ManifestChange::id(), as of the last review.
   const std::map<Digest, ManifestChange>& valid() const { return valid_; }
+  // The change's latest publication was not settled before this time. It is Time::min() for one
+  // that has only been restored, or fetched as history.
+  Time published_since(const Digest& id) const;
   bool is_empty() const { return valid_.empty() && unchecked_.empty(); }
 
  private:
   struct Message {
     ManifestVersion parent;  // as its key says
     Bytes data;
+    Time published_since;
   };
   struct Account {
     size_t drafts = 0;  // that it has brought of the next version
     RateLimit refusals;
+    Time fresh_as_of = Time::min();
   };
 
   Account& account_of(Source source);
@@ -46,6 +53,7 @@ class Candidates {
   std::map<Source, Message> unchecked_;
   std::map<Source, Account> accounts_;
   std::map<Digest, ManifestChange> valid_;
+  std::map<Digest, Time> published_since_;
 };
 
 }  // namespace toruscast::reconfig

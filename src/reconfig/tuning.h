@@ -26,6 +26,11 @@ constexpr Duration kSaveRetryWait = 200ms;
 
 // A sentinel that has restarted or leapt may have missed a change, so it is published again.
 constexpr Duration kRepublishAfter = 2s;
+// A rise of the level is published just after a roll call has allowed it. Nodes may be rolled back
+// later, so the sentinels support it for only this long after each publication.
+constexpr Duration kRiseIsGoodFor = 3 * kRepublishAfter;
+// To tell such a publication from history, a sentinel notes this often how fresh its streams are.
+constexpr Duration kDateStreamsEvery = 500ms;
 // A change that has found no room is given up once nobody has asked about it for this long.
 constexpr Duration kPushPatience = 1s;
 

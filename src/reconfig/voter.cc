@@ -2,6 +2,7 @@
 
 #include "manifest/encoding.h"
 #include "reconfig/checked_file.h"
+#include "reconfig/tuning.h"
 
 namespace toruscast::reconfig {
 
@@ -70,11 +71,21 @@ Time Voter::step(QuorumService& quorum, Time now) {
   }
   if (saved_.choice && saved_.choice->version <= version_) saved_ = {};
   if (doubt_ && !doubt_->began) doubt_->began = now;
+  date_streams(quorum, now);
 
   const bool has_work = doubt_ || saved_.choice || !candidates_.is_empty();
   const bool is_level = store_.history().version() == version_;
   const Time wake = has_work && is_level ? act(quorum, now) : Time::max();
   return quorum.state_ballot(ballot()) ? now : wake;
+}
+
+void Voter::date_streams(const QuorumService& quorum, Time now) {
+  if (now < next_dating_) return;
+  next_dating_ = now + kDateStreamsEvery;
+  for (const Controller& controller : settings_.controllers) {
+    if (const std::optional<Time> as_of = quorum.fresh_as_of(controller.source))
+      candidates_.note_fresh(controller.source, *as_of);
+  }
 }
 
 Time Voter::act(QuorumService& quorum, Time now) {
@@ -89,7 +100,7 @@ Time Voter::act(QuorumService& quorum, Time now) {
   if (doubt_) return std::min(wake, end_doubt(quorum, ballots, now));
   if (candidates_.valid().empty()) return wake;
   if (!saved_.choice) {
-    choose(favourite(ballots, now));
+    if (const std::optional<Digest> id = favourite(ballots, now)) choose(*id);
   } else if (saved_.vote.empty()) {
     vote_or_withdraw(quorum, ballots, now);
   }
@@ -105,25 +116,44 @@ size_t Voter::supporters(Ballots ballots, const Digest& id, Time now) const {
   });
 }
 
+// A rise whose push has been cut short must not come into force in the middle of a later roll. And
+// a sentinel may have chosen one under a later release, and been rolled back since.
+bool Voter::may_support(const Digest& id, Time now) const {
+  const ManifestChange& change = id == saved_.id ? *saved_.choice : candidates_.valid().at(id);
+  if (!change.site || change.site->level == settings_.level) return true;
+  return check_level_is_known(change.site->level) &&
+         now < candidates_.published_since(id) + kRiseIsGoodFor;
+}
+
 // Of equals it takes the lowest id, so that an even split has one winner.
-const Digest& Voter::favourite(Ballots ballots, Time now) const {
-  const auto support = [&](const auto& each) { return supporters(ballots, each.first, now); };
-  return std::ranges::max_element(candidates_.valid(), {}, support)->first;
+std::optional<Digest> Voter::favourite(Ballots ballots, Time now) const {
+  std::optional<Digest> best;
+  for (const auto& [id, change] : candidates_.valid()) {
+    if (!may_support(id, now)) continue;
+    if (!best || supporters(ballots, id, now) > supporters(ballots, *best, now)) best = id;
+  }
+  return best;
 }
 
 // To withdraw is to act as if the disk had been lost, so it needs no argument of its own. It is
-// worth it only if the rival already has enough supporters to end the doubt.
+// worth it only if enough sentinels to end the doubt have chosen the rival. For a rise that has
+// lapsed, those that have chosen nothing count too.
 void Voter::vote_or_withdraw(const QuorumService& quorum, Ballots ballots, Time now) {
+  const bool has_lapsed = !may_support(saved_.id, now);
   // planted: a-choice-is-a-vote
   if (supporters(ballots, saved_.id, now) >= settings_.sentinel_quorum) {
-    // It may have made its choice under a later release, and been rolled back since.
-    if (!check_pushable(*saved_.choice)) return;
+    if (has_lapsed) return;
     const Bytes text = vote_text(*store_.history().newest(), self_, saved_.id);
     unsaved_ = {saved_.choice, saved_.id, settings_.node_signer->sign(text)};
-  } else if (const Digest& rival = favourite(ballots, now);
-             rival != saved_.id && supporters(ballots, rival, now) >= quorum.witnesses()) {
-    doubt_ = Doubt{.ends_with_version = true};
+    return;
   }
+  const std::optional<Digest> rival = favourite(ballots, now);
+  const size_t against = std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
+    const auto& [in_doubt, choice, vote] = heard.ballot;
+    return heard.as_of >= now - kFreshFor &&
+           (choice ? choice == rival && rival != saved_.id : has_lapsed && !in_doubt);
+  });
+  if (against >= quorum.witnesses()) doubt_ = Doubt{.ends_with_version = true};
 }
 
 // Any witnesses() sentinels include an honest member of every quorum. So if they name either a

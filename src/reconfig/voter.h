@@ -48,18 +48,21 @@ class Voter {
 
   bool load(Disk& disk);
   quorum::Ballot ballot() const;
+  void date_streams(const quorum::QuorumService& quorum, Time now);
   Time act(quorum::QuorumService& quorum, Time now);
   void choose(const Digest& id);
   Time end_doubt(quorum::QuorumService& quorum, Ballots ballots, Time now);
   void vote_or_withdraw(const quorum::QuorumService& quorum, Ballots ballots, Time now);
   bool certify(Ballots ballots, const Digest& id);
   size_t supporters(Ballots ballots, const Digest& id, Time now) const;
-  const Digest& favourite(Ballots ballots, Time now) const;
+  bool may_support(const Digest& id, Time now) const;
+  std::optional<Digest> favourite(Ballots ballots, Time now) const;
 
   const Settings& settings_;
   ManifestStore& store_;
   const quorum::SentinelId self_;
   Candidates candidates_;
+  Time next_dating_ = Time::min();
 
   Record saved_;
   std::optional<Record> unsaved_;  // Nothing more is decided until this is on the disk.

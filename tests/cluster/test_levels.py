@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import signal
 import sys
 import threading
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from faults import FaultTest, configure, links_up, read_config, send_signal, stop, wait_status, wipe
+from faults import FaultTest, configure, links_up, read_config, stop, wait_status, wipe
 from harness import BIN, PATIENCE_S, is_running, json_lines, run, succeed, wait_until
 from manifests import edit_inventory, give_manifest, setting
 from test_monitoring import WARNING, wait_for_check
@@ -195,6 +196,26 @@ class Rise(LevelTest):
         wipe(new)
         self.assert_fails(run("toruscastd", "--config", new.config), TOO_OLD)
         returns(new)
+
+    def test_one_that_was_cut_short_is_named_and_waits_for_another_push(self):
+        self.upgrade_all_but()
+        blocked = [node.data / "draft-of-manifest/in-the-way" for node in self.nodes[15:]]
+        for folder in blocked:
+            folder.mkdir(parents=True)
+        self.assert_fails(self.try_push("--timeout", "4"), "may still come into force")
+        wait_for_check(self.nodes[0], WARNING, "have chosen a change that is not in force", "--torus")
+        self.assertIn(b"roll no node back", self.nodes[0].try_command("batches").stderr)
+        stop(self.nodes)
+        for folder in blocked:
+            shutil.rmtree(folder.parent)
+        for node in self.nodes:
+            node.start([OLD if node is self.nodes[13] else NEW])
+        self.wait_for_survey(other_release=[13])
+        self.nodes[0].publish(b"after the restart", "--wait", "all")
+        self.assert_fails(self.try_push(), "needs a newer release on [13]")
+        self.restart(self.at(13), NEW)
+        self.push()
+        self.assertEqual(level_of(self.nodes[0]), 2)
 
     def test_it_comes_only_when_asked_for_and_alone_and_the_level_never_falls(self):
         self.restart(self.nodes, NEW)

@@ -1,0 +1,67 @@
+// A rise of the level whose push is cut short. This program's release has two levels.
+#include "tests/cluster/next_release/release.cc"  // NOLINT(bugprone-suspicious-include)
+#include "tests/reconfig/fixture.h"
+
+namespace toruscast::lab {
+namespace {
+
+class InterruptedRise : public ManifestWorld {
+ protected:
+  ManifestChange make_rise() {
+    ManifestChange change = change_after(driver.newest());
+    change.site = driver.newest().site;
+    change.site->level = supported_levels().newest;
+    audit().note_signed(change);
+    return SimSite::sign(change);
+  }
+
+  // Every node logs the rise, but only so many sentinels are there to choose it, and none hears of
+  // another's choice. Then the sentinels' power is cut.
+  void push_in_vain(size_t choosers) {
+    world.run_for(2s);
+    for (Machine* away : some(0, 16 - choosers)) away->lose_power();
+    for (Machine* machine : some(16 - choosers, 16))
+      withhold(*machine, [](const auto& statement) { return statement.ballot.choice.has_value(); });
+    ASSERT_TRUE(driver.push(rise, kSource));
+    world.run_for(300ms);
+    for (Machine* machine : some(16 - choosers, 16)) {
+      ASSERT_TRUE(machine->disk().open(reconfig::Voter::kFileName));
+      machine->lose_power();
+      machine->intercept({});
+    }
+    world.run_for(10s);
+    for (Machine* machine : sentinels) machine->start();
+    world.run_for(8s);
+  }
+
+  const ManifestChange rise = make_rise();
+};
+
+TEST_F(InterruptedRise, OneThatAllHaveChosenWaitsForAnotherPush) {
+  push_in_vain(16);
+  for (Machine* machine : some(0, 3)) {
+    machine->lose_power();
+    machine->wipe_disk();
+    machine->start();
+  }
+  world.run_for(8s);
+  EXPECT_TRUE(audit().votes_for(rise.id()).empty());
+  ASSERT_TRUE(driver.bring_into_force(rise, kSource, 3s));
+  EXPECT_EQ(controller().settings().level, supported_levels().newest);
+}
+
+TEST_F(InterruptedRise, OneThatHalfHaveChosenMakesWayForAnotherChange) {
+  push_in_vain(8);
+  EXPECT_EQ(audit().newest_adopted(), kFirstManifest);
+  EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
+  EXPECT_EQ(controller().settings().level, kFirstLevel);
+}
+
+TEST_F(InterruptedRise, OneThatHasBeenGivenUpCanBePushedAgain) {
+  push_in_vain(3);
+  EXPECT_EQ(audit().newest_adopted(), kFirstManifest);
+  EXPECT_TRUE(driver.bring_into_force(rise, kSource, 3s));
+}
+
+}  // namespace
+}  // namespace toruscast::lab
