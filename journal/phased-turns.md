@@ -74,7 +74,7 @@ The table shows little gain from that alone, so **it is not confirmed as the cau
 With 48 nodes on eight cores at 1,500 a second, the adapting pacer had a p99 of 567 and 1,026 ms, and a fixed 1.25 ms had 2,140 and 3,089. Letting controllers gather for longer made no difference there, where it adds about 5 ms.
 On 16x16x16 it adds 22 ms or more. Its gain there was not measured by itself.
 
-The interval was at first three times the lateness. On 4,096 nodes a fixed 10 ms then beat it, with 1.9 s against 4.8 at the median machine's p99. It is now six times what exceeds 0.2 ms. We have not run that on many machines.
+The interval was at first three times the lateness. On 4,096 nodes a fixed 10 ms then beat it, with 1.9 s against 4.8 at the median machine's p99. It is now six times what exceeds 0.2 ms. [The kernel's account](waiting-for-a-core.md) has since replaced the lateness.
 At the peak, 27 nodes on six cores fell behind at every interval from 3 to 12 ms, with four shards or six. A relay then took 0.17 core. A profile of such a relay is flat: copies and SHA-256 lead, with about a sixth each.
 
 A node whose cores are held by jobs is late too, and longer turns do not help it get one. It then pays up to three times its lateness at each hop.
