@@ -62,10 +62,8 @@ bool ApplyPlan::has_any_role(const StreamDescription& stream) const {
 }
 
 const StreamDescription* ApplyPlan::chosen() const {
-  if (!options_.source) return nullptr;
-  const auto found =
-      std::ranges::find(streams(), Source(*options_.source), &StreamDescription::source);
-  return found == streams().end() ? nullptr : &*found;
+  return options_.source && knows(Source(*options_.source)) ? &stream(Source(*options_.source))
+                                                            : nullptr;
 }
 
 bool ApplyPlan::chosen_keeps(const std::string& topic) const {

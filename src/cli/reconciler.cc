@@ -32,8 +32,7 @@ void Reconciler::start_over(Source source) {
 
 void Reconciler::refresh(std::optional<Source> only) {
   for (const auto& [source, seq] : std::map(listed_)) {
-    if (std::ranges::count(plan_.streams(), source, &StreamDescription::source) == 0)
-      forget(source);
+    if (!plan_.knows(source)) forget(source);
   }
   unready_.clear();
   if (awaits_owner()) return;
@@ -100,8 +99,7 @@ void Reconciler::note_order(Source source, std::string_view key) {
   if (keys_.empty()) return;
   const Digest slot = state::slot_of(topic_, key);
   if (!keys_.contains(slot)) return;
-  const auto stream = std::ranges::find(plan_.streams(), source, &StreamDescription::source);
-  if (stream != plan_.streams().end() && plan_.sends_orders(*stream, topic_)) {
+  if (plan_.knows(source) && plan_.sends_orders(plan_.stream(source), topic_)) {
     overwritten_[source].insert(slot);
   } else {
     note_change(slot);

@@ -35,12 +35,13 @@ Result<> RestoreCheck::advance() {
     }
     return {};
   }
-  if (is_chosen || !confirm(known))
-    cursor_.version = std::max(cursor_.version, known.version) + kVersionLeap;
+  is_confirmed_ = !is_chosen && confirm(known);
+  if (!is_confirmed_) cursor_.version = std::max(cursor_.version, known.version) + kVersionLeap;
   if (!cursor_.has_secret() || known.generation > cursor_.generation) {
     // The clock stands in for witnesses that have not been waited for.
     const uint64_t clock = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     cursor_.generation = std::max(known.generation + 1, clock);
+    has_guessed_generation_ = is_chosen;
     cursor_.make_secret();
   }
   TRY(cursor_.save());
@@ -73,9 +74,14 @@ void RestoreCheck::report(bool is_last) {
   const reply::CursorRegistered known = client::register_cursor(options_.socket, request);
   reported_version_ = request.version;
   cursor_.is_witnessed |= known.is_witnessed;
-  cursor_.generation = std::max(cursor_.generation, known.generation);
-  // The same copy has come back before, and has taken the same leap.
-  if (known.version > cursor_.version) cursor_.version = known.version + kVersionLeap;
+  if (known.generation > cursor_.generation)
+    cursor_.generation = known.generation + (std::exchange(has_guessed_generation_, false) ? 1 : 0);
+  if (known.version <= cursor_.version) return;
+  // Within the fault model, this is only a copy that has come back before, and took the same leap.
+  if (std::exchange(is_confirmed_, false))
+    warn(fmt::format("{} has turned out to be an old copy, so orders may have run again",
+                     options_.cursor));
+  cursor_.version = known.version + kVersionLeap;
 }
 
 Time RestoreCheck::report_due_at() const {

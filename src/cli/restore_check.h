@@ -37,6 +37,8 @@ class RestoreCheck {
   const Time started_ = std::chrono::steady_clock::now();
   bool is_done_ = false;
   bool is_overdue_ = false;
+  bool is_confirmed_ = false;  // the witnesses that spoke in time found the cursor current
+  bool has_guessed_generation_ = false;
   uint64_t reported_version_ = 0;
   Time reported_at_;
 };

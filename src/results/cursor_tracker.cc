@@ -74,7 +74,10 @@ reply::CursorRegistered CursorTracker::judge(const Digest& path, const Digest& s
   const bool has_all_answers =
       now >= cursor.last_answered_at + kQuietAfter && (heard & ~cursor.answered).count() <= liars;
   if (neighbours < std::min(settings_.shape.links(), settings_.shape.majority())) return reply;
-  if (is_vouched_for && (answered >= settings_.sentinel_quorum || has_all_answers)) {
+  // A part that leaves a quorum outside, as a plane does, may have been restored as a whole.
+  const size_t blocking = settings_.sentinels.size() - settings_.sentinel_quorum + 1;
+  const bool is_large_part = has_all_answers && answered >= std::min(blocking, quorum);
+  if (is_vouched_for && (answered >= settings_.sentinel_quorum || is_large_part)) {
     reply.evidence = reply::CursorRegistered::kComplete;
   } else if (answered >= quorum && has_all_answers) {
     reply.evidence = reply::CursorRegistered::kLost;

@@ -490,7 +490,7 @@ class Orders(ApplyTest):
         flip_a_bit_in(self.node, rotten)
         self.node.start()  # alone, so that the hole stays open
         self.assertTrue(self.node.status()["log"]["has_holes"])
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.apply("--from-start", "--count", "1").returncode, 0)  # No witness is up.
         self.assertEqual(self.handed(), ["0:1 k", "0:2 later"])
 
     def test_retention_is_a_gap_only_if_it_overtakes_the_cursor(self):
@@ -630,7 +630,7 @@ class TopicChanges(ApplyTest):
         neighbours = [self.nodes[node] for node in (2, 5, 6, 7)]
         stop(neighbours)
         self.node.start()
-        self.start_apply("--topic", "jobs")
+        self.start_apply("--topic", "jobs", "--from-start")  # No witness of the cursor is within reach.
         self.wait_handed(4)
         start(neighbours)
         self.wait_handed(5)
