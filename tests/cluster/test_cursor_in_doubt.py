@@ -73,7 +73,7 @@ class Doubt(OrdersTest):
         self.cursor.unlink()
         self.node.start()
         self.start_apply()
-        wait_until(lambda: "up to seq 1 are not run" in self.said.read_text() or len(self.handed()) > 1, "it has decided")
+        wait_until(lambda: "seq 1 are not run" in self.said.read_text() or len(self.handed()) > 1, "it has decided")
         self.assertEqual(self.handed(), ["before"])
 
     def test_nor_does_one_from_before_a_reimage(self):

@@ -112,10 +112,17 @@ struct Cursors : testing::Test {
   Member& sentinel(size_t id) { return at(members[0].settings.sentinels[id].node); }
 
   reply::CursorRegistered report(uint64_t version, bool is_last = false) {
-    return at(host).service->report({kPath, kSecret, version, false, true, is_last}, now);
+    return at(host).service->report({.name = kPath,
+                                     .secret = kSecret,
+                                     .version = version,
+                                     .generation = 1,
+                                     .is_trusted = true,
+                                     .is_last = is_last},
+                                    now);
   }
   reply::CursorRegistered ask(const Digest& secret = kSecret) {
-    const request::RegisterCursor request{kPath, secret, 1, secret != Digest()};
+    const request::RegisterCursor request{
+        .name = kPath, .secret = secret, .version = 1, .is_witnessed = secret != Digest()};
     at(host).service->report(request, now);
     run(6s);
     return at(host).service->report(request, now);
@@ -188,9 +195,9 @@ TEST_F(Cursors, TwoLiarsCannotFeignThatAPathWasUsed) {
   CursorTracker forger(at(host).settings);
   forger.report(kPath, Digest(), 1, now);
   for (const size_t id : {0, 1}) sentinel(id).store.merge(host, forger.records());
-  EXPECT_EQ(ask(Digest()).version, 0U);
+  EXPECT_EQ(ask(Digest()).generation, 0U);
   store_and_restart(5);
-  EXPECT_EQ(ask(Digest()).version, 1U);
+  EXPECT_EQ(ask(Digest()).generation, 1U);
 }
 
 TEST_F(Cursors, ForgettingIsNoEvidenceAndAskingTeachesNobody) {
