@@ -33,7 +33,7 @@ struct Act {
     kPlant,       // after kPoison: leaves a staged entry and the highest bids for its successor
     kJam,         // after kPoison: proposes an entry on a topic that is not its own
     kDisguise,    // like kPoison, but the entry has a state message, an order, and no stamp
-    kMissign,     // signs its proposals with a key that no manifest names
+    kMissign,     // signs its proposals with a stolen key, or else one that no manifest names
   };
   Kind kind = kLie;
   Time from = Time::min();

@@ -40,7 +40,8 @@ bool RogueController::intercept(const Act& act, Port port, const Frame& frame, T
   if (const EntryPtr entry = act.kind == Act::kMissign ? proposal_in(frame) : nullptr) {
     Bytes body;
     for (const StoredMessage& message : entry->messages()) append_stored(body, message);
-    const auto key = parse_signer(node_key_text({})).value();
+    std::shared_ptr<const Signer> key = parse_signer(node_key_text({})).value();
+    if (act.stolen_keys.contains(controller_.source)) key = act.stolen_keys.at(controller_.source);
     below_.send(port, Accept{Entry::seal(entry->header(), body, settings_.cluster, *key)->bytes()});
   }
   if (!poisoned_ || !std::holds_alternative<Lead>(frame)) {

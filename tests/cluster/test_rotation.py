@@ -1,15 +1,24 @@
 """One signed change replaces a node key, a signing key or the site keys, under traffic and with no restart."""
 
 import hashlib
+import shutil
 import signal
 import unittest
 
 import manifests
-from faults import copy_folder, links_up, start, stop, stream, wait_status, wipe
+from faults import copy_folder, links_up, start, start_rogue, stop, stream, wait_status, wipe
 from harness import run, succeed, wait_until
 from rekeying import KeysTest
 from test_quorum import states
 from test_site import INVENTORY, Traffic
+
+
+def tag(node):
+    return max(node.data.glob("segment*")).read_bytes()[121:125]
+
+
+def objects_to_a_signature(status):
+    return "signature" in stream(status)["alarm"]
 
 
 class Rotating(KeysTest):
@@ -50,14 +59,10 @@ class NodeKey(Rotating):
     def test_a_thief_of_the_old_key_is_locked_out_and_the_log_has_the_new_keys_tag(self):
         node = self.nodes[1]
         old_key = (node.folder / "node.key").read_text()
-
-        def tag():
-            return max(node.data.glob("segment*")).read_bytes()[121:125]
-
-        old_tag = tag()
+        old_tag = tag(node)
         self.make_keys(node.folder, "node")
         self.sign_and_push(self.controller)
-        wait_until(lambda: tag() != old_tag, "it has begun a segment under the new key")
+        wait_until(lambda: tag(node) != old_tag, "it has begun a segment under the new key")
         self.wait_well(self.nodes)
 
         node.stop()
@@ -73,6 +78,24 @@ class NodeKey(Rotating):
         self.wait_well([node])
         self.reimage(node)
         self.reimage(self.controller)
+        self.assert_nothing_lost()
+
+    def test_a_host_that_is_restored_to_the_middle_of_a_replacement_leaves_the_old_tag(self):
+        """A note counts only in a segment with the present tag, which the log's own tests show."""
+        node, backup = self.nodes[1], self.dir / "backup"
+        self.make_keys(node.folder, "node")
+        node.stop(signal.SIGTERM)
+        old_tag = tag(node)
+        shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
+        node.start()
+        self.sign_and_push(self.controller)
+
+        node.stop()
+        copy_folder(backup, node.folder)
+        self.assertEqual(tag(node), old_tag)
+        node.start()
+        self.wait_well([node])
+        self.assertNotEqual(tag(node), old_tag)
         self.assert_nothing_lost()
 
     def test_a_sentinels_word_counts_under_its_new_key_alone(self):
@@ -141,6 +164,37 @@ class SigningKey(Rotating):
         self.assertEqual(status["state"], "recovering")
         signing_key.write_text(both)
         self.assert_nothing_lost()
+
+    def steal_and_replace_the_key(self):
+        stolen = {"0": str(shutil.copy(self.controller.folder / "signing.key", self.dir / "old.key"))}
+        self.make_keys(self.controller.folder, "signing", options=["--algorithm", self.ALGORITHMS[1]])
+        self.sign_and_push(self.controller)
+        self.assert_nothing_lost()
+        return stolen
+
+    def test_the_acceptors_object_to_an_entry_under_the_old_key(self):
+        stolen = self.steal_and_replace_the_key()
+        self.controller.stop()
+        before = stream(self.nodes[8].status())["last_entry"]
+        start_rogue(self.controller, {"kind": "missign", "stolen_keys": stolen})
+        for n in (1, 2, 3, 6):
+            wait_status(self.nodes[n], objects_to_a_signature, "it objects")
+        for node in self.nodes[1:]:
+            self.assertEqual(stream(node.status())["last_entry"], before)
+        for n in (4, 5, 7, 8):
+            self.assertEqual(stream(self.nodes[n].status())["alarm"], "")
+
+    def test_a_node_objects_to_an_entry_under_the_old_key_that_all_its_trees_carry(self):
+        stolen = self.steal_and_replace_the_key()
+        victim = self.nodes[4]
+        for n in (1, 3, 5, 7):
+            self.nodes[n].stop()
+            start_rogue(self.nodes[n], {"kind": "lie", "stolen_keys": stolen})
+        for _ in range(2):  # The liars spoil only the shards of every fourth entry, and forge the others whole.
+            self.controller.publish(b"order", topic="launch")
+        wait_status(victim, objects_to_a_signature, "it objects")
+        logged, sent = ([line["sha256"] for line in node.dump()] for node in (victim, self.controller))
+        self.assertIn(logged, (sent[:-2], sent[:-1]))
 
 
 class FromRsa(SigningKey):
