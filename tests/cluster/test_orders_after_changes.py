@@ -52,6 +52,21 @@ class Revocation(KeysTest):
 
 
 class Renumbering(RenumberingTest):
+    def test_a_cursor_from_a_backup_of_the_earlier_epoch_runs_no_order_again(self):
+        host, cursor = self.nodes[26], self.dir / "cursor"
+        host.wait_ready()
+        self.assertEqual(apply(host, "launch", cursor, 0).returncode, 0)
+        backup = cursor.read_bytes()
+        self.nodes[0].publish(b"old")
+        self.sent[0].append(b"old")
+        self.assertEqual(apply(host, "launch", cursor, 1).stdout, b"old")
+        self.end_epoch()
+        stop(self.nodes, signal.SIGTERM)
+        self.renumber([*range(25), 26, 25])
+        cursor.write_bytes(backup)
+        start(self.nodes)
+        self.assert_fails(apply(host, "launch", cursor, 1), "in doubt")
+
     def test_an_order_runs_on_no_host_that_has_got_its_id_later(self):
         first, second = self.nodes[25], self.nodes[26]
         self.nodes[0].publish(b"old", "--to", "25")
