@@ -156,6 +156,26 @@ void Storm::attack_beside(ByzantineController& attacker, Source source,
   calm(faulty);
 }
 
+// Whether two rival entries may each have had a certificate, and too few healthy acceptors have
+// caught up since a restart to say which of them got votes. Only an operator can then set a fence.
+bool Storm::has_forgotten_between_rivals(Source source, const std::vector<NodeId>& faulty) {
+  size_t healthy = 0;
+  size_t caught_up = 0;
+  std::map<Index, std::map<Digest, size_t>> holders;
+  for (const NodeId node : world_.neighbours(faulty[0])) {
+    if (std::ranges::count(faulty, node) > 0 || !world_.machine(node).running()) continue;
+    ++healthy;
+    caught_up += !abstains(node, source);
+    for (const StagedEntry& staged : world_.machine(node).store().staged(source))
+      ++holders[staged.entry->index()][staged.entry->digest()];
+  }
+  const size_t majority = world_.shape().majority();
+  const auto is_possible = [&](const auto& entry) { return healthy - entry.second < majority; };
+  return caught_up < majority && std::ranges::any_of(holders, [&](const auto& place) {
+           return std::ranges::count_if(place.second, is_possible) > 1;
+         });
+}
+
 // Another controller pushes the revocation while the attack goes on. Without one, or by choice, the
 // operator stops every node and installs it.
 void Storm::revoke(ByzantineController& attacker, Source source,
@@ -181,6 +201,13 @@ void Storm::revoke(ByzantineController& attacker, Source source,
   push_until(reconfig::ChangeProgress::Stage::kCertified);
   world_.run_for(random_.spread(1ms, 3s));
   attacker.carry_on_without_controller();
+  if (has_forgotten_between_rivals(source, faulty)) {
+    world_.run_for(kCatchUpBound);
+    for (const NodeId node : all_but(faulty)) {
+      Machine& machine = world_.machine(node);
+      outcome_.forced |= machine.running() && machine.manifests().fences().force();
+    }
+  }
   push_until(reconfig::ChangeProgress::Stage::kInForce);
   world_.reimage_controller(source);
   if (random_.one_in(4)) world_.run_for(1500ms);

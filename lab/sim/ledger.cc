@@ -193,7 +193,10 @@ void SimLedger::proposed(ByteSpan bytes) {
     return same_bytes(other->bytes().first(header.size()), header) &&
            stream.unrevoked.contains(other->digest());
   };
-  if (!stream.compromised && std::ranges::any_of(known, twin)) {
+  // A revoked attacker may go on signing after the fence, though no node hears it.
+  const bool is_honest =
+      !stream.compromised && generation_of(entry->header().incarnation) >= stream.generation;
+  if (is_honest && std::ranges::any_of(known, twin)) {
     violate("two signatures: a controller proposes {}, which it has signed in another way",
             describe(*entry));
   }

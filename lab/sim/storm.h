@@ -32,6 +32,7 @@ class Storm {
                                   bool count_rivals);
   void attack_beside(ByzantineController& attacker, Source source,
                      const std::vector<NodeId>& faulty);
+  bool has_forgotten_between_rivals(Source source, const std::vector<NodeId>& faulty);
   void revoke(ByzantineController& attacker, Source source, const std::vector<NodeId>& faulty);
   void expect_within(std::string_view what, const std::function<std::string()>& obstacle,
                      Duration bound = kCatchUpBound);

@@ -111,12 +111,11 @@ void Assembly::start(Store& store, Links& links, Time now) {
   node_->set_quorum(*quorum_);
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
   if (manifests_) {
-    const auto observe = [this](const Revocation& revocation) {
-      return report_stream_end(revocation, settings_, *log_, node_->tally(revocation.source),
-                               *keeper_);
+    const auto logged_end = [this](const Revocation& revocation) {
+      return logged_stream_end(revocation, settings_, *log_, *keeper_);
     };
     manifests_->start(*quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()),
-                      observe, now);
+                      {logged_end, std::bind_front(&Node::stopped_acceptor, node_.get())}, now);
     router_->add(*manifests_, Router::Order::kAfterProtocol);
   }
   reporter_ = std::make_unique<rollcall::NodeReporter>(

@@ -1,15 +1,14 @@
 #pragma once
 
 #include "broadcast/settings.h"
-#include "broadcast/tally.h"
-#include "reconfig/fence_ballot.h"
+#include "manifest/change.h"
 #include "state/keeper.h"
 
 namespace toruscast {
 
-// What a sentinel reports of a stream that is stopping. `tally` is that of the stream's own trees.
-reconfig::StreamReport report_stream_end(const Revocation& revocation, const Settings& settings,
-                                         const Store& store, const Tally& tally,
-                                         const state::Keeper& keeper);
+// The last entry of a stopping stream that this node has decided, or an earlier fence if that is
+// further on, and whether the state is good there.
+StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settings,
+                            const Store& store, const state::Keeper& keeper);
 
 }  // namespace toruscast

@@ -132,6 +132,8 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tally::Vote* vote = tally.find(tree, index);
   // planted: no-relaying-of-undecided-copies
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
+  if (root_port_ && tree == routes_.in[root_port_->value] && index > last_confirmed_.index)
+    last_confirmed_ = {index, vote->digest};
   const ByteSpan shard = is_wanted(vote->entry_bytes) ? shard_for(*vote) : ByteSpan();
   return send_if_it_fits(vote->entry_bytes, !shard.empty(), [&] {
     return Copy{source_, index, vote->digest, vote->entry_bytes, shard, family_};

@@ -41,6 +41,10 @@ class Relay {
   // This node no longer stands by what it may have sent down `tree`, from this index on.
   void retract(Tree tree, Index from);
 
+  // At a neighbour of the source: the highest of the source's copies that it has passed on
+  // undecided.
+  const EntryId& last_confirmed() const { return last_confirmed_; }
+
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
 
@@ -76,6 +80,7 @@ class Relay {
   std::array<RateLimit, kMaxLinks> undecided_;
   bool at_root_;
   std::optional<Port> root_port_;
+  EntryId last_confirmed_;
 };
 
 Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context,

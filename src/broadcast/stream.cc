@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "broadcast/quorum.h"
 
 namespace toruscast {
 
@@ -27,7 +26,6 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       puller_(context, source(), own_, spares_),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
-  if (controller.state == ControllerState::kStopping) drain_.start(context.now);
   follow_store();
   stir();
 }
@@ -36,7 +34,6 @@ void Stream::adopt() {
   set_weight(controller_.weight);
   limiter_.set_rate(controller_.rate);
   lag_balancer_.adopt();
-  if (controller_.state == ControllerState::kStopping) drain_.start(context_.now);
   // planted: an-entry-waits-past-its-version
   if (std::exchange(waits_for_manifest_, false)) reconsider();
   stir();
@@ -159,17 +156,6 @@ bool Stream::has_next(Port port) const {
          });
 }
 
-// Even a stream that has drained goes this far, or the sentinels' reports might never converge.
-bool Stream::is_logged_elsewhere(Index index) const {
-  return index <= context_.quorum->logged_elsewhere(source());
-}
-
-bool Stream::may_relay(const TreeFamily& family, Port port) const {
-  if (drain_.may_relay(context_.now)) return true;
-  const Index due = family.relay().child(port).due();
-  return due < next() || is_logged_elsewhere(due);
-}
-
 // The source's own trees go first, so a spare wins only where they really fall short.
 bool Stream::send_next(Port port) {
   const auto was_sent = [this](Sending outcome) {
@@ -177,19 +163,16 @@ bool Stream::send_next(Port port) {
     return outcome == Sending::kSent;
   };
   const auto send_spare = [&](SpareFamily* spare) {
-    if (!may_relay(spare->trees(), port)) return false;
     // planted: undecided-copy-passed-on-in-another-family
     return was_sent(spare->trees().send_next(port));
   };
-  return (may_relay(own_, port) && was_sent(own_.send_next(port))) ||
-         std::ranges::any_of(spares_.active(), send_spare) ||
+  return was_sent(own_.send_next(port)) || std::ranges::any_of(spares_.active(), send_spare) ||
          was_sent(pull_server_.send_next(port, relay().child(port).next()));
 }
 
 EntryPtr Stream::decide() {
   yields_ = waits_for_disk_ = false;
   if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
-  if (!drain_.may_decide(context_.now) && !is_logged_elsewhere(next())) return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) return nullptr;
   // A controller needs its neighbours, so they never keep it waiting. And an entry whose bytes are

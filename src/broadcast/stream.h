@@ -3,7 +3,6 @@
 
 #include "broadcast/agenda.h"
 #include "broadcast/backfill.h"
-#include "broadcast/drain_timer.h"
 #include "broadcast/entry_validator.h"
 #include "broadcast/gap_policy.h"
 #include "broadcast/head_tracker.h"
@@ -120,8 +119,6 @@ class Stream final : public Flow {
   void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
   void prefetch() const;
   void reconsider();
-  bool is_logged_elsewhere(Index index) const;
-  bool may_relay(const TreeFamily& family, Port port) const;
   EntryPtr decide_by(TreeFamily& family);
   Validity check(const Entry& entry);
   EntryPtr staged_next() const;
@@ -157,7 +154,6 @@ class Stream final : public Flow {
   const Controller& controller_;
   const Source source_;
   const ManifestVersion restarted_at_;
-  DrainTimer drain_;
   TreeFamily own_;
   SpareTrees spares_;
   SourceLimiter limiter_;

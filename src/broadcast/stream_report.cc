@@ -23,7 +23,6 @@ void Stream::report(Time now, bool tick) {
   if (!waiting_since_ && window_open_ && !own_.tally().empty()) waiting_since_ = now;
   if (in_full || !kept_up_ || !keeps_up()) review(now, tick);
   const bool has_moved = std::exchange(next_at_report_, next()) != next();
-  if (has_moved || heads_.head() >= next()) drain_.note_backlog(now);
   if (has_moved || !kept_up_) {
     const Index floor = context_.store.floor(source());
     in_full |= std::exchange(floor_at_report_, floor) != floor;
@@ -36,7 +35,7 @@ void Stream::report(Time now, bool tick) {
                                        !kept_up_ && puller_.awaits_bytes(), now));
   }
   agenda_.wake_by(review_at_);
-  if (!tick || committed_ >= next() || drain_.has_started()) agenda_.ask_for_tick();
+  if (!tick || committed_ >= next()) agenda_.ask_for_tick();
   if (in_full) {
     agenda_.wake_by(backfill_.step(now));
     if (backfill_.is_busy()) stir();

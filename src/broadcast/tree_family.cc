@@ -85,6 +85,7 @@ void TreeFamily::stop_voting() {
 bool TreeFamily::add_certified_vote(const Entry& entry) {
   // planted: acceptors-vote-while-the-fence-is-chosen
   if (has_stopped_voting_) return false;
+  if (entry.index() > last_certified_.index) last_certified_ = entry.id();
   const Tree tree = routes_.in[root_port()->value];
   return count(tree, copy_of(entry, id_, tree, context_), /*certified=*/true) ==
          Tally::Verdict::kCounted;

@@ -42,6 +42,10 @@ class TreeFamily {
   // At a neighbour of the root: its votes stand, and it puts no other undecided entry into its
   // tree.
   void stop_voting();
+  // At a neighbour of the root: the highest undecided entry that it has ever put into its tree.
+  EntryId last_vote() const {
+    return std::ranges::max(last_certified_, relay_.last_confirmed(), {}, &EntryId::index);
+  }
 
   EntryPtr majority_entry(const EntryPtr& held) {
     return tally_.majority_entry(context_.coder, held);
@@ -88,6 +92,7 @@ class TreeFamily {
   TreeSet wanted_shards_ = TreeSet().set();
   bool is_pulling_ = false;
   bool has_stopped_voting_ = false;
+  EntryId last_certified_;
 };
 
 }  // namespace toruscast

@@ -132,6 +132,18 @@ struct ForgetIdsOptions {
 };
 Result<> forget_ids(const ForgetIdsOptions& options);
 
+struct ForceFenceOptions {
+  std::string socket;
+  bool accept_risk = false;
+  bool json = false;
+};
+constexpr const char* kForceFenceRisk =
+    "This node stops waiting for the neighbours of a revoked controller. Run it on every node\n"
+    "that is left. What that controller has sent only to the missing nodes becomes void, even\n"
+    "if it was acknowledged, or they have acted on it. So switch them off, and empty their\n"
+    "data folders before they come back.";
+Result<> force_fence(const ForceFenceOptions& options);
+
 struct ForceQuorumOptions {
   std::string socket;
   bool accept_risk = false;

@@ -519,6 +519,16 @@ void define_take_over(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_force_fence(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "force-fence", "End a revocation without the controller's neighbours that are lost for good");
+  command->footer(kForceFenceRisk);
+  auto& options = commands.bind(command, force_fence);
+  add_socket(command, options.socket);
+  command->add_flag("--accept-risk", options.accept_risk, "Without this it only states the risk");
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
 void define_force_quorum(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
       "force-quorum", "Let this node go on while too few sentinels are left for a quorum");
@@ -629,12 +639,12 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define :
-       {define_publish,        define_subscribe, define_get,        define_transactions,
-        define_apply,          define_applied,   define_rollout,    define_status,
-        define_monitoring,     define_skip_gap,  define_forget_ids, define_force_quorum,
-        define_force_recovery, define_end_epoch, define_last_entry, define_good_state,
-        define_init,           define_config,    define_key,        define_log,
-        define_trees,          define_take_over}) {
+       {define_publish,      define_subscribe,      define_get,        define_transactions,
+        define_apply,        define_applied,        define_rollout,    define_status,
+        define_monitoring,   define_skip_gap,       define_forget_ids, define_force_fence,
+        define_force_quorum, define_force_recovery, define_end_epoch,  define_last_entry,
+        define_good_state,   define_init,           define_config,     define_key,
+        define_log,          define_trees,          define_take_over}) {
     define(app, commands);
   }
   try {

@@ -33,7 +33,7 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       catch_up_(context, stream, log_, poll_),
       requests_(RateLimit::per_second(kRequestsPerS, kRequestBurst)),
       queries_(RateLimit::per_second(kMaxLinks * kQueriesPerS, kMaxLinks * kQueryBurst)) {
-  // It cannot tell how long ago that began, and the sentinels may be choosing the fence.
+  // An earlier run may have told the sentinels where it stopped.
   if (stream.controller().state == ControllerState::kStopping) stop_voting_at_ = Time::min();
 }
 
@@ -42,8 +42,11 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
 // it has either forgotten nothing or is one of the faults anyway.
 std::unique_ptr<Acceptor> Acceptor::adopt(std::unique_ptr<Acceptor> old) {
   Context& context = old->context_;
-  if (old->stream_.controller().state == ControllerState::kStopping)
-    old->stop_voting_at_ = std::min(old->stop_voting_at_, context.now + kRevokedDrainTime);
+  if (old->stream_.controller().state == ControllerState::kStopping) {
+    // One that is catching up may be on an old disk, and may have stopped already on a newer one.
+    const Duration drain = old->log_.standing() == kSound ? kRevokedDrainTime : Duration();
+    old->stop_voting_at_ = std::min(old->stop_voting_at_, context.now + drain);
+  }
   // planted: a-new-node-key-begins-no-new-run
   if (old->node_key_tag_ == context.settings.node_key_tag) return old;
 
@@ -59,8 +62,31 @@ std::unique_ptr<Acceptor> Acceptor::adopt(std::unique_ptr<Acceptor> old) {
 }
 
 bool Acceptor::cast_votes() {
-  if (context_.has_come(stop_voting_at_)) stream_.own_trees().stop_voting();
+  if (context_.has_come(stop_voting_at_)) {
+    stream_.own_trees().stop_voting();
+    log_.stop_vouching();
+    if (!committed_at_stop_) committed_at_stop_ = log_.committed();
+  }
   return log_.cast_votes();
+}
+
+// Votes do not wait for the disk, so those of earlier runs are known only by what catching up
+// found.
+std::optional<StopPosition> Acceptor::position() const {
+  if (!log_.is_chain_durable()) return std::nullopt;
+  const EntryPtr newest = store_.newest(source_);
+  StopPosition position{
+      .has_caught_up = log_.standing() == kSound,
+      .has_kept_disk = !has_forgotten(log_.standing()),
+      .logged = newest && !stream_.controller().is_void(*newest) ? newest->id() : EntryId(),
+      .next = stream_.next()};
+  position.voted_up_to = std::ranges::max(
+      {position.logged, *committed_at_stop_, stream_.own_trees().last_vote(), log_.recovered()}, {},
+      &EntryId::index);
+  const Index last_lock = std::min(log_.report().index, position.next + (kMaxProposedEntries - 1));
+  for (Index index = position.next; index <= last_lock && log_.find_staged(index); ++index)
+    position.locked.push_back(log_.find_staged(index)->entry->digest());
+  return position;
 }
 
 void Acceptor::link_down() {

@@ -5,13 +5,14 @@
 
 #include "consensus/catch_up.h"
 #include "consensus/termination.h"
+#include "ports/stopped_acceptor.h"
 
 namespace toruscast {
 
 // It stages the controller's proposals on disk, and puts an entry into its tree only once a
 // majority of the acceptors have done so. That keeps a controller from contradicting itself,
 // whether it has lost its disk or lies.
-class Acceptor {
+class Acceptor final : public StoppedAcceptor {
  public:
   Acceptor(Context& context, Stream& stream, Port port);
   // Call it when the settings have changed. Returns the acceptor that goes on, which is a new run
@@ -41,6 +42,11 @@ class Acceptor {
   Time idle_until() const;
   // The part of a step that puts committed entries into the tree. True if any vote is new.
   bool cast_votes();
+
+  // Whether the controller has been revoked, and this acceptor casts no more votes.
+  bool has_stopped() const { return committed_at_stop_.has_value(); }
+  std::optional<StopPosition> position() const override;
+  void fetch(const EntryId& entry) override { termination_.accept_late(entry); }
 
  private:
   struct Answer {
@@ -132,6 +138,7 @@ class Acceptor {
   const Port port_;  // to the controller
   const uint32_t node_key_tag_;
   Time stop_voting_at_ = Time::max();  // set once the controller has been revoked
+  std::optional<EntryId> committed_at_stop_;
 
   AcceptorLog log_;
   Termination termination_;

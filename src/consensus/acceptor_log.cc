@@ -24,7 +24,20 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
       generation_of(staged->entry->header().incarnation) == stream.controller().generation()) {
     note_committed(saved);
   }
+  // A fence commits its chain as a certificate would. Some nodes may have delivered that far, so
+  // the others must not wait for a successor.
+  for (const ControllerKey& key : stream.controller().keys) {
+    // planted: nobody-finishes-the-stream-up-to-its-fence
+    if (!key.starts_after || key.starts_after->index < stream.next()) continue;
+    highest_ = {*key.starts_after, {}};
+    note_committed(*key.starts_after);
+  }
   durably_committed_ = committed();
+}
+
+EntryId AcceptorLog::recovered() const {
+  const StagedEntry* staged = find_staged(std::min(recovered_up_to_, report().index));
+  return staged && !stream_.controller().is_void(*staged->entry) ? staged->entry->id() : EntryId();
 }
 
 void AcceptorLog::continue_after(const AcceptorLog& earlier) {
@@ -159,6 +172,10 @@ std::vector<EntryPtr> AcceptorLog::last_accepted() const {
 }
 
 void AcceptorLog::stage(StagedEntry staged) {
+  if (has_stopped_vouching_ && staged.vouched) {
+    if (is_staged(staged.entry->id()) && find_staged(staged.entry->index())->is_locked()) return;
+    staged = {.entry = staged.entry, .inherited = true};
+  }
   store_.stage(std::move(staged));
   staged_at_ = store_.written();
   if (highest_) note_committed(highest_->entry);

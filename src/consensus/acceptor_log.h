@@ -37,7 +37,12 @@ class AcceptorLog {
   void stop_abstaining() {
     vouches_from_ = vouches_from_.value_or(promised());
     has_caught_up_ = true;
+    // planted: a-restart-forgets-the-last-vote
+    recovered_up_to_ = report().index;
   }
+  // What is left of the chain that it had on catching up, which had all that was committed before
+  // this run began.
+  EntryId recovered() const;
   bool has_caught_up() const { return has_caught_up_; }
   // This run follows one in the same process, and has forgotten nothing. So it need not abstain.
   void continue_after(const AcceptorLog& earlier);
@@ -52,6 +57,9 @@ class AcceptorLog {
   EntryPtr tip() const;
   const StagedEntry* find_staged(Index index) const { return store_.find_staged(source_, index); }
   bool is_staged(const EntryId& entry) const;
+  bool is_chain_durable() const {
+    return staged_at_ <= store_.durable() && store_.durable_next(source_) >= stream_.next();
+  }
   // Staged or decided. It may wait for the disk.
   EntryPtr read(Index index);
   Stance stance(const EntryId& entry);
@@ -67,6 +75,8 @@ class AcceptorLog {
   std::vector<EntryPtr> last_accepted() const;
   // Drops the staged entries from this one's index on, unless it is one of them.
   void stage(StagedEntry staged);
+  // From now on it may take locks, but only as inherited ones.
+  void stop_vouching() { has_stopped_vouching_ = true; }
 
   // Takes note of a certificate if it is valid, and returns the proofs that are.
   OwnedProofs learn(const Certificate& certificate);
@@ -95,6 +105,8 @@ class AcceptorLog {
   // incarnation, since it may have disowned that entry while it ran on another copy of its disk.
   std::optional<Incarnation> vouches_from_;
   bool has_caught_up_ = false;
+  bool has_stopped_vouching_ = false;
+  Index recovered_up_to_;
   Lsn promised_at_;
   Lsn staged_at_;  // of the last entry to be staged
   std::optional<Certified> highest_;

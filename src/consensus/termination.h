@@ -20,6 +20,8 @@ class Termination {
   void note_proposal() { proposed_at_ = context_.now; }
   // For an acceptor that has just caught up, and has no leader.
   void vouch_for_inherited();
+  // Fetches the chain up to this entry, and accepts it as if its proposal had come late.
+  void accept_late(const EntryId& entry) { late_.begin(entry); }
   // Returns when to call it again.
   Time step(bool has_leader);
   Time gossip_at() const { return gossip_at_; }

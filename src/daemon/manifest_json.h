@@ -11,6 +11,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
   const reconfig::ManifestService& service = core.assembly().manifests();
   const ManifestVersion certified = service.newest_version();
   std::string problem = core.keys().problem();
+  if (problem.empty()) problem = service.fences().obstacle();
   if (!service.write_error().empty())
     problem = "the manifest's files cannot be written: " + service.write_error();
   return {{"version", core.manifest().version.value},

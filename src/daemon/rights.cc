@@ -28,6 +28,7 @@ Right needed_for(const request::SkipGaps&) { return Right::kOperate; }
 Right needed_for(const request::ForgetIds&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecovery&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecoveryOf&) { return Right::kOperate; }
+Right needed_for(const request::ForceFence&) { return Right::kOperate; }
 Right needed_for(const request::ForceQuorum&) { return Right::kOperate; }
 Right needed_for(const request::PushChange&) { return Right::kOperate; }
 Right needed_for(const request::TakeOver& request) {

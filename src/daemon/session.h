@@ -122,6 +122,7 @@ class Session {
   Progress handle(const request::ForceRecovery& request, Turn turn);
   Progress handle(const request::LimitWait& request, Turn turn);
   Progress handle(const request::AwaitSettled& request, Turn turn);
+  Progress handle(const request::ForceFence& request, Turn turn);
   Progress handle(const request::ForceQuorum& request, Turn turn);
   Progress handle(const request::Follow& request, Turn turn);
   Progress handle(const request::FindEntry& request, Turn turn);

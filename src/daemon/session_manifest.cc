@@ -1,4 +1,4 @@
-// The handlers of `toruscast config push` and `toruscast config show`.
+// The handlers of `toruscast config push`, `config show` and `force-fence`.
 #include "daemon/session.h"
 #include "manifest/encoding.h"
 #include "reconfig/saved_history.h"
@@ -15,6 +15,12 @@ Session::Progress Session::handle(const request::PushChange& request, Turn turn)
   using enum reconfig::ChangeProgress::Stage;
   return answer(reply::ChangeProgress{progress->stage >= kCertified, progress->stage == kInForce,
                                       core_.settings().manifest, progress->obstacle});
+}
+
+Session::Progress Session::handle(const request::ForceFence&, Turn) {
+  const Result<> forced = core_.assembly().manifests().fences().force();
+  needs_step_ = true;
+  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
 }
 
 Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {

@@ -47,7 +47,8 @@ struct GenerationFence {
 };
 
 // For this long after they learn of a revocation, the controller's neighbours still finish the
-// entries that were under way. Then they cast no more votes, so that a fence can be chosen.
+// entries that were under way. Then they cast no more votes, and say where they stopped. No
+// promise rests on this time. It lets the sentinels reach the end, where they can judge the state.
 constexpr Duration kRevokedDrainTime = 1500ms;
 constexpr size_t kMaxRevocationsPerChange = 64;
 

@@ -518,7 +518,10 @@ void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
 void Node::set_packet_wait(Duration wait) { parts_->context.links.set_packet_wait(wait); }
 
-const Tally& Node::tally(Source source) const { return parts_->find(source)->own_trees().tally(); }
+StoppedAcceptor* Node::stopped_acceptor(Source source) {
+  Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(source));
+  return acceptor && acceptor->has_stopped() ? acceptor : nullptr;
+}
 
 bool Node::has_slow_links() const {
   const Context& context = parts_->context;

@@ -16,7 +16,7 @@ namespace toruscast {
 class AdmissionControl;
 class Quorum;
 class Stamper;
-class Tally;
+class StoppedAcceptor;
 
 // Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
 class Node final : public LinkListener {
@@ -94,8 +94,8 @@ class Node final : public LinkListener {
   const RoundTrips& round_trips() const;
   // The round trip without queues on the slowest link, once the fault budget's worth are set aside.
   Duration least_round_trip() const;
-  // The undecided copies in the own trees of a source that the settings have.
-  const Tally& tally(Source source) const;
+  // Null unless this node is a neighbour of that revoked controller, and has stopped voting.
+  StoppedAcceptor* stopped_acceptor(Source source);
   // The scheduler, through which the parts beside the protocol send their frames too.
   Links& links();
 

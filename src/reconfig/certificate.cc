@@ -16,11 +16,15 @@ VoteChecker::VoteChecker(const Manifest& parent, const VerifierFactory& make_ver
       make_verifier_(make_verifier),
       sentinels_(sentinels_of(parent.topology.shape)) {}
 
+std::shared_ptr<const Verifier> VoteChecker::key_of(NodeId node) const {
+  const NodeKeyBytes& key = parent_.node_keys[node];
+  return key == kNoNodeKey ? nullptr : make_verifier_(node_key_text(key));
+}
+
 bool VoteChecker::is_valid(const Vote& vote, const Digest& change_id) const {
   if (vote.sentinel >= sentinels_.size()) return false;
-  const NodeKeyBytes& key = parent_.node_keys[sentinels_[vote.sentinel]];
-  if (key == kNoNodeKey) return false;
-  const auto verifier = make_verifier_(node_key_text(key));
+  const auto verifier = key_of(sentinels_[vote.sentinel]);
+  if (!verifier) return false;
   // planted: votes-are-not-checked
   return verifier->verify(vote_text(parent_, vote.sentinel, change_id), as_bytes(vote.signature));
 }

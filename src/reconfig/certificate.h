@@ -15,6 +15,8 @@ class VoteChecker {
   // Both must outlive it.
   VoteChecker(const Manifest& parent, const VerifierFactory& make_verifier);
 
+  // Null if that node has no key.
+  std::shared_ptr<const Verifier> key_of(NodeId node) const;
   bool is_valid(const Vote& vote, const Digest& change_id) const;
   // It stops at the first bad signature, and checks none unless there are enough of them.
   Result<> check_certificate(std::span<const Vote> votes, const Digest& change_id) const;

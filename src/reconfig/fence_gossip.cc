@@ -8,56 +8,68 @@ constexpr Duration kRepeatInterval = 1s;
 // may relay, so that none is dropped for having been delayed on the link.
 constexpr int kRelaysPerS = 10;
 constexpr int kRelayBurst = 5;
-// A ballot has at most 26 signatures, and names each stream three times.
-constexpr size_t kMaxBallotBytes = 4 * KiB + kMaxRevocationsPerChange * 3 * 64;
+
+std::vector<FenceGossip::Keys> keys_of_sentinels(const Settings& settings) {
+  std::vector<FenceGossip::Keys> keys;
+  std::ranges::transform(settings.sentinels, std::back_inserter(keys), &Sentinel::keys);
+  return keys;
+}
 
 }  // namespace
 
-FenceGossip::FenceGossip(const Settings& settings, Links& links)
-    : settings_(settings), links_(links), slots_(settings.sentinels.size()) {
-  for (Slot& slot : slots_) {
+template <class Ballot>
+BallotGossip<Ballot>::BallotGossip(const Settings& settings, Links& links, std::vector<Keys> keys)
+    : settings_(settings), links_(links) {
+  for (Keys& each : keys) {
+    Slot& slot = slots_.emplace_back();
+    slot.keys = std::move(each);
     slot.checks.fill(RateLimit::per_second(2 * kRelaysPerS, 2 * kRelayBurst));
     slot.relays = RateLimit::per_second(kRelaysPerS, kRelayBurst);
   }
 }
 
-Bytes FenceGossip::signed_text(quorum::SentinelId sentinel, ByteSpan ballot) const {
+template <class Ballot>
+Bytes BallotGossip<Ballot>::signed_text(Author author, ByteSpan ballot) const {
   Bytes text;
-  Writer{text}(std::string_view("toruscast fence ballot"), settings_.cluster, sentinel, ballot);
+  Writer{text}(Ballot::kLabel, settings_.cluster, author, ballot);
   return text;
 }
 
-bool FenceGossip::receive(Port port, const SignedFenceBallot& frame, Time now) {
-  if (frame.sentinel >= slots_.size() || frame.ballot.size() > kMaxBallotBytes) return false;
-  std::optional<FenceBallot> ballot = decode_fence_ballot(frame.ballot);
+template <class Ballot>
+bool BallotGossip<Ballot>::receive(Port port, const SignedFrame& frame, Time now) {
+  if (frame.author >= slots_.size() || frame.ballot.size() > Ballot::kMaxBytes) return false;
+  std::optional<Ballot> ballot = decode_ballot<Ballot>(frame.ballot);
   if (!ballot) return false;
-  Slot& slot = slots_[frame.sentinel];
+  Slot& slot = slots_[frame.author];
   if (ballot->version != settings_.manifest || ballot->serial <= slot.ballot.serial ||
       !slot.checks[port.value].try_spend(now)) {
     return true;
   }
-  const Bytes text = signed_text(frame.sentinel, frame.ballot);
+  const Bytes text = signed_text(frame.author, frame.ballot);
   const auto has_signed = [&](const auto& key) { return key->verify(text, frame.signature); };
-  if (std::ranges::none_of(settings_.sentinels[frame.sentinel].keys, has_signed)) return false;
+  if (std::ranges::none_of(slot.keys, has_signed)) return false;
   keep(frame, *std::move(ballot));
   return true;
 }
 
-void FenceGossip::publish(quorum::SentinelId self, const FenceBallot& ballot) {
+template <class Ballot>
+void BallotGossip<Ballot>::publish(Author self, const Ballot& ballot) {
   if (ballot.serial <= slots_[self].ballot.serial) return;
   const Bytes bytes = encode_ballot(ballot);
   keep({self, bytes, settings_.node_signer->sign(signed_text(self, bytes))}, ballot);
 }
 
-void FenceGossip::keep(const SignedFenceBallot& frame, FenceBallot ballot) {
-  Slot& slot = slots_[frame.sentinel];
+template <class Ballot>
+void BallotGossip<Ballot>::keep(const SignedFrame& frame, Ballot ballot) {
+  Slot& slot = slots_[frame.author];
   slot.ballot = std::move(ballot);
   slot.frame = encode_as_frame(frame);
   slot.unsent.reset();
   slot.is_relayed = false;
 }
 
-Time FenceGossip::step(PortSet links_up, Time now) {
+template <class Ballot>
+Time BallotGossip<Ballot>::step(PortSet links_up, Time now) {
   const bool repeats = now >= repeat_at_;
   if (repeats) repeat_at_ = now + kRepeatInterval;
   Time wake = repeat_at_;
@@ -77,5 +89,11 @@ Time FenceGossip::step(PortSet links_up, Time now) {
   }
   return wake;
 }
+
+template class BallotGossip<FenceBallot>;
+template class BallotGossip<StopStatement>;
+
+FenceGossip::FenceGossip(const Settings& settings, Links& links)
+    : BallotGossip(settings, links, keys_of_sentinels(settings)) {}
 
 }  // namespace toruscast::reconfig

@@ -1,19 +1,13 @@
 #include "reconfig/fence_voter.h"
 
-#include "broadcast/drain_timer.h"
-
 namespace toruscast::reconfig {
 namespace {
 
 using quorum::SentinelId;
 
-// No promise about the fence rests on these times. They only keep healthy nodes from delivering
-// past it. The votes of the last entry that any node has decided get this long to arrive.
-constexpr Duration kLastVotesTime = 2 * DrainTimer::kRelaysLongerBy;
-constexpr Duration kFirstReportAfter = DrainTimer::kDecidesFor + kLastVotesTime;
-// A sentinel whose log still grows holds its report back, but only until kLastReportAfter.
-constexpr Duration kQuietTime = DrainTimer::kQuietTime + kLastVotesTime;
-constexpr Duration kLastReportAfter = 6s;
+// A sentinel can judge the state only at an end that it has logged. So it holds its report back
+// while its log is on the way there, and has moved within this time.
+constexpr Duration kQuietTime = 500ms;
 constexpr Duration kBetweenReports = 300ms;
 // Once a quorum are in a round, the others get this long, and as much more for each earlier round.
 constexpr Duration kRoundTime = 400ms;
@@ -22,23 +16,19 @@ constexpr Duration kLongestRound = 5s;
 }  // namespace
 
 FenceVoter::FenceVoter(const Settings& settings, ManifestStore& store, FenceGossip& gossip,
-                       Observer observe, const FenceBallot& saved, Time now)
+                       std::vector<Source> sources, Observer observe, const FenceBallot& saved)
     : settings_(settings),
       store_(store),
       gossip_(gossip),
+      sources_(std::move(sources)),
       observe_(std::move(observe)),
       parent_(store.history().newest()),
       checker_(store.checker()),
       self_(std::ranges::find(settings.sentinels, settings.self, &Sentinel::node) -
             settings.sentinels.begin()),
-      began_(now),
       own_(saved.version == parent_->version ? saved : FenceBallot{parent_->version}),
       heard_(settings.sentinels.size()),
-      report_at_(now + kFirstReportAfter) {
-  for (const auto& record : parent_->controllers) {
-    if (record->revocation) observed_.push_back(observe_(*record->revocation));
-  }
-}
+      observed_(sources_.size()) {}
 
 Time FenceVoter::step(Time now) {
   if (!is_saved_ || store_.history().version() != parent_->version) return Time::max();
@@ -62,8 +52,7 @@ void FenceVoter::listen() {
 
 void FenceVoter::check(SentinelId sentinel, FenceBallot& ballot) const {
   const auto source_of = [](const StreamReport& report) { return report.end.source; };
-  if (!std::ranges::equal(ballot.reports, observed_, {}, source_of, source_of))
-    ballot.reports.clear();
+  if (!std::ranges::equal(ballot.reports, sources_, {}, source_of)) ballot.reports.clear();
   const std::vector<Vote>& signatures = ballot.proposal.signatures;
   if (signatures.size() != 1 || signatures[0].sentinel != sentinel ||
       !checker_.is_valid(signatures[0], proposal_id(ballot.proposal))) {
@@ -92,13 +81,14 @@ bool FenceVoter::certify() {
   return store_.add(step_of(own_.lock), std::move(votes)).has_value();
 }
 
-// A liar can take its vote out of the tally again. The entry stays committed, so the end stays.
 Time FenceVoter::observe(Time now) {
-  for (StreamReport& known : observed_) {
-    const StreamReport seen = observe_(*parent_->controller(known.end.source)->revocation);
-    if (std::exchange(known.logged, seen.logged) != seen.logged)
-      report_at_ = std::max(report_at_, std::min(now + kQuietTime, began_ + kLastReportAfter));
-    if (seen.end.last.index >= known.end.last.index) known.end = seen.end;
+  for (size_t stream = 0; stream < sources_.size(); ++stream) {
+    const std::optional<StreamReport> seen = observe_(stream);
+    if (!seen) return Time::max();
+    if (std::exchange(observed_[stream], *seen).logged != seen->logged &&
+        seen->logged < seen->end.last.index) {
+      report_at_ = now + kQuietTime;
+    }
   }
   if (observed_ == own_.reports) return Time::max();
   if (now < report_at_) return report_at_;
@@ -145,7 +135,7 @@ uint64_t FenceVoter::round_reached_by(size_t sentinels) const {
 
 std::optional<std::vector<StreamEnd>> FenceVoter::choose_ends() const {
   std::vector<StreamEnd> ends;
-  for (size_t stream = 0; stream < observed_.size(); ++stream) {
+  for (size_t stream = 0; stream < sources_.size(); ++stream) {
     const std::optional<StreamEnd> end = choose_end(stream);
     if (!end) return std::nullopt;
     ends.push_back(*end);

@@ -10,7 +10,7 @@ namespace toruscast::reconfig {
 // could split for ever. They therefore go in rounds, with the two phases and the lock of
 // Tendermint. No leader is needed, since the stream has stopped and their reports converge.
 //
-// 1. It reports where the stream ends, once that has had time to drain.
+// 1. It reports where the stream ends, once the controller's neighbours have shown that.
 // 2. In each round it proposes one step: that of its lock, or else the one that the reports give.
 // 3. A quorum of equal proposals is a lock. It votes for one, unless it is in a later round.
 //
@@ -18,13 +18,13 @@ namespace toruscast::reconfig {
 class FenceVoter {
  public:
   static constexpr char kFileName[] = "fence-ballot";
-  // What this node's log, tally and state say of a stopping stream just now.
-  using Observer = std::function<StreamReport(const Revocation&)>;
+  // Where the stream at this place in `sources` ends, if this node knows that yet.
+  using Observer = std::function<std::optional<StreamReport>(size_t stream)>;
 
   // The store's newest version awaits a fence, and is that of the settings. All must outlive it.
   // `saved` is what the file held at the node's start.
-  FenceVoter(const Settings& settings, ManifestStore& store, FenceGossip& gossip, Observer observe,
-             const FenceBallot& saved, Time now);
+  FenceVoter(const Settings& settings, ManifestStore& store, FenceGossip& gossip,
+             std::vector<Source> sources, Observer observe, const FenceBallot& saved);
 
   // Adds the fence step to the store once it is certified. Returns when to call it again.
   Time step(Time now);
@@ -52,11 +52,11 @@ class FenceVoter {
   const Settings& settings_;
   ManifestStore& store_;
   FenceGossip& gossip_;
+  const std::vector<Source> sources_;  // those that are stopping
   const Observer observe_;
   const ManifestPtr parent_;
   const VoteChecker checker_;
   const quorum::SentinelId self_;
-  const Time began_;
 
   FenceBallot own_;
   bool is_saved_ = true;

@@ -32,12 +32,23 @@ struct CertifiedChange {
 // An encoded FenceBallot, and its sentinel's signature.
 struct SignedFenceBallot {
   static constexpr uint8_t kType = 150;
-  quorum::SentinelId sentinel = 0;
+  quorum::SentinelId author = 0;
   ByteSpan ballot;
   ByteSpan signature;
-  auto fields() { return std::tie(sentinel, ballot, signature); }
+  auto fields() { return std::tie(author, ballot, signature); }
 };
 
-using Frames = FrameSet<kManifestRange, VersionAdvert, CertifiedChange, SignedFenceBallot>;
+// An encoded StopStatement, and its author's signature. The authors are numbered by the revoked
+// source, and then by its controller's port to them.
+struct SignedStopStatement {
+  static constexpr uint8_t kType = 151;
+  uint16_t author = 0;
+  ByteSpan ballot;
+  ByteSpan signature;
+  auto fields() { return std::tie(author, ballot, signature); }
+};
+
+using Frames = FrameSet<kManifestRange, VersionAdvert, CertifiedChange, SignedFenceBallot,
+                        SignedStopStatement>;
 
 }  // namespace toruscast::reconfig

@@ -38,11 +38,11 @@ ManifestService::ManifestService(const Settings& settings, ManifestStore& store,
 
 // The step gives the sentinel's first statement its ballot.
 void ManifestService::start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish,
-                            FenceVoter::Observer observe, Time now) {
+                            StoppingStreams streams, Time now) {
   quorum_ = &quorum;
   sync_.emplace(store_, links, settings_.shape.links());
-  pusher_.emplace(settings_, store_, quorum, std::move(publish));
-  fences_.emplace(settings_, store_, disk_, links, std::move(observe));
+  fences_.emplace(settings_, store_, disk_, links, std::move(streams));
+  pusher_.emplace(settings_, store_, quorum, *fences_, std::move(publish));
   step(now);
 }
 
@@ -58,7 +58,7 @@ void ManifestService::link_down(Port port) {
 
 bool ManifestService::receive(Port port, ByteSpan frame) {
   return Frames::dispatch(frame, [&]<class Kind>(const Kind& kind) {
-    if constexpr (std::is_same_v<Kind, SignedFenceBallot>) {
+    if constexpr (requires { fences_->receive(port, kind); }) {
       return fences_->receive(port, kind);
     } else {
       return sync_->receive(port, kind);

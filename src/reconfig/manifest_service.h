@@ -18,7 +18,7 @@ class ManifestService final : public Service, public ManifestExchange {
   ManifestService(const Settings& settings, ManifestStore& store, Disk& disk, bool has_lost_disk);
   // Call it before the quorum's first step.
   void start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish,
-             FenceVoter::Observer observe, Time now);
+             StoppingStreams streams, Time now);
 
   FrameRange frames() const override { return Frames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
@@ -34,6 +34,8 @@ class ManifestService final : public Service, public ManifestExchange {
   // Show it each entry that is appended to the log, or restored.
   void note_logged(const Entry& entry);
   Pusher& pusher() { return *pusher_; }
+  FenceAgreement& fences() { return *fences_; }
+  const FenceAgreement& fences() const { return *fences_; }
 
   // Null if there is nothing to write.
   std::unique_ptr<Commit> begin_chore(Time now);
@@ -55,9 +57,9 @@ class ManifestService final : public Service, public ManifestExchange {
   Disk& disk_;
   quorum::QuorumService* quorum_ = nullptr;
   std::optional<ManifestSync> sync_;
+  std::optional<FenceAgreement> fences_;
   std::optional<Pusher> pusher_;
   std::optional<Voter> voter_;  // on a sentinel
-  std::optional<FenceAgreement> fences_;
   Time retry_at_;
   std::string write_error_;
 };

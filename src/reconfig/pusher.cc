@@ -12,6 +12,11 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   const ManifestHistory& history = store_.history();
   const bool is_ours = change.cluster == settings_.cluster;
   if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
+  if (is_ours && history.newest()->awaits_fence() && change.version == history.version() + 2) {
+    const std::string obstacle = fences_.obstacle();
+    return ChangeProgress{
+        kValid, obstacle.empty() ? "the revocation before it has no fence yet" : obstacle};
+  }
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
     if (change.version > history.version() + 1) {
@@ -76,8 +81,11 @@ Result<ChangeProgress> Pusher::follow_certified(const ManifestChange& change, Ti
         change.version);
   }
   const ManifestVersion last = change.last_version();
-  if (store_.history().version() < last)
-    return ChangeProgress{kCertified, "the sentinels have yet to agree on the fence"};
+  if (store_.history().version() < last) {
+    const std::string obstacle = fences_.obstacle();
+    return ChangeProgress{
+        kCertified, obstacle.empty() ? "the sentinels have yet to agree on the fence" : obstacle};
+  }
   if (settings_.manifest < last) return ChangeProgress{kCertified, "this node has yet to save it"};
   const size_t adopters =
       std::ranges::count_if(quorum_.ballots(), [&](const quorum::HeardBallot& heard) {

@@ -3,7 +3,7 @@
 
 #include "consensus/refusal.h"
 #include "quorum/quorum_service.h"
-#include "reconfig/manifest_store.h"
+#include "reconfig/fence_agreement.h"
 
 namespace toruscast::reconfig {
 
@@ -22,8 +22,12 @@ class Pusher {
   using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
 
   Pusher(const Settings& settings, const ManifestStore& store, const quorum::QuorumService& quorum,
-         Publish publish)
-      : settings_(settings), store_(store), quorum_(quorum), publish_(std::move(publish)) {}
+         const FenceAgreement& fences, Publish publish)
+      : settings_(settings),
+        store_(store),
+        quorum_(quorum),
+        fences_(fences),
+        publish_(std::move(publish)) {}
 
   // Call it over and over until the change is in force. An error says why it is refused, and then
   // nothing is published.
@@ -48,6 +52,7 @@ class Pusher {
   const Settings& settings_;
   const ManifestStore& store_;
   const quorum::QuorumService& quorum_;
+  const FenceAgreement& fences_;
   const Publish publish_;
   Pending pending_;
 };

@@ -36,12 +36,19 @@ const Controller& controller_of(const Settings& settings, Source source) {
 // anything.
 bool is_left_unusable(const Controller& controller, const SourceStatus& stream, const Table& table,
                       std::string_view topic) {
+  if (controller.state == ControllerState::kStopping) return true;
   if (stream.last_entry.index < controller.fence()) return true;
   return controller.fence() > Index() && stream.last_entry.index == controller.fence() &&
          (!table.topics().contains(topic) || !table.is_proven());
 }
 
 auto refuse_unusable(const Controller& revoked) {
+  if (revoked.state == ControllerState::kStopping) {
+    return fail(
+        "source {} was revoked, and this node withholds all its state until its stream has a "
+        "fence; see its status",
+        revoked.source);
+  }
   return fail(
       "source {} was revoked, and this node has no complete table of this topic from it, so it "
       "hands over none of it. Publish the keys again on a clean controller",

@@ -154,6 +154,10 @@ struct ForceQuorum {
   static constexpr uint8_t kType = 36;
   auto fields() { return std::tie(); }
 };
+struct ForceFence {
+  static constexpr uint8_t kType = 37;
+  auto fields() { return std::tie(); }
+};
 // Subscribe, for a client that is also to be told where each source begins, and of each Gap.
 struct Follow {
   static constexpr uint8_t kType = 12;
@@ -172,15 +176,14 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
-                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
-                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
-                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
-                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
-                 request::KeepAlive, request::ForgetApplier, request::AskResults,
-                 request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
-                 request::PushChange, request::ReadManifest, request::TakeOver>;
+using Request = std::variant<
+    request::Publish, request::Subscribe, request::Status, request::SkipGaps, request::CallRoll,
+    request::Get, request::ListKeys, request::GetSlot, request::ForgetIds, request::ForceRecovery,
+    request::LimitWait, request::Follow, request::FindEntry, request::DescribeTopics,
+    request::RegisterCursor, request::ForceRecoveryOf, request::BeginApplying,
+    request::ReportResult, request::KeepAlive, request::ForgetApplier, request::AskResults,
+    request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
+    request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence>;
 
 namespace reply {
 

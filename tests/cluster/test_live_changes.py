@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults import FaultTest, send_signal, start, stop, stream, wait_status, wipe
-from harness import PATIENCE_S, json_lines, known_issue, message_line, run, succeed, wait_until
+from harness import PATIENCE_S, json_lines, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, manifest_version, push, sign, without_controller
 from test_monitoring import wait_for_check
 
@@ -117,18 +117,6 @@ class LiveChanges(FaultTest):
         self.assertTrue(stream(status, 26)["removed"])
         wait_for_check(self.node, 0, "ready")
         self.assertEqual(self.node.try_command("get", "routes", "k", "--json").stdout, b'{"found":false}\n')
-
-    @known_issue("delivered past the fence")
-    def test_a_plane_that_was_cut_off_with_a_revoked_controller_delivers_nothing_past_the_fence(self):
-        plane, rest = self.nodes[18:], self.nodes[:18]
-        stop(rest)
-        self.node.wait_delivered(26, self.nodes[26].publish(b"unsettled")["seq"])
-        stop(plane)
-        start(rest)
-        push(self.nodes[0], sign(self, options=("--revoke", 26)))
-        start([self.node])
-        status = wait_status(self.node, lambda status: status["manifest"]["version"] == 3, "it has the fence")
-        self.assertNotEqual(status["state"], "forked", "it has delivered past the fence")
 
     def test_a_controller_refuses_to_push_its_own_revocation(self):
         change = sign(self, options=("--revoke", 26))

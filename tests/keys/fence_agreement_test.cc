@@ -29,16 +29,16 @@ struct Participant final : Links {
   void send(Port, const Frame& frame) override {
     const ByteSpan bytes = std::get<ServiceFrame>(frame).bytes;
     const SignedFenceBallot said = *decode_as<SignedFenceBallot>(bytes);
-    if (settings.sentinels[said.sentinel].node != settings.self) return;
+    if (settings.sentinels[said.author].node != settings.self) return;
     last_frame.assign(bytes.begin(), bytes.end());
-    last_ballot = *decode_fence_ballot(said.ballot);
+    last_ballot = *decode_ballot<FenceBallot>(said.ballot);
   }
   bool has_room(Port) const override { return true; }
 
   void start() {
-    agreement.emplace(settings, *store, disk, *this, [this](const Revocation&) {
-      return StreamReport{logged, end_at(logged)};
-    });
+    agreement.emplace(settings, *store, disk, *this,
+                      StoppingStreams{[this](const Revocation&) { return end_at(logged); },
+                                      [](Source) { return nullptr; }});
     agreement->set_link(Port(0), true);
   }
 
@@ -129,6 +129,9 @@ class Adversary {
         if (const auto said = decode_as<SignedFenceBallot>(frame))
           sentinel.agreement->receive(Port(0), *said);
       }
+      // There are no neighbours here, so each sentinel reports the end of its own log.
+      sentinel.agreement->step(/*is_in_doubt=*/true, now_);
+      INVARIANT(sentinel.agreement->force() || is_certified());
       sentinel.agreement->step(/*is_in_doubt=*/false, now_);
       if (const std::optional<Bytes> file = sentinel.agreement->unsaved_file()) {
         INVARIANT(write_checked_file(sentinel.disk, FenceVoter::kFileName, *file));

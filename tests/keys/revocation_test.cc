@@ -7,6 +7,7 @@
 namespace toruscast::lab {
 namespace {
 
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 class LiveRevocation : public BusyWorld, public testing::WithParamInterface<int> {
@@ -52,6 +53,15 @@ class LiveRevocation : public BusyWorld, public testing::WithParamInterface<int>
     return entry;
   }
 
+  void expect_all_at_the_fence() {
+    world.run_for(5s);
+    EXPECT_THAT(
+        nodes_where([&](Machine& each) { return each.store().newest(kSource)->id() != fence(); }),
+        IsEmpty());
+  }
+
+  std::string obstacle() { return carrier().manifests().pusher().push(change, now())->obstacle; }
+
   ManifestChange change;
   OwnedProofs proofs;
 };
@@ -95,6 +105,165 @@ TEST_F(LiveRevocation, SettlesNothingUntilTheFence) {
   EXPECT_EQ(carrier().quorum().settled(kSource), entry->index());
 }
 
+TEST_F(LiveRevocation, IsNotHeldUpByTwoAccomplicesThatFallSilent) {
+  begin(world.sources());
+  const Time stopped = now();
+  for (const uint8_t port : {0, 2}) acceptor(port).lose_power();
+  ASSERT_TRUE(publish_until(world.sources(), [&] { return push(change); }));
+  EXPECT_LT(now() - stopped, 5s);
+  expect_a_clean_start();
+}
+
+TEST_F(LiveRevocation, TakesInAnEntryOfWhichTwoHoldersHaveDied) {
+  prevent_termination();
+  controller().intercept({.on_send = [](Port port, const Frame& frame) {
+    return port == Port(1) || (port < Port(4) && !std::holds_alternative<Certificate>(frame));
+  }});
+  publish(1);
+  const EntryPtr entry = world.ledger().proposals(kSource).back();
+  begin({kOther});
+  for (const uint8_t port : {0, 2}) acceptor(port).lose_power();
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); })) << obstacle();
+  EXPECT_EQ(fence(), entry->id());
+  expect_all_at_the_fence();
+  expect_a_clean_start();
+}
+
+// Votes do not wait for the disk. So a node may have delivered an entry whose voters, after a power
+// cut, know only that they have staged it.
+TEST_F(LiveRevocation, TakesInWhatRestartedNeighboursMayHaveVotedFor) {
+  const EntryPtr entry = take_over_and_propose({0, 1, 2, 3, 4, 5});
+  prevent_termination();
+  for (Port port : world.ports()) acceptor(port.value).lose_power();
+  for (Port port : world.ports()) acceptor(port.value).start();
+  begin({kOther});
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+  EXPECT_EQ(fence(), entry->id());
+  expect_all_at_the_fence();
+  expect_a_clean_start();
+}
+
+// The rival locks keep the neighbours from catching up.
+class RevocationBesideRivals : public LiveRevocation {
+ protected:
+  EntryPtr lock_and_restart(const std::vector<uint8_t>& rival_ports) {
+    const EntryPtr last = controller().store().newest(kSource);
+    prevent_termination();
+    const EntryPtr entry = take_over_and_propose({0, 1, 2});
+    const EntryPtr rival = world.sign(kSource, last, last->header().incarnation, "rival");
+    for (const uint8_t port : rival_ports) {
+      controller().inject(Port(port), Lead{last->header().incarnation, last->index()});
+      controller().inject(Port(port), Accept{rival->bytes()});
+    }
+    world.run_for(20ms);
+    for (Port port : world.ports()) acceptor(port.value).lose_power();
+    for (Port port : world.ports()) acceptor(port.value).start();
+    return entry;
+  }
+};
+
+TEST_F(RevocationBesideRivals, TakesTheOneThatMayHaveHadACertificate) {
+  const EntryPtr entry = lock_and_restart({3, 4});
+  begin({kOther});
+  const Time stopped = now();
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+  EXPECT_LT(now() - stopped, 5s);
+  EXPECT_EQ(fence(), entry->id());
+  expect_all_at_the_fence();
+  expect_a_clean_start();
+}
+
+TEST_F(RevocationBesideRivals, WaitsForTheOperatorIfEitherMayHaveBeenDelivered) {
+  const EntryPtr entry = lock_and_restart({3, 4, 5});
+  begin({kOther});
+  world.run_for(10s);
+  EXPECT_THAT(obstacle(), HasSubstr("force-fence"));
+  nodes_where([](Machine& each) { return each.manifests().fences().force().has_value(); });
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+  EXPECT_EQ(fence().index + 1, entry->index());
+  expect_a_clean_start();
+}
+
+// The plane z = 0 has the controller and four of its neighbours, and so can deliver by itself.
+class RevocationWithoutAPlane : public LiveRevocation {
+ protected:
+  void for_the_plane(const std::function<void(Machine&)>& act) {
+    for (NodeId node; node.value < 16; ++node) act(world.machine(node));
+  }
+  void set_cut(bool is_cut) {
+    for_the_plane([&](Machine& each) {
+      for (const uint8_t port : {4, 5}) world.network().set_cut(each.id(), Port(port), is_cut);
+    });
+  }
+  // The honest controller acknowledges these, and only its plane delivers them.
+  void publish_in_the_plane(int messages) {
+    publish(messages - 1);
+    const MessageId last = world.publish(kSource);
+    ASSERT_TRUE(
+        world.run_until([&] { return world.ledger().acknowledged_at(last).has_value(); }, 30s));
+    world.run_for(100ms);
+    ASSERT_EQ(world.machine(NodeId(10)).delivered(kSource), world.ledger().last_seq(kSource));
+    ASSERT_LT(carrier().delivered(kSource), world.ledger().last_seq(kSource));
+  }
+  void revoke_and_wait_in_vain() {
+    begin({kOther});
+    publish_for({kOther}, 10s);
+    ASSERT_TRUE(newest().awaits_fence());
+    EXPECT_THAT(obstacle(), HasSubstr("Bring back nodes 1, 3, 4, 12."));
+  }
+  void expect_nothing_void() {
+    ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+    EXPECT_EQ(world.ledger().last_entry(kSource)->id(), fence());
+    expect_all_at_the_fence();
+    expect_a_clean_start();
+  }
+};
+
+TEST_F(RevocationWithoutAPlane, WaitsWhileItIsCutOffAndKeepsWhatItDelivers) {
+  set_cut(true);
+  publish_in_the_plane(3);
+  revoke_and_wait_in_vain();
+  publish_in_the_plane(2 * kWindowEntries);
+  set_cut(false);
+  expect_nothing_void();
+}
+
+TEST_F(RevocationWithoutAPlane, WaitsWhileItIsPaused) {
+  const EntryPtr entry = take_over_and_propose({0, 1, 2, 3});
+  for_the_plane([](Machine& each) { each.set_paused(true); });
+  for (const uint8_t port : {0, 1, 2, 3})
+    controller().inject(Port(port), Certificate{entry->index(), entry->digest(), views(proofs)});
+  revoke_and_wait_in_vain();
+  for_the_plane([](Machine& each) { each.set_paused(false); });
+  expect_nothing_void();
+  EXPECT_EQ(fence(), entry->id());
+}
+
+TEST_F(RevocationWithoutAPlane, WaitsWhileItIsOff) {
+  set_cut(true);
+  publish_in_the_plane(3);
+  for_the_plane(&Machine::lose_power);
+  set_cut(false);
+  revoke_and_wait_in_vain();
+  for_the_plane([](Machine& each) { each.id() == kController ? void() : each.start(); });
+  expect_nothing_void();
+}
+
+TEST_F(RevocationWithoutAPlane, GoesOnOnceAQuorumAreToldThatItIsLost) {
+  set_cut(true);
+  for_the_plane(&Machine::lose_power);
+  revoke_and_wait_in_vain();
+  std::vector<NodeId> left = sentinels_of(world.shape());
+  std::erase_if(left, [&](NodeId node) { return !world.machine(node).running(); });
+  const size_t quorum = sentinel_quorum(world.shape());
+  for (size_t each = 0; each < quorum; ++each) {
+    if (each == quorum - 1) world.run_for(5s);
+    ASSERT_TRUE(newest().awaits_fence());
+    ASSERT_TRUE(world.machine(left[each]).manifests().fences().force());
+  }
+  expect_nothing_void();
+}
+
 // The parameter is the time since the first version, in milliseconds.
 TEST_P(LiveRevocation, OutlastsAPowerCut) {
   begin(world.sources());
@@ -112,7 +281,7 @@ TEST_P(LiveRevocation, AnAccomplicesLateFourthVoteIsWithinTheFence) {
     controller().inject(Port(port), Certificate{entry->index(), entry->digest(), views(proofs)});
   begin({kOther});
   world.run_for(GetParam() * 1ms);
-  ASSERT_EQ(world.ledger().entry(kSource, entry->index()), nullptr);
+  ASSERT_TRUE(!newest().awaits_fence() || !world.ledger().entry(kSource, entry->index()));
   world.ledger().turned_rogue(acceptor(5).id());
   acceptor(5).inject_copy_everywhere(*entry);
   ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
@@ -149,18 +318,15 @@ TEST_P(LiveRevocation, NeighboursThatWakeLateForkNobody) {
   world.run_for(GetParam() * 1ms);
   for (const uint8_t port : {0, 1, 2, 3}) acceptor(port).set_paused(false);
   ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
-  world.run_for(5s);
-  EXPECT_THAT(
-      nodes_where([&](Machine& each) { return each.store().newest(kSource)->id() != fence(); }),
-      IsEmpty());
+  expect_all_at_the_fence();
   expect_a_clean_start();
 }
 
-// The neighbours stop voting after 1,500 ms. The sentinels report after 2,200, and agree after
-// 2,600, since they wait for the one that has been revoked.
+// The neighbours stop voting after 1,500 ms, and say so. The sentinels agree 400 ms later, since
+// they wait for the one that has been revoked. The last stages come after the fence.
 INSTANTIATE_TEST_SUITE_P(AtEachStage, LiveRevocation,
-                         testing::Values(0, 700, 1490, 1495, 1500, 1695, 1800, 2000, 2195, 2400,
-                                         2590, 2593, 2596, 2599, 2602, 2605));
+                         testing::Values(0, 700, 1490, 1495, 1500, 1695, 1800, 1890, 1893, 1896,
+                                         1899, 1902, 1905, 2000, 2195, 2605));
 
 }  // namespace
 }  // namespace toruscast::lab
