@@ -1,0 +1,58 @@
+# Rolling upgrades
+
+## The problem
+
+Every upgrade so far stopped the cluster. The handshake named a range of protocol versions, but no code asked which of them a link had, and a link's version cannot help with entries, which are signed and cross many links, or with files.
+A new daemon also wrote its new log format at its first start, so there was no way back.
+
+## One number
+
+| | |
+|---|---|
+| A version for each link, and a level for entries and files | Two mechanisms, and a node that speaks two dialects at once. |
+| **One level in the manifest, for everything** | Chosen. The Hello names the levels that a release supports, and each end checks that its own level is among the peer's. Nothing is negotiated, so there is nothing to downgrade: a peer that understates its range loses its own link. |
+
+The price is that a better frame waits for the rise, although two new neighbours could use it sooner.
+
+## A node that is too old
+
+It could stay up and refuse to answer, but then every service would need that state, and a node whose data has the new formats cannot start anyway. So it exits. A neighbour's word must not be enough for that, or one liar could stop six nodes.
+It takes the certificate and the site's signatures, which the handshake already hands over. So a rise comes in a change of its own, which any release can read, and `apply_change` no longer depends on the release.
+
+The file of the version that raised the level cannot guard the data, because a node starts without a version whose file has rotted. The guard is an empty file, `level-2`, which is synced before the version is adopted.
+The test's first draft showed why by accident: it read the logs with a tool that passed the mark but lacked the format, and that tool listed 556 of 683 messages and exited 0.
+
+## Two liars
+
+The roll call takes the third highest of six trees' versions, so two liars on the way cannot change a node's level. A liar that overstates its own harms only itself. One that understates it has a veto, hence `--leave-behind`.
+To pass over two old nodes unasked would stop honest ones that had merely been forgotten. A sentinel could also have checked its six neighbours' Hellos, but that gives liars a veto which no option lifts.
+
+"Every node that answers" is empty if the roll call fails. So a rise also needs a quorum of sentinels to have answered, and at most two nodes that are silent with their links up.
+
+## What failed: a rise that outlived its push
+
+At first only the command looked at the nodes, and a rise was an ordinary change. An independent test cut the power after three sentinels had chosen it, and rolled the cluster back.
+In the next roll the sentinels found the rise in their logs, the fifteenth completed a quorum, and the 12 of 27 nodes that were still old exited. Meanwhile the three ballots had blocked every other change.
+
+A sentinel now chooses or votes for a rise only within 6 s of a time at which its publication was not yet settled. That excludes entries which are restored or fetched as history, and needs no wall clock.
+A lapsed choice is withdrawn by the existing path through doubt, which needs eight sentinels that name no such choice.
+
+So if nine or more of 16 have chosen it, it stays, and blocks other changes until it is pushed again. Letting each sentinel that has not voted simply forget would end that, but wiped sentinels and liars could then collect votes for two drafts.
+A design without this limit would have the manifest only *allow* a level, and a controller's signed word turn it on, which needs no vote since it has no rival. That was not built.
+
+## The order of restarts
+
+| | steps for 4,096 nodes |
+|---|--:|
+| One node at a time | 4,096 |
+| The fault budget at a time | 2,048 |
+| **Scattered batches of a 64th, checked by the model of stalls** | 64 |
+
+Larger batches were not tried. The model must pass each batch without the spare trees, which open only after a wait, and a batch that fails is halved. Planning for 40 controllers and checking the plan takes the unit test about a second.
+A hard limit of 64 nodes gave 65 batches, since the last nodes fitted none that had room.
+
+[The manual](../docs/guide/upgrades.md#what-a-roll-costs) has the waits during a roll.
+
+## The test's next release
+
+A second build of the project would take 45 CPU-minutes. `toruscastd-next` is the shipped libraries with another `release.cc` and one more file. That file uses the layers through which the lab embeds a node, and the linker's `--wrap` to add a service, so the shipped daemon has no hook for it.
