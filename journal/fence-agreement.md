@@ -35,8 +35,41 @@ Stopping deliveries does help, once the fence counts waiting votes and the repor
 It stops relaying 0.25 s later, or the late neighbours would get their own votes back. It still goes as far as three sentinels have logged, so that the reports converge.
 Woken at nine times from 1.0 to 2.5 s, the four then forked nobody. The two stops were not measured apart.
 
-**What is left.** A whole plane has four trees of its own. With all eight other nodes of the controller's plane paused for 1.9 s or more, those eight forked, and no others. Only delivering nothing before it has settled could prevent that.
-And votes that did not fit the sentinels' lanes are not seen. Either could fork nodes, which is why the successor still leaves out 100,000 seqs.
+**Our fourth still rested on time.** A whole plane has four trees of its own. With all eight other nodes of the controller's plane paused for 1.9 s or more, those eight forked, and no others.
+We wrote that only delivering nothing before it has settled could prevent that, and listed it as a known issue. That was wrong: we had taken for granted that the fence must come on time.
+
+## The neighbours' word in place of the timers
+
+A revocation stops a stream, and declares its end. Only the first is urgent, and only the second can be wrong. So the state is now withheld from the first version on, and the end waits for evidence.
+All the options but the last were first rejected by reasoning.
+
+| option | why not |
+|---|---|
+| A lease, without which neighbours do not vote | The plane delivers between the cut and the expiry. And half a torus would carry no orders. |
+| Let the fence move forward when the plane returns | The successor may have used those indexes by then. |
+| Four neighbours say what they have *vouched* for | That is on disk, so restarts are easy. But a lying controller can lock three on one entry and two on a rival. With a silent accomplice, no fence then has four statements. |
+| Five statements, which would allow for two liars | Two dead neighbours would block every revocation. |
+| A stopped neighbour goes on voting as far as three others have | An accomplice can be one of those three, and also one of the four that prove a lower fence. |
+| Four neighbours say what they have *voted* for | Chosen. |
+
+It took four things that we had not expected.
+
+- **A vote is not on disk.** Syncing it first would add a sync to every delivery. So a neighbour that has restarted names the chain that it found when catching up, which has every entry that was committed before.
+- **The fence may lie past every log.** One vote among four statements may be the fourth of a delivery. So somebody must show that the entry exists, and that the other three votes are on its chain. An index is not enough, since a longer rival would cover it.
+  Two holders would do within the fault model, but two liars could then invent a fence and fork every node. So it takes three, and the others fetch what two hold.
+- **Somebody must then deliver up to it.** Before, that waited for the successor. Now the fence counts as a certificate.
+- **One timer stays,** the drain of 1.5 s, but no promise rests on it. Without it the sentinels would often be an entry short of the fence under load, and could not test the state there.
+
+The stops of every node at 1.7 and 1.95 s, the reports at 2.2 s and the reading of the tallies are gone. In the simulator, revoking a publishing controller on 64 nodes takes 1.9 s, where it took 2.6 s.
+
+**The price.** With three neighbours away, later changes wait too, since the fence is the next version, and the offline signing tool counts on that. Letting changes pass it would make version numbers depend on the cluster.
+`force-fence` ends the wait. It is a local command, like `force-quorum`, so a few compromised nodes cannot give it.
+
+**Votes alone were not enough.** In 8 of 2,000 seeds, the neighbours had restarted beside a compromised controller, could not catch up, and no fence came.
+So the option that we had rejected, their locks, came back as a second proof. It waits 3 s, so that catching up can first correct a disk from a backup. That ended six of the eight.
+In the other two, three neighbours were locked on each of two rivals. Either may have been certified with a liar's help, and delivered at one node, so the storms now run `force-fence` there. [Some waits that could be avoided](bugs/fence-waits-for-a-third-holder.md) remain.
+
+**What cannot be closed** is in [the fault model](../docs/design/fault-model.md#a-revocation).
 
 ## State
 
@@ -44,8 +77,8 @@ The receipt of `good-state` names the fence, so it cannot be made before the sig
 
 ## Tests
 
-`tests/keys` runs the agreement alone under an adversary's schedule, and whole simulated clusters with a power cut, a late fourth vote and a late certificate at each stage. The storms revoke a Byzantine controller while it attacks.
+`tests/keys` runs the agreement alone under an adversary's schedule, and whole simulated clusters with a power cut, a late fourth vote and a late certificate at each stage. It and `tests/cluster/test_fence.py` revoke a controller whose plane is cut off, paused or off. The storms revoke a Byzantine controller while it attacks.
 
 The adversary first caught only four of the six bugs that we planted in the agreement. It had to learn to keep locks hidden and show them late, and to back the sentinel that is furthest behind.
 
-On 48 daemons that shared four busy cores, one revocation of a publishing controller was in force after 3.2 s, and all 47 other nodes ended at the same entry.
+With the timers, on 48 daemons that shared four busy cores, one revocation of a publishing controller was in force after 3.2 s, and all 47 other nodes ended at the same entry.
