@@ -260,6 +260,6 @@ class Cluster:
     def kill(self):
         self._quiet.set()
         self._ending.set()
-        for node in self.nodes.values():
-            node.end()
+        for node in self.nodes.values():  # All must end, even if the record can no longer be written.
+            self.cleanup.callback(node.end)
         self.cleanup.close()

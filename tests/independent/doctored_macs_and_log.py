@@ -27,6 +27,7 @@ def sound_record():
     events["good at 2"] |= {"late_macs": 1, "chained": 1}
     events["none"] |= {"checks": 80, "chained": 110}
     events["good at 3"] |= {"checks": 60, "late_macs": 60}  # The scheduler was unkind to it.
+    add("lone", "lone", 2, node=1, messages=20, checks=20)
     add("acceptor", "status", 3, node=1, alarms=[PROPOSED], heads={"0": 0}, peak_bytes=40, bound_bytes=50)
     add("bystander", "status", 3, node=2, alarms=[], heads={"0": 0})
     add("missigned", "missigned", 4, since=2, acceptors=[1])
@@ -60,6 +61,7 @@ DOCTORINGS = [
     ("no_mac_means_a_check", "none", {"checks": 79}),
     ("no_mac_means_a_check", "none", {"checks": 0, "chained": 190}),
     ("no_mac_means_a_check", "none", {"entries": 0}),
+    ("no_mac_means_a_check", "lone", {"checks": 19}),
     ("no_mac_means_a_check", "at risk", {"checks": 0}),
     ("forgers_raise_an_alarm", "victim", {"alarms": []}),
     ("forgers_raise_an_alarm", "forged", {"stalls": []}),

@@ -10,6 +10,7 @@ from cluster import distance, in_parallel, wait_until
 from faults_controllers import ControllerFaults
 
 COUNTED_ENTRIES = 200  # of each source, at each node
+LONE_MESSAGES = 20
 
 
 # What one status says of one source. `entry` and `mac` are the last indexes for which the node has each.
@@ -84,6 +85,7 @@ class MacFaults(ControllerFaults):
         record.write_text(re.sub(',[^"]*', "", record.read_text()))
         self._change_manifest()
         self._count(deprived=list(self.cluster.nodes))
+        self._count_lone_messages()
         liar = self.rng.choice(self.relays)
         with self._held({liar: "lie"}):
             self._show_progress([liar])
@@ -136,6 +138,23 @@ class MacFaults(ControllerFaults):
     def _change_manifest(self):
         keys.sign_and_push(self.cluster, self._controller)
         self.cluster.settle()
+
+    def _count_lone_messages(self):
+        """Each is at every node before the next is sent, so no seal and no check can serve for two of them."""
+        source = self._controller.id
+        others = [n for n in self.cluster.nodes if n != source]
+
+        def checks(number):
+            return next(s["signature_checks"] for s in self.cluster.nodes[number].status()["sources"] if s["source"] == source)
+
+        self.cluster.stop_load()
+        self.cluster.settle()
+        before = in_parallel(checks, others)
+        for _ in range(LONE_MESSAGES):
+            self.cluster.wait_for(others, self.cluster.probe(source))
+        for number, start, end in zip(others, before, in_parallel(checks, others)):
+            self._note("lone", node=number, messages=LONE_MESSAGES, checks=end - start)
+        self.cluster.start_load()
 
     def _count(self, faulty=(), deprived=()):
         """Records how many entries each healthy node takes of each source, and how many signatures it checks."""

@@ -48,9 +48,9 @@ def is_behind_retention(status):
     return any(part["state"] == "behind-retention" for part in (status, *status["sources"]))
 
 
-def read_log(data):
+def read_log(data, release=""):
     """Returns [source, seq, fingerprint] of each message, and what went wrong, if anything."""
-    answer = subprocess.run(["toruscast", "log", "dump", "--data", data, "--jsonl"], capture_output=True, text=True)
+    answer = subprocess.run(["toruscast" + release, "log", "dump", "--data", data, "--jsonl"], capture_output=True, text=True)
     messages = [[m["source"], m["seq"], fingerprint(m["topic"], m["key"], m["sha256"])]
                 for m in map(json.loads, answer.stdout.splitlines())]
     return messages, (answer.stderr.strip() or "failed") if answer.returncode else ""
@@ -220,7 +220,7 @@ class Node:
         # The tests' next release gives segments another name, which `log dump` does not know. It opens them by either.
         for path in self.data.glob("next-segment*"):
             path.rename(path.with_name(path.name.removeprefix("next-")))
-        messages, error = readers().submit(read_log, self.data).result()
+        messages, error = readers().submit(read_log, self.data, self.release).result()
         self._note("dump", when=when, error=error, messages=messages)
         self.dumped_heads = {source: seq for source, seq, _ in messages}
         return self.dumped_heads

@@ -52,6 +52,8 @@ def no_mac_means_a_check(record):
     for count in counted(record, "none"):
         right = count["entries"] > 0 and count["checks"] >= count["seals"] - count["chained"] > 0
         yield None if right else f"{describe(count)} by {count['t']}: {count['seals']} seals, {count['chained']} chained"
+    for lone in record["lone"]:  # These do not rest on the daemon's own count of seals.
+        yield None if lone["checks"] >= lone["messages"] else f"node {lone['node']} checked {lone['checks']} lone messages"
     if at_risk := counted(record, "at risk"):
         yield None if any(map(checks, at_risk)) else "no node behind a fault checked signatures"
 
