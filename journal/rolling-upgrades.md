@@ -35,8 +35,10 @@ At first only the command looked at the nodes, and a rise was an ordinary change
 In the next roll the sentinels found the rise in their logs, the fifteenth completed a quorum, and the 12 of 27 nodes that were still old exited. Meanwhile the three ballots had blocked every other change.
 
 A sentinel now chooses or votes for a rise only within 6 s of a time at which its publication was not yet settled. That excludes entries which are restored or fetched as history, and needs no wall clock.
-A lapsed choice is withdrawn by the existing path through doubt, which needs eight sentinels that name no such choice.
+The same test then found a second way. A controller that was cut off just after the roll call held its message for 15 s, which therefore looked new, and six nodes that had been rolled back exited.
+So a vote now takes a second publication, which the controller makes only if the command is still asking when a quorum have chosen. That one can be late too, but by then `check --torus` names the choice.
 
+A lapsed choice is withdrawn by the existing path through doubt, which needs eight sentinels that name no such choice.
 So if nine or more of 16 have chosen it, it stays, and blocks other changes until it is pushed again. Letting each sentinel that has not voted simply forget would end that, but wiped sentinels and liars could then collect votes for two drafts.
 A design without this limit would have the manifest only *allow* a level, and a controller's signed word turn it on, which needs no vote since it has no rival. That was not built.
 

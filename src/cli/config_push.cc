@@ -60,6 +60,8 @@ Result<> check_nodes_support(const ManifestChange& change, const ConfigPushOptio
     warn(fmt::format("{} did not answer, and can come back only with a release that has level {}",
                      node.hosts.fold(found.absent), level));
   }
+  warn(fmt::format(
+      "raising the level to {}. From now on roll no node back, even if this command fails", level));
   return {};
 }
 

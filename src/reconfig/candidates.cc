@@ -16,16 +16,25 @@ Time Candidates::published_since(const Digest& id) const {
   return found == published_since_.end() ? Time::min() : found->second;
 }
 
+Time Candidates::confirmed_since(const Digest& id) const {
+  const auto found = confirmed_since_.find(id);
+  return found == confirmed_since_.end() ? Time::min() : found->second;
+}
+
 void Candidates::note_logged(const Entry& entry) {
   for (const StoredMessage& message : entry.messages()) {
+    if (message.topic != kManifestTopic) continue;
+    std::string_view key = message.key;
+    const bool confirms = key.ends_with(kConfirmed);
+    if (confirms) key.remove_suffix(kConfirmed.size());
     ManifestVersion parent;
-    if (message.topic != kManifestTopic || !parse_number(message.key, parent.value)) continue;
-    if (parent < parent_) continue;
+    if (!parse_number(key, parent.value) || parent < parent_) continue;
     Message& place = unchecked_[entry.source()];
     if (parent == place.parent) continue;
     Bytes scratch;
     const ByteSpan data = decompress(message.data, scratch);
-    place = {parent, Bytes(data.begin(), data.end()), account_of(entry.source()).fresh_as_of};
+    place = {parent, Bytes(data.begin(), data.end()), account_of(entry.source()).fresh_as_of,
+             confirms};
   }
 }
 
@@ -41,6 +50,7 @@ Time Candidates::review(const Manifest& parent, Time now) {
   if (std::exchange(parent_, parent.version) != parent.version) {
     for (auto& [source, account] : accounts_) account.drafts = 0;
     published_since_.clear();
+    confirmed_since_.clear();
   }
   Time wake = Time::max();
   std::erase_if(unchecked_, [&](const auto& each) {
@@ -61,8 +71,10 @@ Time Candidates::review(const Manifest& parent, Time now) {
     } else {
       account.refusals.spend(1, now);
     }
-    if (change && valid_.contains(change->id()))
+    if (change && valid_.contains(change->id())) {
       published_since_[change->id()] = message.published_since;
+      if (message.confirms) confirmed_since_[change->id()] = message.published_since;
+    }
     return true;
   });
   return wake;

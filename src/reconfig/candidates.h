@@ -9,6 +9,9 @@ namespace toruscast::reconfig {
 
 // The key of the message with a change is the version that the change follows, in decimal.
 inline std::string message_key(ManifestVersion parent) { return std::to_string(parent.value); }
+// This follows it if the message confirms a rise of the level: the controller has seen a quorum
+// choose it, while the push was still under way.
+constexpr std::string_view kConfirmed = " confirmed";
 
 // The valid successors of a sentinel's version that have reached its log. Only a majority of the
 // trees puts an entry there, so site keys are of no use without a controller.
@@ -33,6 +36,8 @@ class Candidates {
   // The change's latest publication was not settled before this time. It is Time::min() for one
   // that has only been restored, or fetched as history.
   Time published_since(const Digest& id) const;
+  // The same for its latest confirmation.
+  Time confirmed_since(const Digest& id) const;
   bool is_empty() const { return valid_.empty() && unchecked_.empty(); }
 
  private:
@@ -40,6 +45,7 @@ class Candidates {
     ManifestVersion parent;  // as its key says
     Bytes data;
     Time published_since;
+    bool confirms = false;
   };
   struct Account {
     size_t drafts = 0;  // that it has brought of the next version
@@ -54,6 +60,7 @@ class Candidates {
   std::map<Source, Account> accounts_;
   std::map<Digest, ManifestChange> valid_;
   std::map<Digest, Time> published_since_;
+  std::map<Digest, Time> confirmed_since_;
 };
 
 }  // namespace toruscast::reconfig

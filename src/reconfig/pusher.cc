@@ -48,7 +48,11 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   if (is_taken) return ChangeProgress{kValid, "another draft is being pushed on this controller"};
   if (pending_.id != id) pending_ = {id, settings_.manifest};
   pending_.asked_at = now;
-  if (now >= pending_.published_at + kRepublishAfter) pending_.data = encode_change(change);
+  const bool confirms = change.site && change.site->level != settings_.level &&
+                        *supporters >= settings_.sentinel_quorum;
+  const bool begins_to_confirm = !std::exchange(pending_.confirms, confirms) && confirms;
+  if (begins_to_confirm || now >= pending_.published_at + kRepublishAfter)
+    pending_.data = encode_change(change);
   if (!pending_.refusal.empty()) return ChangeProgress{kValid, pending_.refusal};
   return ChangeProgress{kValid, fmt::format("{} sentinels have chosen it, and it takes {}",
                                             *supporters, settings_.sentinel_quorum)};
@@ -103,7 +107,7 @@ Time Pusher::step(Time now) {
     pending_.data = Bytes();
     return Time::max();
   }
-  const std::string key = message_key(pending_.parent);
+  const std::string key = message_key(pending_.parent).append(pending_.confirms ? kConfirmed : "");
   const auto seq = publish_({.topic = kManifestTopic, .key = key, .data = pending_.data});
   pending_.refusal = seq ? "" : seq.error().reason;
   if (!seq) return Time::max();

@@ -43,7 +43,8 @@ class Pusher {
     Bytes data;  // empty once it has been published or given up
     Time asked_at = Time::min();
     Time published_at = Time::min();
-    std::string refusal;  // of the last try
+    bool confirms = false;  // a rise of the level, which a quorum have chosen
+    std::string refusal;    // of the last try
   };
 
   Result<ChangeProgress> follow_certified(const ManifestChange& change, Time now) const;

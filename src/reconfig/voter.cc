@@ -120,7 +120,7 @@ size_t Voter::supporters(Ballots ballots, const Digest& id, Time now) const {
 // a sentinel may have chosen one under a later release, and been rolled back since.
 bool Voter::may_support(const Digest& id, Time now) const {
   const ManifestChange& change = id == saved_.id ? *saved_.choice : candidates_.valid().at(id);
-  if (!change.site || change.site->level == settings_.level) return true;
+  if (!is_rise(change)) return true;
   return check_level_is_known(change.site->level) &&
          now < candidates_.published_since(id) + kRiseIsGoodFor;
 }
@@ -142,7 +142,9 @@ void Voter::vote_or_withdraw(const QuorumService& quorum, Ballots ballots, Time 
   const bool has_lapsed = !may_support(saved_.id, now);
   // planted: a-choice-is-a-vote
   if (supporters(ballots, saved_.id, now) >= settings_.sentinel_quorum) {
-    if (has_lapsed) return;
+    // The first publication may have waited for long in a controller that was paused or cut off.
+    const bool is_confirmed = now < candidates_.confirmed_since(saved_.id) + kRiseIsGoodFor;
+    if (has_lapsed || (is_rise(*saved_.choice) && !is_confirmed)) return;
     const Bytes text = vote_text(*store_.history().newest(), self_, saved_.id);
     unsaved_ = {saved_.choice, saved_.id, settings_.node_signer->sign(text)};
     return;

@@ -55,6 +55,9 @@ class Voter {
   void vote_or_withdraw(const quorum::QuorumService& quorum, Ballots ballots, Time now);
   bool certify(Ballots ballots, const Digest& id);
   size_t supporters(Ballots ballots, const Digest& id, Time now) const;
+  bool is_rise(const ManifestChange& change) const {
+    return change.site && change.site->level != settings_.level;
+  }
   bool may_support(const Digest& id, Time now) const;
   std::optional<Digest> favourite(Ballots ballots, Time now) const;
 

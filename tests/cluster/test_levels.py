@@ -202,7 +202,7 @@ class Rise(LevelTest):
         blocked = [node.data / "draft-of-manifest/in-the-way" for node in self.nodes[15:]]
         for folder in blocked:
             folder.mkdir(parents=True)
-        self.assert_fails(self.try_push("--timeout", "4"), "may still come into force")
+        self.assert_fails(self.try_push("--timeout", "4"), "roll no node back, even if this command fails")
         wait_for_check(self.nodes[0], WARNING, "have chosen a change that is not in force", "--torus")
         self.assertIn(b"roll no node back", self.nodes[0].try_command("batches").stderr)
         stop(self.nodes)

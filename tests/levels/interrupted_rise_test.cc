@@ -50,11 +50,31 @@ TEST_F(InterruptedRise, OneThatAllHaveChosenWaitsForAnotherPush) {
   EXPECT_EQ(controller().settings().level, supported_levels().newest);
 }
 
+TEST_F(InterruptedRise, SoDoesOneThatHasWaitedInAControllerThatWasCutOff) {
+  world.run_for(2s);
+  for (const bool is_cut : {true, false}) {
+    for (Port port; port.value < world.shape().links(); ++port)
+      world.network().set_cut(kController, port, is_cut);
+    if (is_cut) std::ignore = driver.push(rise, kSource).value();
+    world.run_for(15s);
+  }
+  EXPECT_TRUE(sentinels.front()->disk().open(reconfig::Voter::kFileName));
+  EXPECT_TRUE(audit().votes_for(rise.id()).empty());
+  EXPECT_TRUE(driver.bring_into_force(rise, kSource, 1s));
+}
+
 TEST_F(InterruptedRise, OneThatHalfHaveChosenMakesWayForAnotherChange) {
   push_in_vain(8);
   EXPECT_EQ(audit().newest_adopted(), kFirstManifest);
   EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
   EXPECT_EQ(controller().settings().level, kFirstLevel);
+}
+
+// A known issue. It passes only as long as the other change is held up.
+TEST_F(InterruptedRise, KnownIssueOneThatMoreThanHalfHaveChosenDoesNot) {
+  push_in_vain(9);
+  EXPECT_FALSE(driver.bring_into_force(driver.draft(), kSource, 3s));
+  EXPECT_TRUE(driver.bring_into_force(rise, kSource, 3s));
 }
 
 TEST_F(InterruptedRise, OneThatHasBeenGivenUpCanBePushedAgain) {
