@@ -160,6 +160,16 @@ void advise_on_stalls(const NodeStatus& node, const rollcall::Findings& findings
   for (const Json& source : node.json.at("sources")) {
     const NodeId root(source.at("node").get<uint32_t>());
     if (std::ranges::count(findings.stalled_streams, root) == 0) continue;
+    bool has_sound_neighbours = true;
+    for (Port port; port.value < node.shape.links(); ++port) {
+      has_sound_neighbours &=
+          findings.conditions[node.shape.neighbour(root, port).value] == Condition::kHealthy;
+    }
+    if (has_sound_neighbours && findings.conditions[root.value] == Condition::kLagging) {
+      phrases.push_back(
+          fmt::format("the status of {} says what it waits for", node.hosts.name(root)));
+      continue;
+    }
     phrases.push_back(fmt::format("if the neighbours of {} cannot all be brought up, see {}",
                                   node.hosts.name(root),
                                   force_advice(Source(source.at("source").get<uint32_t>()))));

@@ -398,10 +398,12 @@ bool CatchUp::force() {
 }
 
 std::string CatchUp::obstacle() const {
+  const bool has_served = log_.promised() > first_incarnation_of(stream_.controller().generation());
+  const char* cause = has_served ? "restarted" : "a new controller beside it";
   const std::string subject = fmt::format(
       "this node has {}, and must catch up with {} of the {} other neighbours of controller {}",
-      has_forgotten(log_.standing()) ? "lost its disk" : "restarted", needed(),
-      context_.ports.size() - 1, stream_.controller().node);
+      has_forgotten(log_.standing()) ? "lost its disk" : cause, needed(), context_.ports.size() - 1,
+      stream_.controller().node);
   const size_t answers = count_where(poll_.answers(), [](const Answer&) { return true; });
   const size_t remembering = count_where(poll_.answers(), remembers);
   const bool could_be_forced = remembering + 1 >= context_.settings.shape.majority();

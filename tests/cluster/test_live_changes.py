@@ -118,6 +118,13 @@ class LiveChanges(FaultTest):
         wait_for_check(self.node, 0, "ready")
         self.assertEqual(self.node.try_command("get", "routes", "k", "--json").stdout, b'{"found":false}\n')
 
+    def test_the_waiting_neighbours_of_a_new_controller_do_not_say_that_they_have_restarted(self):
+        stop(self.at(14, 16))
+        push(self.nodes[0], sign(self, controller_setting(13, topics=["launch"])))
+        wait_until(lambda: manifest_version(self.nodes[12]) == 2, "it has the version")
+        status = wait_status(self.nodes[12], lambda status: stream(status, 13)["stall"], "it waits")
+        self.assertIn("this node has a new controller beside it", stream(status, 13)["stall"])
+
     def test_a_controller_refuses_to_push_its_own_revocation(self):
         change = sign(self, options=("--revoke", 26))
         self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.nodes[26].socket),

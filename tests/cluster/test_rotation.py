@@ -162,6 +162,8 @@ class SigningKey(Rotating):
         status = wait_status(self.controller, lambda status: "lacks the signing key" in status["manifest"]["problem"],
                              "it says what it lacks")
         self.assertEqual(status["state"], "recovering")
+        wait_until(lambda: b"says what it waits for" in self.controller.try_command("check", "--torus").stdout,
+                   "the advice is not to force it")
         signing_key.write_text(both)
         self.assert_nothing_lost()
 
