@@ -1,5 +1,7 @@
 // One signed change revokes a controller of a running cluster. The ledger sees to it that no node
 // has decided an entry past the fence, and that all nodes adopt the same one.
+#include <gtest/gtest-spi.h>
+
 #include "consensus/attestor.h"
 #include "tests/keys/busy_world.h"
 #include "torus/sentinels.h"
@@ -181,6 +183,22 @@ TEST_F(RevocationBesideRivals, WaitsForTheOperatorIfEitherMayHaveBeenDelivered) 
   nodes_where([](Machine& each) { return each.manifests().fences().force().has_value(); });
   ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
   EXPECT_EQ(fence().index + 1, entry->index());
+  expect_a_clean_start();
+}
+
+using KnownIssueOfAFenceWithTwoHolders = LiveRevocation;
+
+// See journal/bugs/fence-waits-for-a-third-holder.md.
+TEST_F(KnownIssueOfAFenceWithTwoHolders, ItWaitsUntilTheSilentNeighbourIsBack) {
+  prevent_termination();
+  take_over_and_propose({0, 2});
+  for (Port port : world.ports()) acceptor(port.value).lose_power();
+  for (const uint8_t port : {0, 1, 2, 3, 4}) acceptor(port).start();
+  begin({kOther});
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(newest().awaits_fence()), "awaits_fence");
+  acceptor(5).start();
+  ASSERT_TRUE(publish_until({kOther}, [&] { return push(change); }));
   expect_a_clean_start();
 }
 
