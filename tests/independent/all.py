@@ -34,7 +34,7 @@ SIDE_BY_SIDE = 7  # The last of the above begin as the shortest end.
 # These run after the others. They count late MACs, judge how far 216 nodes lag, and judge a rate.
 ALONE = [
     ("--suite macs", 300, 300),
-    ("--suite spares --shape 6x6x6 --controllers 2", 40, 40),
+    ("--suite spares --shape 6x6x6 --controllers 2", 40, 10),
     ("--suite backstop", 30, 30),
 ]
 

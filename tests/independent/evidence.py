@@ -156,7 +156,7 @@ def is_void(record, source, first, last):
 
 
 def bookkeeping(record):
-    """(source, seq) of the messages of rollouts, standbys and ends of epochs, on controllers that were asked for such."""
+    """(source, seq) of the messages of rollouts and standbys, on controllers that were asked for such."""
     sources = {source for event in record["bookkeeping"] for source in event["sources"]}
     return {(source, seq) for _, source, seq, mark in (deliveries(record) if sources else ())
             if source in sources and mark.startswith(OWN)}

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import hashlib
 import re
 import shutil
 import signal
@@ -13,11 +14,12 @@ import network
 import publisher
 import queries
 import sites
-from cluster import in_parallel, wait_until
+from cluster import in_parallel, listed_controllers, wait_until
 from evidence import BOUND_S, REFUSALS, STALE_S, seq_of_fence
 from faults_cuts import message
 from faults_features import FeatureFaults
 from node import ask_status
+from record import fingerprint
 
 UNUSED_SEQS = 100_000  # that a successor leaves out by default
 
@@ -57,19 +59,25 @@ class ChangeFaults(FeatureFaults):
             self._survey([away])
 
     def controller_comes_and_goes(self):
+        """It is added, removed, and added again, so that the renumbering does not drop its stream."""
         host = self.cluster.nodes[self.rng.choice(self.relays)]
         self.relays.remove(host.id)  # Its stream stays, and other episodes take a relay to have none.
         before = self._inventory.read_text()
-        with self._procedure("controller"):
+
+        def add():
             self._inventory.write_text(f'{before}\n[[controller]]\nhost = "cn{host.id}"\ntopics = ["launch"]\n')
             change = self._sign()
             shutil.copy(self._site / f"hosts/cn{host.id}/signing.key", host.folder)
             self._push(self._carrier, change)
             self._expect_publishes(host.id)
+
+        with self._procedure("controller"):
+            add()
             self._inventory.write_text(before)
             change = self._sign()
             self._publish(host.id, [message("launch", "newcomer") for _ in range(50)])
             self._push(self._carrier, change)
+            add()
 
     def rival_drafts(self):
         """Two copies of the site's folder each sign the next version, and both are pushed at once."""
@@ -117,10 +125,12 @@ class ChangeFaults(FeatureFaults):
         self._impersonate("old key", away.id, loot)
 
     def swapped_cables(self):
+        """A node dials only on its + ports, so only their addresses can stand in for cables."""
         node = self.cluster.nodes[self.rng.choice(self.relays)]
-        ends = self.rng.sample(self.cluster.neighbours(node.id), 2)
-        one, other = (network.address(node.id, n) for n in ends)
         sound = node.config_file.read_text()
+        ends = self.rng.sample([n for n in self.cluster.neighbours(node.id)
+                                if f'{network.address(node.id, n)}"\nport = "+' in sound], 2)
+        one, other = (network.address(node.id, n) for n in ends)
         with self._held({node.id: "kill"}):
             self._await_unlinked(node.id, ends)
             node.config_file.write_text(other.join(part.replace(other, one) for part in sound.split(one)))
@@ -186,8 +196,10 @@ class ChangeFaults(FeatureFaults):
         with self._procedure("renumbering"):
             cluster.stop_load()
             cluster.more_queries.remove(self._agents.order_any)  # It names its targets by their ids.
-            self._note("bookkeeping", sources=cluster.controllers)
-            for source in cluster.controllers:
+            end = {"topic": "toruscast.end-of-epoch", "key": "1", "valid": True, "recurs": True}
+            for source in listed_controllers(cluster.folder):
+                self._note("send", source=source, message=end,
+                           fingerprint=fingerprint(end["topic"], end["key"], hashlib.sha256().hexdigest()))
                 receipt = keys.toruscast("end-epoch", "--socket", cluster.nodes[source].socket).splitlines()[-1]
                 edit(self._inventory, f'host = "cn{source}"', f'host = "cn{source}"\nsource = {source}\n{receipt}')
             keys.toruscast("config", "show", "--socket", self._carrier.socket, "--save", cluster.folder / "saved")

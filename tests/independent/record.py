@@ -17,8 +17,7 @@ OWN = "own-"  # begins the fingerprint of a message that the product itself make
 
 def fingerprint(topic, key, payload_sha256):
     """Stands for a whole message. No two messages have both key and payload in common."""
-    is_own = key.startswith("\0rollout\0") or topic == "toruscast.end-of-epoch"
-    return OWN * is_own + hashlib.sha256(f"{topic}\n{key}\n{payload_sha256}".encode()).hexdigest()[:16]
+    return OWN * key.startswith("\0rollout\0") + hashlib.sha256(f"{topic}\n{key}\n{payload_sha256}".encode()).hexdigest()[:16]
 
 
 class Recorder:
