@@ -46,6 +46,8 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
   const bool has_claimed = ownership->is_claimed_by(parts_.own);
   accepts_risk |= has_claimed && accepts_risk_;
   // A claim stops the topic, so it is not made for a takeover that cannot end.
+  if (const Result<> fences = check_fences(); !fences)
+    return refuse(Refusal::kNotReady, fences.error());
   const Result<> is_possible =
       check_donor(*ownership, accepts_risk).and_then([&] { return check_room(*ownership); });
   if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
@@ -106,6 +108,7 @@ Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) co
 Result<> Takeover::check_fences() const {
   for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
     const Controller* controller = parts_.settings.controller(source);
+    // planted: a-takeover-does-not-wait-for-the-fence
     if (controller && controller->state == ControllerState::kStopping)
       return fail("source {} is being revoked, and has no fence yet", source);
   }
@@ -187,7 +190,6 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
   // planted: a-copy-does-not-wait-for-its-claim
   if (!donor_ && parts_.owners.uncontested(topic_, parts_.own, now).index < own.index)
     return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
-  // planted: a-takeover-does-not-wait-for-the-fence
   TRY(check_fences());
   TRY(check_donor(ownership, accepts_risk_));
   if (!ownership.holder || ownership.holder->source() != parts_.own)

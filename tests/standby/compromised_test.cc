@@ -63,6 +63,17 @@ class Compromised : public StandbyWithShortLogs {
         return force(b, {.topic = "routes"});
     }
   }
+  bool is_stopping(Source source) {
+    return at(a).settings().controller(source)->state == ControllerState::kStopping;
+  }
+  void begin_to_revoke(Source source) {
+    const ManifestChange change = world.sign_revocation({source, Seq(), /*unused_seqs=*/0});
+    const auto has_begun = [&] {
+      std::ignore = at(world.kCarrier).manifests().pusher().push(change, world.clock().now());
+      return is_stopping(source);
+    };
+    ASSERT_TRUE(world.run_until(has_begun, 30s));
+  }
   void reimage(NodeId node) {
     world.kill(node);
     world.machine(node).wipe_disk();
@@ -126,16 +137,22 @@ TEST_F(Compromised, AnErasedTermBindsNodesThatNeverSawItsEntries) {
 
 TEST_F(Compromised, ATakeoverDuringTheRevocationDoesNotBelieveThatTheTermNeverBegan) {
   erase_term(Erasure::kNeverBegun);
-  const ManifestChange change = world.sign_revocation({b, Seq(), /*unused_seqs=*/0});
-  const auto is_in_state = [&](ControllerState state) {
-    std::ignore = at(world.kCarrier).manifests().pusher().push(change, world.clock().now());
-    return at(a).settings().controller(b)->state == state;
-  };
-  ASSERT_TRUE(world.run_until([&] { return is_in_state(ControllerState::kStopping); }, 30s));
+  begin_to_revoke(b);
   world.ask(a);
-  ASSERT_TRUE(world.run_until([&] { return !is_in_state(ControllerState::kStopping); }, 30s));
+  ASSERT_TRUE(world.run_until([&] { return !is_stopping(b); }, 30s));
   expect_no_return_of_the_first_owner();
   EXPECT_THAT(world.take_over(a), HasSubstr("--accept-risk"));
+}
+
+TEST_F(Compromised, ATakeoverThatMustWaitForAFenceDoesNotStopTheOwner) {
+  begin_to_revoke(c);
+  const StandbyWorld::Request& request = world.ask(a);
+  world.run_for(200ms);
+  ASSERT_TRUE(world.put(b, "key", "newest"));
+  ASSERT_TRUE(is_stopping(c));
+  ASSERT_TRUE(world.run_until([&] { return request.outcome.has_value(); }, 30s));
+  EXPECT_TRUE(*request.outcome);
+  EXPECT_EQ(read(), (Keys{{"key", "newest"}}));
 }
 
 TEST_F(Compromised, ASuccessorCannotHideTheTermBehindALowOneOfItsOwn) {
