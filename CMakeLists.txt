@@ -38,7 +38,8 @@ toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall to
 # else.
 file(GLOB rollout_sources CONFIGURE_DEPENDS src/rollout/*.cc)
 target_sources(toruscast_client PRIVATE ${rollout_sources})
-target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/targets.cc)
+target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/lz4_decoder.cc
+                                        src/wire/targets.cc)
 target_sources(toruscast_standby PRIVATE src/rollout/record.cc)
 
 if(IPSEC_MB AND IPSEC_MB_HAS_VAES)

@@ -1,7 +1,9 @@
+#include "base/limits.h"
 #include "client/connection.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "toruscast/client.h"
+#include "wire/lz4_decoder.h"
 #include "wire/targets.h"
 
 namespace toruscast::client {
@@ -33,6 +35,15 @@ std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
   return value;
 }
 
+std::string data_of(const reply::Delivery& frame) {
+  if (!frame.decoded_size.is_set()) return std::string(as_text(frame.message.data));
+  if (frame.decoded_size.value > kMaxDataBytes)
+    throw Error("the daemon has sent a message that is larger than any can be");
+  std::string data(frame.decoded_size.value, '\0');
+  decode_lz4_block(frame.message.data, {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+  return data;
+}
+
 void read_into_memory(Message& message) {
   if (message.file) message.data = std::exchange(message.file, {})->read();
 }
@@ -62,7 +73,7 @@ Delivery to_delivery(const reply::Delivery& frame) {
       .durable_unix_ns = frame.durable_unix_ns,
       .message = {.topic = std::string(frame.message.topic),
                   .key = std::string(frame.message.key),
-                  .data = std::string(as_text(frame.message.data)),
+                  .data = data_of(frame),
                   .id = std::string(frame.message.publish_id),
                   .expires_unix_ms = frame.message.expires_unix_ms},
       .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
@@ -117,6 +128,7 @@ Subscriber::Subscriber(const std::string& socket, const Subscription& subscripti
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
   request.options.value = request::Subscribe::kAttributes | request::Subscribe::kLargeValues |
+                          request::Subscribe::kCompressedData |
                           (subscription.with_deletions ? request::Subscribe::kDeletions : 0) |
                           (subscription.all_targets ? request::Subscribe::kAllTargets : 0);
   for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/limits.h"
+#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -117,6 +118,10 @@ void ClientSocket::move_input_to_buffer_of(size_t capacity) {
 }
 
 void ClientSocket::queue(const Reply& reply) {
+  // A queue that grew by doubling would move each message about once more. flush() gives this back.
+  const auto* delivery = std::get_if<reply::Delivery>(&reply);
+  if (TRIAL("BUFFERS", 1) && delivery && !delivery->message.data.empty())
+    output_.reserve(kClientQueueBytes + kMaxRequestBytes);
   if (output_.empty()) output_.reserve(1 * KiB);  // or it would double from one byte at every turn
   append_reply(output_, reply);
   has_news_ = true;
@@ -158,7 +163,9 @@ void ClientSocket::flush(Time now) {
     const ssize_t sent =
         ::send(fd_.get(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent < 0 && errno != EAGAIN) gone_ = true;
-    if (sent > 0) {
+    if (sent <= 0) {
+      output_.shrink_to_fit();
+    } else {
       output_ = Bytes(output_.begin() + sent, output_.end());
       unread_bytes_ += charge_for(sent);
       last_active_ = now;

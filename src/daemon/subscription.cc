@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/trial.h"
 #include "daemon/disguised_state.h"
 #include "daemon/value_request.h"
 #include "state/stamp.h"
@@ -183,13 +184,22 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
     if (kind != ValueAvailability::kHere) return kind == ValueAvailability::kMissing;
   }
   queue_progress(position, core, socket);
-  Bytes scratch;
+  // A subscriber that decodes for itself takes that work off the loop, and two thirds of the bytes
+  // off its socket. See journal/cost-of-a-delivery.md.
+  const bool stays_compressed =
+      TRIAL("CLIENT_DECODES", 1) && has(kCompressedData) && message.data.is_compressed();
+  const uint32_t decoded_size = stays_compressed ? message.data.size : 0;
+  if (stays_compressed) message.data = StoredData::uncompressed(message.data.stored);
+  Bytes fresh;
+  thread_local Bytes kept;
+  Bytes& scratch = TRIAL("BUFFERS", 1) ? kept : fresh;
   reply::Delivery delivery{
       .source = position.source,
       .seq = position.next,
       .gap = std::exchange(position.gap, 0),
       .durable_unix_ns = core.delivery_times().unix_ns(position.source, position.next),
-      .message = decompress(message, scratch)};
+      .message = decompress(message, scratch),
+      .decoded_size = {decoded_size}};
   if (has(kAttributes)) {
     delivery.flags.value = flags;
     delivery.targets.value = message.targets;

@@ -64,6 +64,7 @@ struct Subscribe {
     kAllTargets = 2,  // also the orders that name only other nodes
     kProgress = 4,    // a Progress before each Delivery and Gap, and soon after other messages
     kStateWithoutData = 8,
+    kCompressedData = 16,   // data may come as it is stored: see Delivery::decoded_size
     kDeletions = 32,        // otherwise they are left out, since they would look like empty values
     kLargeValues = 64,      // otherwise a message with a large value shows as a gap
     kRolloutRecords = 128,  // also the state messages that hold a rollout's record
@@ -225,9 +226,11 @@ struct Delivery {
   Extension<8, BlobRef> blob{};     // in place of the data: see OpenValue
   // How many messages of its transaction come before it, and after it.
   Extension<10, std::pair<uint8_t, uint8_t>> in_transaction{};
+  // If it is set, the data is an LZ4 block that gives so many bytes.
+  Extension<13, uint32_t> decoded_size{};
   auto fields() {
     return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-                          std::tie(flags, targets, age_ms, blob, in_transaction));
+                          std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size));
   }
 };
 struct Status {
