@@ -10,7 +10,6 @@
 #include <cstring>
 
 #include "base/limits.h"
-#include "base/trial.h"
 
 namespace toruscast {
 namespace {
@@ -117,11 +116,9 @@ void ClientSocket::move_input_to_buffer_of(size_t capacity) {
   consumed_ = 0;
 }
 
+void ClientSocket::reserve_queue() { output_.reserve(kClientQueueBytes + kMaxRequestBytes); }
+
 void ClientSocket::queue(const Reply& reply) {
-  // A queue that grew by doubling would move each message about once more. flush() gives this back.
-  const auto* delivery = std::get_if<reply::Delivery>(&reply);
-  if (TRIAL("BUFFERS", 1) && delivery && !delivery->message.data.empty())
-    output_.reserve(kClientQueueBytes + kMaxRequestBytes);
   if (output_.empty()) output_.reserve(1 * KiB);  // or it would double from one byte at every turn
   append_reply(output_, reply);
   has_news_ = true;

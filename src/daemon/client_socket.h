@@ -35,6 +35,9 @@ class ClientSocket {
   bool has_large_input() const { return input_capacity_ > kReadAheadBytes; }
   bool input_ended() const { return input_ended_; }
 
+  // For many replies in a row, which a queue that grew by doubling would each move once more. The
+  // room counts in buffer_bytes() until flush() gives it back.
+  void reserve_queue();
   // Call it only while has_room(), or as a last word. Otherwise the reply has to wait in memory.
   void queue(const Reply& reply);
   // Sends a short reply at once, and passes the file with it. Nothing may be queued.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/trial.h"
 #include "daemon/disguised_state.h"
 #include "daemon/value_request.h"
 #include "state/stamp.h"
@@ -186,13 +185,11 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   queue_progress(position, core, socket);
   // A subscriber that decodes for itself takes that work off the loop, and two thirds of the bytes
   // off its socket. See journal/cost-of-a-delivery.md.
-  const bool stays_compressed =
-      TRIAL("CLIENT_DECODES", 1) && has(kCompressedData) && message.data.is_compressed();
+  const bool stays_compressed = has(kCompressedData) && message.data.is_compressed();
   const uint32_t decoded_size = stays_compressed ? message.data.size : 0;
   if (stays_compressed) message.data = StoredData::uncompressed(message.data.stored);
-  Bytes fresh;
-  thread_local Bytes kept;
-  Bytes& scratch = TRIAL("BUFFERS", 1) ? kept : fresh;
+  if (!message.data.stored.empty()) socket.reserve_queue();
+  thread_local Bytes scratch;  // kept, so that it is not allocated and cleared for each message
   reply::Delivery delivery{
       .source = position.source,
       .seq = position.next,

@@ -47,11 +47,6 @@ Duration Branch::interval() const {
   return std::max<Duration>(kLeastInterval, kIntervalPerByte * count_ * report_bytes(question_));
 }
 
-bool Branch::waits_for_link() const {
-  return stage_ == Accept::kAnswering ||
-         (stage_ == Accept::kCollecting && !std::ranges::all_of(children_, &Stretch::called));
-}
-
 void Branch::call(Round round, Duration patience, Seq seq) {
   seq_ = seq;
   called_ = round;

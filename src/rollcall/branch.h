@@ -47,8 +47,6 @@ class Branch {
   Time step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report);
 
   bool is_busy() const { return called_ || stage_ != Accept::kResting; }
-  // It has something to send, and that link had no room at the last step, or was down.
-  bool waits_for_link() const;
   // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
   ByteSpan reports() const { return reports_; }
   // The least time between two rounds.

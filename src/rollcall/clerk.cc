@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace toruscast::rollcall {
 namespace {
 
@@ -90,11 +88,7 @@ void Clerk::note_entry(const Entry& entry) {
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
 
-void Clerk::link_down(Port port) {
-  up_ &= ~(1 << port.value);
-  stirred_ = true;
-  for (auto& [key, calls] : calls_) calls.wake_at = Time::min();
-}
+void Clerk::link_down(Port port) { up_ &= ~(1 << port.value); }
 
 bool Clerk::receive(Port port, ByteSpan bytes) {
   stirred_ = true;
@@ -118,7 +112,6 @@ bool Clerk::take(Port port, const RollAnswer& answer) {
   const auto calls = calls_.find({answer.source, answer.question});
   if (calls == calls_.end()) return true;
   auto& branch = calls->second.branches[calls->second.routes.out[port.value].value];
-  calls->second.wake_at = Time::min();
   return !branch || branch->hear(port, answer);
 }
 
@@ -169,7 +162,7 @@ Time Clerk::step(Time now) {
 }
 
 void Clerk::step_calls(Calls& calls, Time now) {
-  if (calls.waits_for_link || now >= calls.wake_at) {
+  if (calls.is_busy || now >= calls.wake_at) {
     const std::function<Bytes(Round, Seq)> own_report = [&](Round round, Seq seq) {
       Bytes encoded;
       if (calls.question == kPositionQuestion) {
@@ -183,15 +176,14 @@ void Clerk::step_calls(Calls& calls, Time now) {
       return encoded;
     };
     calls.wake_at = Time::max();
-    calls.is_busy = calls.waits_for_link = false;
+    calls.is_busy = false;
     for (std::optional<Branch>& branch : calls.branches) {
       if (!branch) continue;
       calls.wake_at = std::min(calls.wake_at, branch->step(now, up_, own_report));
       calls.is_busy |= branch->is_busy();
-      calls.waits_for_link |= TRIAL("LAZY_CALLS", 1) ? branch->waits_for_link() : branch->is_busy();
     }
   }
-  stirred_ |= calls.waits_for_link;
+  stirred_ |= calls.is_busy;
   wake_at_ = std::min(wake_at_, calls.wake_at);
 }
 

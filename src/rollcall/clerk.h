@@ -78,8 +78,7 @@ class Clerk final : public Service {
     Routes routes;
     std::array<std::optional<Branch>, kMaxLinks> branches;  // by tree
     Time wake_at = Time::min();
-    bool is_busy = false;
-    bool waits_for_link = false;  // then it is stepped every time
+    bool is_busy = false;  // it may be waiting for a link, so it is stepped every time
   };
 
   // The rounds of this node's own calls with one question. They do not overlap.

@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "base/trial.h"
-
 namespace toruscast {
 namespace {
 
@@ -15,10 +13,9 @@ class BlockDecoder {
 
   // Whether the block is well formed, and has filled the data exactly.
   bool run() {
-    const bool quick = TRIAL("QUICK_LZ4", 1);
     while (unread() > 0) {
       const uint8_t token = block_[read_++];
-      if (quick && copy_short_sequence(token)) continue;
+      if (copy_short_sequence(token)) continue;
       if (!copy_literals(read_length(token >> 4))) return false;
       if (unread() < 2) return unread() == 0 && unwritten() == 0;
       const size_t offset = block_[read_] | block_[read_ + 1] << 8;

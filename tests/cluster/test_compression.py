@@ -5,8 +5,10 @@ import hashlib
 import os
 import random
 import shutil
+import struct
 import unittest
 
+import raw_client as raw
 from harness import ClusterTest, json_lines, message_line
 
 LARGEST = 65536
@@ -40,6 +42,22 @@ class Compression(ClusterTest):
             node.wait_ready()
             for i, data in enumerate(payloads[:8]):
                 self.assertTrue(node.command("get", "routes", f"key-{i}") == data, i)
+
+    def test_only_a_subscriber_that_asks_gets_the_data_compressed(self):
+        table, noise = routing_table(1, LARGEST), os.urandom(3000)
+        self.nodes[0].publish_lines([message_line(table), message_line(noise)])
+
+        def deliveries(extensions):
+            with raw.RawClient(self.nodes[8]) as client:
+                client.send(raw.frame(raw.SUBSCRIBE, struct.pack("<??II", True, True, 0, 0) + extensions))
+                client.expect(raw.DONE)
+                return client.expect(raw.DELIVERY), client.expect(raw.DELIVERY)
+
+        plain, asked = deliveries(b""), deliveries(b"\x01" + raw.string(bytes([16])))
+        self.assertTrue(plain[0].endswith(raw.string(table)) and plain[1].endswith(raw.string(noise)))
+        self.assertLess(len(asked[0]), len(table) / 2)
+        self.assertEqual(asked[0][-9:], bytes([13]) + raw.string(struct.pack("<I", len(table))))
+        self.assertEqual(asked[1], plain[1])
 
     def test_a_retry_gets_its_first_seq_after_a_restart(self):
         table = routing_table(1, LARGEST)
