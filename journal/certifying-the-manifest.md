@@ -53,6 +53,11 @@ These are from 48 daemons with 40 controllers on four cores, which other work sh
 
 Four cores cannot carry the peak: messages waited half a minute or more. In two such runs the median push took 2.9 and 7.5 s, and the worst 10 s. `bench/config-push` repeats this on a machine that can. On 32 cores the median push [took 0.24 s](../bench/RESULTS.md#a-change-of-the-manifest), and one a second raised the p99 of delivery from 15 to 89 ms.
 
+**Where that time goes.** We profiled one pair of runs on four busy cores, at a fiftieth of the peak. With ten changes, libsodium had 7,172 samples at 499 Hz, and without them 2,121. The daemon's own code and the kernel had no more.
+That is about 20 ms of signature work on each of 48 nodes for each change. By reading, a node checks three more statements of each of the 24 sentinels, and then 15 votes before it passes the certificate on, all on its loop.
+The entries of a controller that the change concerns also wait at each node until that has adopted it. We did not measure the two apart, and have mended neither.
+Only the sentinels and the pushing controller need those statements at once, so that is where to begin.
+
 The simulator put 1,920 versions into force in 1,000 seeds, and 812 in 400 after the last change above, with no two of one number. All 15 planted bugs of this part are caught:
 the three false certificates by seeds 0 and 7, and the others by scripted tests.
 
