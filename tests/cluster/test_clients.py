@@ -286,11 +286,12 @@ class SlowAndGreedyClients(ClusterTest):
             node.send_signal(signal.SIGSTOP)
         flooder, sent = self.flood([raw.publish_frame(bytes(200))] * count)
         self.wait_until_stuck(sent)
-        ahead = len(sent)
-        self.assertLess(ahead, count / 3)
 
         with RawClient(self.nodes[0]) as modest:
             modest.send(raw.publish_frame(os.urandom(LARGEST)))
+            # Counted only now, since a flood that merely lacked a core looks stuck too.
+            ahead = len(sent)
+            self.assertLess(ahead, count / 3)
             self.assertEqual(self.nodes[0].delivered(0), 0)
             for node in self.nodes[1:]:
                 node.send_signal(signal.SIGCONT)
