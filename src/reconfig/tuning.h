@@ -21,8 +21,9 @@ constexpr size_t kVersionsPerHandshake = 16;
 constexpr size_t kBytesPerHandshake = 32 * KiB;
 // Files that one chore writes, so that the log's own chores do not wait long behind it.
 constexpr size_t kVersionsPerChore = 16;
-// A write that has failed, as on a full disk, is tried again after this long.
-constexpr Duration kSaveRetryWait = 200ms;
+// A write that has failed, as on a full disk, is tried again after this long. Entries that name the
+// unsaved version wait meanwhile.
+constexpr Duration kSaveRetryWait = 50ms;
 
 // A sentinel that has restarted or leapt may have missed a change, so it is published again.
 constexpr Duration kRepublishAfter = 2s;
