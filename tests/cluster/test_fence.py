@@ -9,7 +9,7 @@ import threading
 import unittest
 
 from faults import FaultTest, links_up, read_config, send_signal, start, stop, wait_status, wipe, write_config
-from harness import run, wait_until
+from harness import known_issue, run, wait_until
 from manifests import controller_setting, manifest_version, push, sign
 
 
@@ -127,6 +127,37 @@ class PlaneIsAway(FaultTest):
         start(self.plane[:-1])
         self.assert_all_end_at(1)
         push(self.carrier, later)
+
+
+class PowerCutBeforeTheFence(FaultTest):
+    @known_issue("the good seq was dropped")
+    def test_the_good_seq_holds_though_the_last_order_has_not_spread(self):
+        carrier, controller = self.at(0, 26)
+        holders = self.at(17, 20, 24, 25)
+        rest = self.others([controller, *holders])
+        good = controller.publish(b"good", "--wait", "all", topic="routes")["seq"]
+        change = sign(self, options=("--revoke", 26, "--good-state-until", good))
+        stop(rest)
+        last = controller.publish(b"only four neighbours have it")["seq"]
+        stop([controller, *holders])
+        start(rest)
+
+        def is_revoked():
+            run("toruscast", "config", "push", change, "--socket", carrier.socket, "--timeout", 1)
+            return manifest_version(carrier) == 2
+
+        wait_until(is_revoked, "the controller has no keys")
+        for holder in holders:
+            holder.start()
+            wait_until(lambda: manifest_version(holder) == 2, "it knows of the revocation")
+            holder.stop()
+        stop(rest)
+        start([*holders, *rest])
+        push(carrier, change)
+        carrier.wait_delivered(26, last)
+        carrier.wait_ready()
+        done = carrier.try_command("get", "routes", "k")
+        self.assertEqual(done.stdout, b"good", f"the good seq was dropped: {done.stderr}")
 
 
 if __name__ == "__main__":
