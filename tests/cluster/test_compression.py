@@ -9,7 +9,7 @@ import struct
 import unittest
 
 import raw_client as raw
-from harness import ClusterTest, json_lines, message_line
+from harness import ClusterTest, json_lines, message_line, wait_until
 
 LARGEST = 65536
 
@@ -58,6 +58,18 @@ class Compression(ClusterTest):
         self.assertLess(len(asked[0]), len(table) / 2)
         self.assertEqual(asked[0][-9:], bytes([13]) + raw.string(struct.pack("<I", len(table))))
         self.assertEqual(asked[1], plain[1])
+
+    def test_apply_hands_over_the_exact_bytes(self):
+        tables = [routing_table(size, size) for size in (3000, LARGEST)]
+        self.nodes[0].publish_lines(message_line(table, "launch") for table in tables)
+        self.nodes[8].wait_delivered(0, len(tables))
+        self.nodes[8].wait_ready()
+        handed = self.dir / "handed"
+        handed.touch()
+        self.spawn("apply", "--socket", self.nodes[8].socket, "--topic", "launch", "--cursor", self.dir / "cursor",
+                   "--from-start", "--", "sh", "-c", 'cat >>"$1"', "sh", handed)
+        wait_until(lambda: handed.stat().st_size >= sum(map(len, tables)), "both have been handed over")
+        self.assertTrue(handed.read_bytes() == b"".join(tables))
 
     def test_a_retry_gets_its_first_seq_after_a_restart(self):
         table = routing_table(1, LARGEST)
