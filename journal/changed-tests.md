@@ -168,3 +168,35 @@ A model that had written none of these changes read the tests that were changed 
 
 **The rule for [holes that sentinels have trimmed](bugs/unsettled-hole-beside-a-dead-node.md)** was checked by reading only. A leap does not raise a log's floor, so a sentinel that merely lacks an entry does not call it trimmed. Two liars still need one honest sentinel whose floor has passed it, and three refusals are still needed.
 That sentinel need never have held the entry, since trimming what follows a hole passes the hole too. We found no way to lose an entry by that within the budget.
+
+## A second reading of those five, and of the fixes after them
+
+A model that had written none of them took up the checks that were "looser, and not restored" above.
+
+| check | now |
+|---|---|
+| the alarm under a replaced signing key | Restored on real daemons, for both algorithms: at the acceptors, and at a node whose trees all carry such an entry. |
+| a host that is restored to the middle of a key's replacement | Restored. Its backup has both keys and the old manifest, and its log must leave the old tag. |
+| the lab's check of logs | It excuses exactly the gaps that were reported. A run in which two nodes skipped 3,163 messages passes it. |
+| the storm | Left as it is. In 401 seeds that change the manifest, no deadlock would have kept out any of 166 compromised controllers. The longer bounds are only for rival drafts and live revocations, which the old storm did not have. A revocation in a stop keeps the usual bound. |
+| the pacer | Left as it is: the turns were changed on purpose, and the tests ask for exact values. The input that a new test had given up, of turns of 1.5 ms, is now required to pass. |
+
+The first two forms of the test of the forged entry were wrong. One met an entry of which the liars only spoil the shards. The other waited for a controller to restart beside two liars on four links.
+
+- **A sentinel that speaks at once after a leap** still states only what is on its disk, within its allowance, and still does not count an unsettled hole as held.
+- **`end-epoch` without a confirmed version** admits nothing else, since the proposer refuses any other message on that topic. It has no test of its own but the renumbering's.
+- **A link under a replaced key** closes after 2 s at either end, and at once after a revocation.
+- **The groups of the consensus tests** have all 17 cases, and no other file that is split has lost one.
+- **One fix was incomplete.** A change that revoked and removed a controller left its `standby_topics`, and so could not be signed for a standby. That is mended.
+
+## With cursors' witnesses, levels and the neighbours' fence
+
+The same model read the tests that changed after d8bffdc.
+
+- **Looser, because the product now waits where it went on.**
+  - Two tests of `apply` on a node that starts alone now give `--from-start`. Without a witness of its cursor such a node runs no orders.
+  - The storm runs `force-fence` if rival entries may each have had a certificate and fewer than four neighbours have caught up. That is [a known issue](bugs/fence-waits-for-a-third-holder.md). Its check of deliveries past the fence stays on.
+- **Looser, and restored.** `no_mac_means_a_check` had come to believe the daemon's own count of seals. It now also counts the checks of lone messages.
+- **Different by design.** A cursor whose path another has used is in doubt, where it ran an order again. A revocation beside a plane that is away waits. Its stages follow the quicker agreement, so three of the 16 now come well after the fence.
+- **As strict.** The ledger's "two signatures" spares only a revoked generation. The independent check's new excuses are for exactly the seqs that a revocation leaves out, and for the keys of rollouts and standbys.
+  The tests of the cursors' versions have successors for liars, for eviction and for floods. No test pins the memory of their new service.
