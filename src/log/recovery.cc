@@ -44,7 +44,7 @@ class Recovery {
     TRY(listing);
     out_.listing = std::move(*listing);
     if (out_.listing.segments.empty()) {
-      note("It started with no log and no first-boot record: the disk was new or wiped.");
+      note("The log began empty, with no first-boot record: this disk was new or wiped.");
       out_.all_in_doubt = true;
       return std::move(out_);
     }
