@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses.
 Figures here are mostly single runs that steered the work. [The results](../bench/RESULTS.md) are
-the ones to quote. [The bugs](#bugs) have a file each too.
+the ones to quote, and [past-results.md](past-results.md) has those of earlier commits. [The bugs](#bugs) have a file each too.
 
 Some pages name commits that were rebased or dropped after they were measured. These are not in the history, so their runs cannot be repeated exactly:
 12e0b7d, 25f08a6, 37a6120, 391d3ee, 3b86dc8, 4be225a, 590970f, 5ef34bb, 6b4850d, 74b4cde, 7585c81, 780fc7e, 89e8781, a2f452b, ab4708b, cfa0ffa, e2d550d, ee6a84e, f438a78 and fe9a47e.

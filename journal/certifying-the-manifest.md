@@ -51,7 +51,7 @@ These are from 48 daemons with 40 controllers on four cores, which other work sh
 | p99 of delivery there, in two pairs of runs | 0.14 and 0.29 s without changes; 1.01 and 1.16 s with about one a second |
 | a wiped node has 20 later versions | 0.34 and 0.64 s after its start, and is ready after 2.6 and 2.8 s |
 
-Four cores cannot carry the peak: messages waited half a minute or more. In two such runs the median push took 2.9 and 7.5 s, and the worst 10 s. `bench/config-push` repeats this on a machine that can. On 32 cores the median push [took 0.24 s](../bench/RESULTS.md#a-change-of-the-manifest), and one a second raised the p99 of delivery from 15 to 89 ms.
+Four cores cannot carry the peak: messages waited half a minute or more. In two such runs the median push took 2.9 and 7.5 s, and the worst 10 s. `bench/config-push` repeats this on a machine that can. On 32 cores the median push [took 0.24 s](past-results.md#a-change-of-the-manifest), and one a second raised the p99 of delivery from 15 to 89 ms.
 
 **Where that time goes.** We profiled one pair of runs on four busy cores, at a fiftieth of the peak. With ten changes, libsodium had 7,172 samples at 499 Hz, and without them 2,121. The daemon's own code and the kernel had no more.
 That is about 20 ms of signature work on each of 48 nodes for each change. By reading, a node checks three more statements of each of the 24 sentinels, and then 15 votes before it passes the certificate on, all on its loop.

@@ -49,7 +49,7 @@ Our first guess for `stamps` was the six neighbours' pages of rows. It came from
 no value is ever written to a file. Part of that spike belongs to the benchmark, whose nodes share their cores, so a real cluster gains less from the change.
 It costs one more sync of the directory for each 16 files.
 
-**What is left.** `ping`, `lead`, `release` and `copy` have [medians of 1.40 to 1.44](../bench/RESULTS.md#floods-of-each-kind-of-frame), and single runs of up to 1.84. Their p50 is close to calm, and the p99 is made by a few spikes of 20 to
+**What is left.** `ping`, `lead`, `release` and `copy` have [medians of 1.40 to 1.44](past-results.md#floods-of-each-kind-of-frame), and single runs of up to 1.84. Their p50 is close to calm, and the p99 is made by a few spikes of 20 to
 38 ms. With `ping` and `lead` the highest came about 1.5 s after the flood began, in at least six of the eight runs at the two commits, so it is not the host's noise. We did not find its cause. We suspect that the liar's
 true copies come in bursts behind its flood, so that its trees are trusted again and then cost a timeout. A liar that is simply mute gave 1.00 in one run.
 

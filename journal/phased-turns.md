@@ -7,7 +7,7 @@ Only a schedule that carries a copy further for each turn could improve both.
 **0.1 core at the peak is out of reach by any schedule:** with turns of 1, 1.5 and 2 ms a relay took 0.285, 0.226 and 0.202 core, which is 165 µs a turn and 0.12 core without any.
 
 Commit 8013ca8 has the model, `bench/schedules.cc`. Its parents have every option behind a switch, and `bench/trial`, which made these figures. Unless marked, each is **one run** of 5 s
-on a 32-vCPU AMD EPYC VM without AVX-512, on tmpfs, beside a liar and a paused node. Runs in a row drifted by about 3%. Times are p50 / p99 in ms. [The results](../bench/RESULTS.md#the-data-path) have the whole.
+on a 32-vCPU AMD EPYC VM without AVX-512, on tmpfs, beside a liar and a paused node. Runs in a row drifted by about 3%. Times are p50 / p99 in ms. [The results](past-results.md#the-data-path) have the whole.
 
 ## The model
 

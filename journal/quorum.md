@@ -72,7 +72,7 @@ Sending only the positions that differ from the link's last statement would save
 
 ## What it costs
 
-0cfc4eb and 2618cc6 ran in turn, three times each, on a 32-vCPU VM that ran nothing else, with 4x4x3 nodes on tmpfs. These are medians, with the worst run in brackets. The commands were `bench/quorum` and `toruscast-lab run bench/real-orders.toml --duration-s 15`, with retention off. [The results](../bench/RESULTS.md#what-the-quorum-costs) have later runs.
+0cfc4eb and 2618cc6 ran in turn, three times each, on a 32-vCPU VM that ran nothing else, with 4x4x3 nodes on tmpfs. These are medians, with the worst run in brackets. The commands were `bench/quorum` and `toruscast-lab run bench/real-orders.toml --duration-s 15`, with retention off. [The results](past-results.md#what-the-quorum-costs) have later runs.
 
 | | 0cfc4eb | 2618cc6 | verdict |
 |---|--:|--:|---|

@@ -2,7 +2,7 @@
 
 **The problem.** With shards, pacing and RSA, p99 at peak was still 55 to 140 ms beside a floor of 14
 to 30, and the pace made no difference to it. All figures here are single runs of 4 to 10 s on
-32-vCPU VMs whose 48 nodes share one disk. They steered the work; [the results](../bench/RESULTS.md)
+32-vCPU VMs whose 48 nodes share one disk. They steered the work; [the results](past-results.md)
 are what to quote.
 
 **Wrong guess: rolling a segment.** A roll cost several syncs, and some node was always rolling. But

@@ -35,7 +35,7 @@ In these runs all daemons shared two cores of a busy machine, with their logs on
 | 48 | one large value, through Python | 2.50, 1.19, 1.13 | 1.47, 1.18, 1.37 |
 | 48 | the same by the command, an earlier build | not timed | 2.19, 1.77, 1.76 |
 
-On 32 cores of their own, 48 nodes [took 0.25 s for the 2,500 keys, and 0.30 s for the one value](../bench/RESULTS.md#a-takeover). Publishing them took 0.30 and 0.17 s.
+On 32 cores of their own, 48 nodes [took 0.25 s for the 2,500 keys, and 0.30 s for the one value](past-results.md#a-takeover). Publishing them took 0.30 and 0.17 s.
 
 A takeover thus costs about what it does to publish the values once, which is the floor for any design that copies. A large value could go below that, since every node already has its bytes. That was not built.
 

@@ -5,7 +5,7 @@
 A storm had lost a sixth of its capacity since a9480c5, mostly because a node took six shards until it was congested. And on full links it made the other sources three to four times slower.
 
 The figures here are **single simulated runs**, unless they say otherwise. The machine at hand lost up to half of its CPU time to its host, so no change's own gain in capacity was measured on real daemons.
-`bench/storms` measures the whole, and [the results](../bench/RESULTS.md) have that.
+`bench/storms` measures the whole, and [the results](past-results.md) have that.
 
 ## Four shards of a source that storms
 
@@ -75,7 +75,7 @@ On full links every source gave up its parity, so beside two faults the quiet on
 | and windows from 16 KiB | 28 / 63, 31 / 99 | 10.4 |
 | or one pull at a time | 28 / 64, 32 / 193 | 9.5 |
 
-To win that goodput back, a source that was itself behind within 5 s stays on four shards. Only [the final runs](../bench/RESULTS.md#the-data-path) have that rule, and 10.5 to 11.3 MB/s. With it and the longer turns below, on a busier host, the others had a p99 of 93.
+To win that goodput back, a source that was itself behind within 5 s stays on four shards. Only [the final runs](past-results.md#the-data-path) have that rule, and 10.5 to 11.3 MB/s. With it and the longer turns below, on a busier host, the others had a p99 of 93.
 
 **Six shards always** would have deleted a state, and did as well in a storm. But with 72% offered and no storm, the simulated p99 rose from 75 to 1,231 ms.
 

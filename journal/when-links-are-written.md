@@ -84,4 +84,4 @@ At peak the 48 nodes keep 23 of the 32 virtual cores busy, and every stage waits
 less work will bring it down. On the AMD VM, libcrypto alone is 43% of a node's CPU, or about 0.2 core, and our aim for the whole node is 0.23. It has grown since
 5244d55, whose signatures had [the exponent 3](signatures.md) and which had no round of certificates. The rest of the profile is flat: our own code is 17%, and no function of it has 1%.
 
-[MACs](seal-macs.md) have since taken most of the signature checks away, and [the results](../bench/RESULTS.md#after-the-new-data-path) are newer.
+[MACs](seal-macs.md) have since taken most of the signature checks away, and [the results](past-results.md#after-the-new-data-path) are newer.

@@ -129,7 +129,7 @@ An entry costs every node, so it must cost in proportion to what its source's ra
     bench/frame-floods --rounds 3       # the median and the worst of three
 
 It plays `bench/frame-flood.toml` on real daemons, checks every log, and prints the others' p99 over
-that of calm runs. [The results](../bench/RESULTS.md#floods-of-each-kind-of-frame) have the figures.
+that of calm runs. [The results](past-results.md#floods-of-each-kind-of-frame) have the figures.
 
 These costs are left:
 
