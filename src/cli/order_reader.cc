@@ -150,8 +150,8 @@ bool OrderReader::is_outdated() const {
 void OrderReader::subscribe() {
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
-                             .options = {kAttributes | kCompressedData | kDeletions | kProgress |
-                                         kStateWithoutData | kLargeValues | kRolloutRecords}};
+                             .options = {kAttributes | kDeletions | kProgress | kStateWithoutData |
+                                         kLargeValues | kRolloutRecords}};
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     const Seq next =
