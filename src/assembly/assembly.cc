@@ -114,8 +114,12 @@ void Assembly::start(Store& store, Links& links, Time now) {
     const auto logged_end = [this](const Revocation& revocation) {
       return logged_stream_end(revocation, settings_, *log_, *keeper_);
     };
-    manifests_->start(*quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()),
-                      {logged_end, std::bind_front(&Node::stopped_acceptor, node_.get())}, now);
+    const auto good_staged = [this](const Revocation& revocation) {
+      return last_good_staged(revocation, settings_, *log_, *keeper_);
+    };
+    manifests_->start(
+        *quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()),
+        {logged_end, std::bind_front(&Node::stopped_acceptor, node_.get()), good_staged}, now);
     router_->add(*manifests_, Router::Order::kAfterProtocol);
   }
   reporter_ = std::make_unique<rollcall::NodeReporter>(

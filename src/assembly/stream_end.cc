@@ -21,4 +21,23 @@ StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settin
   return {source, last, has_good_state};
 }
 
+Index last_good_staged(const Revocation& revocation, const Settings& settings, const Store& store,
+                       const state::Keeper& keeper) {
+  const StreamEnd logged = logged_stream_end(revocation, settings, store, keeper);
+  if (!logged.has_good_state) return {};
+  if (store.staged(revocation.source).empty()) return logged.last.index;
+  state::Table table = keeper.table(revocation.source);
+  while (const StagedEntry* staged = store.find_staged(revocation.source, table.at() + 1)) {
+    const Entry& entry = *staged->entry;
+    // A deletion moves the checkpoint to its entry.
+    for (const StoredMessage& message : entry.messages()) {
+      if (message.change.is_deletion && entry.header().first_seq > revocation.good_state_until)
+        return table.at();
+    }
+    table.apply(entry);
+    if (!table.is_proven()) return entry.index() - 1;
+  }
+  return table.at();
+}
+
 }  // namespace toruscast

@@ -11,4 +11,9 @@ namespace toruscast {
 StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settings,
                             const Store& store, const state::Keeper& keeper);
 
+// On a neighbour of the controller: the last entry, decided or staged, up to which the state would
+// stay good, or 0.
+Index last_good_staged(const Revocation& revocation, const Settings& settings, const Store& store,
+                       const state::Keeper& keeper);
+
 }  // namespace toruscast

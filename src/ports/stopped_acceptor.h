@@ -19,6 +19,7 @@ struct StopPosition {
   EntryId logged;  // the newest entry that it has decided
   Index next;
   std::vector<Digest> locked{};  // one chain, from `next` on
+  Index good_state_up_to{};      // it finds the state good after each of those up to here
 
   std::optional<EntryId> last_vote() const {
     return has_caught_up ? std::optional(voted_up_to) : std::nullopt;
@@ -30,7 +31,7 @@ struct StopPosition {
   bool operator==(const StopPosition&) const = default;
   auto fields() {
     return std::tie(has_caught_up, voted_up_to.index, voted_up_to.digest, has_kept_disk,
-                    logged.index, logged.digest, next, locked);
+                    logged.index, logged.digest, next, locked, good_state_up_to);
   }
 };
 

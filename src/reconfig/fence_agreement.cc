@@ -29,9 +29,8 @@ Time FenceAgreement::step(bool is_in_doubt, Time now) {
   if (std::exchange(version_, settings_.manifest) != settings_.manifest) {
     pending_.reset();
     if (store_.history().version() == version_ && store_.history().newest()->awaits_fence()) {
-      pending_ = std::make_unique<Pending>(
-          Pending{FenceGossip(settings_, links_),
-                  StopExchange(settings_, store_, links_, streams_.find_acceptor), now});
+      pending_ = std::make_unique<Pending>(Pending{
+          FenceGossip(settings_, links_), StopExchange(settings_, store_, links_, streams_), now});
     }
   }
   if (!pending_ || store_.history().version() != version_) return Time::max();
@@ -70,8 +69,15 @@ std::optional<StreamReport> FenceAgreement::report(size_t stream) {
   } else {
     return std::nullopt;
   }
+  // The entries between this log and the end may be delivered only after the fence, so their
+  // holders must speak for the state there.
+  const auto vouches = [&](const StopPosition& each) {
+    return each.holds(*end) && each.good_state_up_to >= end->index;
+  };
+  const bool stays_good = *end == logged.last || size_t(std::ranges::count_if(positions, vouches)) >
+                                                     settings_.fault_budget;
   return StreamReport{logged.last.index,
-                      {logged.source, *end, logged.has_good_state && *end == logged.last}};
+                      {logged.source, *end, logged.has_good_state && stays_good}};
 }
 
 std::string FenceAgreement::obstacle() const {

@@ -5,13 +5,6 @@
 
 namespace toruscast::reconfig {
 
-// What the rest of the node knows of the streams that are stopping.
-struct StoppingStreams {
-  // The last entry that this node has decided, and whether it finds the state there good.
-  std::function<StreamEnd(const Revocation&)> logged_end;
-  StopExchange::FindAcceptor find_acceptor;
-};
-
 // One node's part in the second step of a revocation. It is idle unless the node's version of the
 // manifest awaits a fence. Then it relays the statements of the controller's neighbours and the
 // sentinels' ballots. On a neighbour it makes such a statement, and on a sentinel it votes.

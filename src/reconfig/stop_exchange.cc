@@ -20,10 +20,11 @@ std::vector<Source> stopping_sources(const Manifest& manifest) {
 }  // namespace
 
 StopExchange::StopExchange(const Settings& settings, const ManifestStore& store, Links& links,
-                           const FindAcceptor& find_acceptor)
+                           const StoppingStreams& streams)
     : settings_(settings),
-      find_acceptor_(find_acceptor),
-      sources_(stopping_sources(*store.history().newest())),
+      streams_(streams),
+      manifest_(store.history().newest()),
+      sources_(stopping_sources(*manifest_)),
       gossip_(settings, links, keys_of_authors(store.checker())) {}
 
 StopExchange::Gossip::Author StopExchange::author(size_t stream, Port port) const {
@@ -55,7 +56,7 @@ Time StopExchange::step(PortSet links_up, Time now) {
   const bool repeats = speaks && now >= repeat_at_;
   Time wake = Time::max();
   for (size_t stream = 0; stream < sources_.size(); ++stream) {
-    StoppedAcceptor* acceptor = find_acceptor_(sources_[stream]);
+    StoppedAcceptor* acceptor = streams_.find_acceptor(sources_[stream]);
     if (!acceptor) continue;
     if (speaks) {
       speak(stream, *acceptor, repeats);
@@ -78,7 +79,14 @@ StopExchange::Gossip::Author StopExchange::own_author(size_t stream) const {
 void StopExchange::speak(size_t stream, const StoppedAcceptor& acceptor, bool must_repeat) {
   const StopStatement& before = gossip_.ballot_of(own_author(stream));
   std::optional<StopPosition> position = acceptor.position();
-  if (!position || (position == before.position && !must_repeat)) return;
+  if (!position) return;
+  Index& good = position->good_state_up_to = before.position.good_state_up_to;
+  const bool has_moved = position != before.position;
+  if (!has_moved && !must_repeat) return;
+  if (has_moved || good == Index()) {
+    const Revocation& revocation = *manifest_->controller(sources_[stream])->revocation;
+    good = streams_.last_good_staged(revocation);
+  }
   gossip_.publish(own_author(stream),
                   {settings_.manifest, before.serial + 1, *std::move(position)});
 }

@@ -5,15 +5,22 @@
 
 namespace toruscast::reconfig {
 
+// What the rest of the node knows of the streams that are stopping.
+struct StoppingStreams {
+  // The last entry that this node has decided, and whether it finds the state there good.
+  std::function<StreamEnd(const Revocation&)> logged_end;
+  // Null unless this node is a neighbour of that source's controller, and has stopped voting.
+  std::function<StoppedAcceptor*(Source)> find_acceptor;
+  // For StopPosition::good_state_up_to. It may copy the controller's table.
+  std::function<Index(const Revocation&)> last_good_staged{};
+};
+
 // Spreads the statements of the revoked controllers' neighbours, and makes this node's own.
 class StopExchange {
  public:
-  // Null unless this node is a neighbour of that source's controller, and has stopped voting.
-  using FindAcceptor = std::function<StoppedAcceptor*(Source)>;
-
   // The store's newest version awaits a fence, and is that of the settings. All must outlive it.
   StopExchange(const Settings& settings, const ManifestStore& store, Links& links,
-               const FindAcceptor& find_acceptor);
+               const StoppingStreams& streams);
 
   bool receive(Port port, const SignedStopStatement& frame, Time now) {
     return gossip_.receive(port, frame, now);
@@ -36,7 +43,8 @@ class StopExchange {
   void fetch_lacking(size_t stream, StoppedAcceptor& acceptor) const;
 
   const Settings& settings_;
-  const FindAcceptor& find_acceptor_;
+  const StoppingStreams& streams_;
+  const ManifestPtr manifest_;
   const std::vector<Source> sources_;
   Gossip gossip_;
   Time speak_at_;

@@ -9,7 +9,7 @@ import threading
 import unittest
 
 from faults import FaultTest, links_up, read_config, send_signal, start, stop, wait_status, wipe, write_config
-from harness import known_issue, run, wait_until
+from harness import run, wait_until
 from manifests import controller_setting, manifest_version, push, sign
 
 
@@ -130,7 +130,6 @@ class PlaneIsAway(FaultTest):
 
 
 class PowerCutBeforeTheFence(FaultTest):
-    @known_issue("the good seq was dropped")
     def test_the_good_seq_holds_though_the_last_order_has_not_spread(self):
         carrier, controller = self.at(0, 26)
         holders = self.at(17, 20, 24, 25)

@@ -10,10 +10,11 @@ class BusyWorld : public ScriptedWorld {
   static constexpr NodeId kCarrier{42};
   static constexpr Source kOther{42};
 
-  explicit BusyWorld(uint64_t seed = 1)
+  explicit BusyWorld(uint64_t seed = 1, std::vector<std::string> state_topics = {})
       : ScriptedWorld({.shape = *Shape::parse("4x4x4"),
                        .controllers = {kController, kCarrier},
-                       .seed = seed}) {}
+                       .seed = seed,
+                       .state_topics = std::move(state_topics)}) {}
 
   void SetUp() override {
     world.publish(kOther);

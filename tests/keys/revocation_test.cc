@@ -14,10 +14,14 @@ using testing::IsEmpty;
 
 class LiveRevocation : public BusyWorld, public testing::WithParamInterface<int> {
  protected:
+  explicit LiveRevocation(std::vector<std::string> state_topics = {})
+      : BusyWorld(1, std::move(state_topics)) {}
+
   // Returns once some node has adopted the first of its two versions.
-  void begin(const std::vector<Source>& publishers) {
+  void begin(const std::vector<Source>& publishers, Seq good_state_until = {}) {
     excused = kController;
-    change = world.sign_revocation({.source = kSource, .unused_seqs = 0});
+    change = world.sign_revocation(
+        {.source = kSource, .good_state_until = good_state_until, .unused_seqs = 0});
     ASSERT_TRUE(publish_until(publishers,
                               [&] { return push(change) || newest().version >= change.version; }));
   }
@@ -143,6 +147,49 @@ TEST_F(LiveRevocation, TakesInWhatRestartedNeighboursMayHaveVotedFor) {
   EXPECT_EQ(fence(), entry->id());
   expect_all_at_the_fence();
   expect_a_clean_start();
+}
+
+// The neighbours have restarted, so the last entry is delivered only after the fence.
+class RevocationWithAnUndeliveredEnd : public LiveRevocation {
+ protected:
+  RevocationWithAnUndeliveredEnd() : LiveRevocation({"routes"}) {}
+
+  Seq good_seq_of_a_fence_at(const Entry& entry) {
+    for (Port port : world.ports()) acceptor(port.value).lose_power();
+    for (Port port : world.ports()) acceptor(port.value).start();
+    begin({kOther}, Seq(1));
+    EXPECT_TRUE(publish_until({kOther}, [&] { return push(change); }));
+    EXPECT_EQ(fence(), entry.id());
+    return newest().controller(kSource)->fences.at(0).good_state_until;
+  }
+};
+
+TEST_F(RevocationWithAnUndeliveredEnd, KeepsTheGoodState) {
+  prevent_termination();
+  controller().intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Certificate>(frame);
+  }});
+  publish(1);
+  controller().lose_power();
+  const EntryPtr entry = world.ledger().proposals(kSource).back();
+  EXPECT_EQ(good_seq_of_a_fence_at(*entry), Seq(1));
+}
+
+TEST_F(RevocationWithAnUndeliveredEnd, KeepsNoStateIfItsStampIsFalse) {
+  const EntryPtr last = controller().store().newest(kSource);
+  prevent_termination();
+  const EntryPtr unstamped = take_over_and_propose({});
+  Bytes body;
+  append_message(body, {.topic = "routes", .key = "forged", .data = as_bytes("value")});
+  append_stamp(body, last->stamp());
+  const EntryPtr entry = Entry::seal(unstamped->header(), body, controller().settings().cluster,
+                                     *world.signing_keys().at(kSource));
+  for (Port port : world.ports()) {
+    controller().inject(port, Lead{last->header().incarnation, last->index()});
+    controller().inject(port, Accept{entry->bytes()});
+  }
+  world.run_for(20ms);
+  EXPECT_EQ(good_seq_of_a_fence_at(*entry), Seq());
 }
 
 // The rival locks keep the neighbours from catching up.
