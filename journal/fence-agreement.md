@@ -75,6 +75,10 @@ In the other two, three neighbours were locked on each of two rivals. Either may
 
 The receipt of `good-state` names the fence, so it cannot be made before the signature. The sentinels run the same test instead, and the fence says whether more than half of them passed it.
 
+**At first only a sentinel that had logged the end could pass it,** and we judged that harmless, since `--state-of` can name the seq later. It was not. Restarted neighbours vote no more, so after a power cut the fence often lies past every log.
+An independent test lost the good seq in 3 of 24 trials, and a takeover that was waiting then began with no keys. Letting those neighbours vote again could pass a fence that rests on their earlier statements.
+So each holder now applies its staged entries to a copy of its table, and says how far the state stays good. Three of them must vouch for what a sentinel lacks.
+
 ## Tests
 
 `tests/keys` runs the agreement alone under an adversary's schedule, and whole simulated clusters with a power cut, a late fourth vote and a late certificate at each stage. It and `tests/cluster/test_fence.py` revoke a controller whose plane is cut off, paused or off. The storms revoke a Byzantine controller while it attacks.
