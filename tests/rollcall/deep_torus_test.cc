@@ -80,7 +80,7 @@ TEST_F(DeepTorus, WhatNoReportCoversStaysWithinAShareOfTheLogs) {
   other_streams_bytes_per_s_ = 0;
   run_for(1s);
   const double covered = 1.2 * 0.1 * kOwnPeak;  // three rounds and the target lag, at the old rate
-  EXPECT_LT(lag_bytes(1), kShortHistory / 2 / 40 + covered + 2 * kGuarantee);
+  EXPECT_LT(lag_bytes(1), kShortHistory / 2.0 / 40 + covered + 2 * kGuarantee);
 }
 
 TEST_F(DeepTorus, AWaitForReportsDoesNotCostTheNextBurstItsTrial) {
