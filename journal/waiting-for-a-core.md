@@ -24,4 +24,7 @@ These are medians of three alternating runs on a quiet 32-vCPU AMD EPYC VM, on t
 
 In those runs a relay's mean wait was 0.03 to 0.06 ms with cores to spare, in the storm and beside the jobs alike. With 63 nodes on 12 cores it was 0.7 to 0.9 ms under the old rule. So the mean tells the cases apart, which the sum did not.
 
+The mean itself was timed only on a crowded host. There, with 63 nodes on 12 cores, three alternating runs gave 132 / 199 (265), where the lateness gave 190 / 2,014 (2,316). A relay took 0.147 core in place of 0.144.
+**That it undoes the sum's loss beside jobs is not shown.** On that host the median wait beside jobs ranged from about 14 ms to between 66 and 126 under each of the three signals.
+
 A kernel without `CONFIG_SCHED_INFO` keeps no such account, and a node there keeps the usual interval. Time that a hypervisor takes counts only while the node is waiting in a queue.
