@@ -15,6 +15,9 @@ constexpr uint64_t kLeastWindowBytes = 32 * KiB;
 // A node's rate is measured over no more than this time, and over less if that holds enough bytes.
 constexpr Duration kRateSpan = 1s;
 constexpr double kRateSampleBytes = 4 * kMaxDataBytes;
+// From this time between reports on, the rate covers two of them. A backlog leaves all at once, so
+// every other round may be empty, and would be taken for all that the node can do.
+constexpr Duration kLongRound = 250ms;
 // Besides the fault budget, one node in this many may be slow without holding anything back.
 constexpr size_t kSlowMinority = 16;
 // Up to one node in this many may fall silent together without being waited for.
@@ -60,6 +63,7 @@ void BackPressure::Follower::note_progress(float bytes, Duration time, float new
   const float wanted = std::max<float>(0, 2 * new_lag + kRateSampleBytes - bytes);
   float kept = wanted < taken ? wanted / taken : 1;
   if (took_s > 0) kept = std::min(kept, (seconds(kRateSpan) - time_s) / took_s);
+  if (took_s > 0 && time >= kLongRound) kept = std::max(kept, std::min(1.0f, time_s / took_s));
   if (2 * lag <= bytes && bytes > rate() * time_s) kept = 0;
   taken = taken * kept + bytes;
   took_s = took_s * kept + time_s;

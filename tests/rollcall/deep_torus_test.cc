@@ -107,6 +107,21 @@ TEST_F(DeepTorus, RoundsOfASecondHoldNothingBackOnceTheLoadHasBegun) {
   }
 }
 
+TEST_F(DeepTorus, OneEmptyRoundDoesNotCloseTheWindow) {
+  start(kShortHistory, 650ms);
+  compression_ = 3;
+  for (int spell = 0; spell < 8; ++spell) {
+    offer(1);
+    run_for(4s);
+    offer(0.02);
+    for (int tenth = 0; tenth < 20; ++tenth) {
+      if (tenth == 7) offer(1);
+      run_for(100ms);
+      ASSERT_GT(pressure_->status().window_bytes, 0.65 * kOwnPeak / 3) << spell;
+    }
+  }
+}
+
 TEST_F(DeepTorus, AWaitForTheFirstReportsIsNotTakenForLag) {
   start(kShortHistory, 300ms);
   offer(1);
