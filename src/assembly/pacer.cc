@@ -24,6 +24,12 @@ constexpr int kTurnsPerEntry = 4;
 constexpr Duration kMostSavings = 32ms;
 // From so many hops on, one more interval adds at most a fifth to the time across the torus.
 constexpr uint32_t kDeepDiameter = 10;
+// On such a torus, a node that needs half of this interval is starved, and takes all of it. With
+// the shortest turns that each can just afford, every machine stays full, and every path crosses
+// some that fall behind. See journal/holding-the-peak.md.
+constexpr Duration kStarvedInterval = 8 * kUsualInterval;
+// Long turns hide the lack of cores, so they end only after this time with no unusual wait.
+constexpr Duration kStarvedLingers = 10s;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
@@ -72,9 +78,11 @@ Duration Pacer::seal_spacing(size_t entries) const {
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
 // node leaves out every other commit, which saves more for the same wait than longer turns would.
+// A starved node leaves out two in three.
 void Pacer::note_commit() {
-  if (has_many_entries_ && diameter_ >= kDeepDiameter && interval_ <= kUsualInterval)
-    next_commit_ = next_ + interval_ * 3 / 4;
+  if (!has_many_entries_ || diameter_ < kDeepDiameter) return;
+  if (interval_ <= kUsualInterval) next_commit_ = next_ + interval_ * 3 / 4;
+  if (is_starved()) next_commit_ = next_ + interval_ * 7 / 4;
 }
 
 // An interruption costs about as much as a turn, so a node that is short of cores allows none.
@@ -89,6 +97,9 @@ void Pacer::note_core_waits(CoreWaits waits, Time now) {
   const int64_t intervals = (now - std::exchange(core_waits_noted_at_, now)) / interval_;
   const Duration mean = waits.time / std::max({waits.count, intervals, int64_t{1}});
   typical_core_wait_ += (std::min(mean, interval_ / 2) - typical_core_wait_) / kCoreWaitSmoothing;
+  const Duration tolerated = is_starved() ? Duration() : kStarvedInterval / 4;
+  if (diameter_ >= kDeepDiameter && interval_for_cores() > tolerated)
+    starved_until_ = now + kStarvedLingers;
   choose_interval();
 }
 
@@ -113,6 +124,7 @@ bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInte
 
 void Pacer::choose_interval() {
   interval_ = has_slow_links_ ? 2 * kUsualInterval : kUsualInterval;
+  if (is_starved()) interval_ = kStarvedInterval;
   while (interval_ < std::min(interval_for_cores(), kLongestInterval)) interval_ *= 2;
 }
 

@@ -54,6 +54,7 @@ class Pacer {
  private:
   Duration interval_for_cores() const;
   bool is_short_of_cores() const;
+  bool is_starved() const { return core_waits_noted_at_ < starved_until_; }
   void choose_interval();
 
   const bool is_fixed_;
@@ -62,6 +63,7 @@ class Pacer {
   Duration interval_;
   Duration typical_core_wait_{};
   Time core_waits_noted_at_;
+  Time starved_until_;  // a node of a deep torus keeps its long turns until then
   bool has_slow_links_ = false;
   Time next_;
   Time next_commit_;
