@@ -14,6 +14,8 @@ They need a quarter of a core for each node, a deep torus, and real links and di
 3. What does each of these gain by itself: gathering for longer or shorter, wider lanes, and the kernel's usual time slice?
 4. Do healthy nodes stay `ready` at the peak while a machine is off, paused or slow?
 
+A second hire of 32 asks whether the pacer that the first one led to is as good as a fixed 10 ms, and what a rate over two rounds gains. It also has question 4.
+
 128 machines are to show what only that size can, since a tenth of them are starved at any time:
 
 5. Do 4,096 nodes hold the peak for 60 s, three times? What does 0cfc4eb take on the same machines?
