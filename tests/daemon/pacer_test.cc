@@ -40,6 +40,7 @@ TEST(Pacer, ExcusesLatePacketsOnlyWhileCoresAreShort) {
   EXPECT_EQ(pacer.packet_wait(), 20ms);
 
   pacer.set_slow_links(true);
+  busy_interval(pacer, 100us);  // The long turns linger for 10 s.
   ASSERT_EQ(busy_interval(pacer, 100us, 100us), 2500us);
   EXPECT_EQ(pacer.packet_wait(), 0s);
 }
@@ -127,7 +128,7 @@ TEST(Pacer, RestsNoLongerWhenTheWallClockIsSet) {
 
 TEST(Pacer, RestsLongerOnAMachineThatIsShortOfCores) {
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 600us), 2500us);
-  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1ms), 5ms);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 1ms), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 1500us), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 900us, 18ms), 20ms);
 }
@@ -136,6 +137,7 @@ TEST(Pacer, ComesBackFromLongRestsOnceThereAreCoresAgain) {
   Pacer pacer = make_pacer();
   ASSERT_EQ(busy_interval(pacer, 600us, 18ms), 20ms);
   EXPECT_FALSE(pacer.allow_interruption());
+  busy_interval(pacer, 100us);  // The long turns linger for 10 s.
   EXPECT_EQ(busy_interval(pacer, 600us, 70us), 1250us);
   EXPECT_TRUE(pacer.allow_interruption());
 }
@@ -169,9 +171,11 @@ TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
   EXPECT_EQ(pacer.seal_spacing(1), 2ms);
+  busy_interval(pacer, 100us, 600us);
+  EXPECT_EQ(pacer.seal_spacing(1), 9500us);
   busy_interval(pacer, 100us, 1ms);
-  EXPECT_EQ(pacer.seal_spacing(1), 24500us);
-  EXPECT_EQ(pacer.seal_spacing(15), 3500us);
+  EXPECT_EQ(pacer.seal_spacing(1), 54500us);
+  EXPECT_EQ(pacer.seal_spacing(15), 5500us);
 }
 
 int commits_in_100_turns(Pacer pacer) {
