@@ -57,6 +57,9 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being fast**
 
+- [waiting-for-a-core.md](waiting-for-a-core.md): How a node knows that it lacks a core
+- [holding-the-peak.md](holding-the-peak.md): Holding the peak on 4,096 nodes
+- [cost-of-a-delivery.md](cost-of-a-delivery.md): What a subscriber costs its node
 - [starved-machines.md](starved-machines.md): 1,024 nodes on 32 machines
 - [starved-cluster.md](starved-cluster.md): 4,096 daemons on 32 cores
 - [phased-turns.md](phased-turns.md): Phased turns, and fewer of everything for the same wait
@@ -104,6 +107,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being used**
 
+- [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
 - [torus-metrics.md](torus-metrics.md): Metrics for the whole torus
 - [slurm-example.md](slurm-example.md): The Slurm example
 - [site-signing.md](site-signing.md): Signing changes of the manifest offline
