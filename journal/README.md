@@ -143,6 +143,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
+- [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
 - [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
