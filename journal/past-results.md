@@ -8,6 +8,22 @@ in brackets; ∞ is a run that left messages undelivered. Every log was checked,
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
 `bench/plot FILE` prints them as tables. There were two kinds of machine, and they tell different stories.
 
+## Beside MPI and Redis, at 2d84166
+
+The disk rows of `bench/data-path`, from [the same rounds](../bench/RESULTS.md#how-they-were-taken) as that commit's storms. Beside those of 691b443, they show how much the peers vary from one VM to the next.
+
+| | row | faults | p50 | p99 | cores a node |
+|---|---|---|--:|--:|--:|
+| toruscast, 2d84166 | `disk` | two | 6.5 (6.9) | 9.7 (11.4) | 0.28 (0.30) |
+| ... without faults | `disk-calm` | none | 6.4 (6.7) | 10.2 (14.7) | 0.29 (0.29) |
+| the release, 0cfc4eb | `disk` | two | 9.3 (9.5) | 13.5 (14.0) | 0.31 (0.31) |
+| the first version, d90e902 | `disk` | two | 8.8 (10.3) | 35.7 (46.2) | 0.57 (0.57) |
+| MPI_Bcast | `mpi` | none | 3.5 (3.6) | 8.2 (8.6) | 1.00 (1.00) |
+| a tree of Redis replicas | `redis` | none | 10.8 (12.3) | 19.8 (25.8) | 0.16 (0.17) |
+| the floor: the same logs, with no network | `floor` | none | 1.6 (1.6) | 3.3 (3.5) | 0.05 (0.05) |
+
+The main job ran once, in the most crowded round. It delivered all 359,329 messages, with a p50 of 6.6 and a p99 of 15.4, on 0.37 core a node.
+
 ## The data path
 
 217394a against the release, 0cfc4eb, in three alternating runs on one 32-vCPU AMD EPYC VM without AVX-512, on loopback. Each run had a new seed. Unless a row says otherwise, a liar and a paused node
