@@ -41,7 +41,7 @@ Their profile also gave 11% of a machine to our LZ4 decoder. Its fields were loa
 
 ## The answers
 
-[bench/SCALE.md](../bench/SCALE.md) has all 15 runs. The hire lasted 14 minutes.
+All 15 runs are [below](#the-runs). The hire lasted 14 minutes.
 
 1. **No.** The cores ran out, and not the tunnels. In each of the product's runs at the peak 8 to 23 machines had a core or more withheld, and up to 4.5. Back-pressure passes over only eight machines' worth of nodes, so it followed the others of them. Which machines those were changed from run to run.
 2. The nodes' own choice of turn uses up whatever there is: 5.6 of 8 cores at 300 orders a second, 6.9 at 1,500 and 7.4 at 3,000. At the peak a node waited for a core for over half of the time.
@@ -71,3 +71,71 @@ They now ask only if that quarter lasts under 2 s. The gain is not measured.
 2. Does the busiest controller now recover while machines fail, and do the signature checks fall to the sentinels' usual 16 a second?
 3. Is a burst taken at once if the machines can carry it, such as 1,500 orders in a second?
 4. The busiest stream had up to 192 undecided entries on a relay, of a window of 256. Does that window bind behind a starved machine?
+
+## The runs
+
+They are of 4778f6b, one of each. [bench/SCALE.md](../bench/SCALE.md) explains the columns.
+
+### Load
+
+| run | s | taken | last node | outside the slowest 2% | the median machine | cores a node | MiB | starved machines | wrong / missing |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [first-orders-300](../bench/fleet/reports/first-orders-300.json) | 10 | 100.0% | 102 / 280 | 95.1 / 182 | 49 / 122 | 0.102 | 30.9 | 31 | 0 / 0 |
+| [first-orders-1500](../bench/fleet/reports/first-orders-1500.json) | 12 | 100.0% | 5,228 / 12,419 | 4,975 / 12,419 | 153 / 12,296 | 0.149 | 35.8 | 21 | 0 / 0 |
+| [first-orders-3000](../bench/fleet/reports/first-orders-3000.json) (failed) | 15 | 79.1% | 16,572 / ∞ | 16,572 / ∞ | 775 / ∞ | 0.164 | 36.5 | 14 | 0 / 0 |
+| [first-release-3000](../bench/fleet/reports/first-release-3000.json) | 15 | 22.1% | 2,909 / 14,707 | 2,909 / 14,707 | 1,807 / 14,561 | 0.114 | 33.8 | 23 | 0 / 0 |
+
+`first-release-3000` is 0cfc4eb, whose lab reads no data. It sent nothing after its 15 s, while the others had 20 s more to send their backlog. A run has *failed* if a backlog was left even then.
+
+### What ran out
+
+| run | s | taken | last node | outside the slowest 2% | the median machine | cores a node | MiB | starved machines | wrong / missing |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [first-lifted-1500](../bench/fleet/reports/first-lifted-1500.json) | 12 | 100.0% | 734 / 5,334 | 291 / 2,270 | 147 / 608 | 0.149 | 33 | 13 | 0 / 0 |
+| [first-lifted-3000](../bench/fleet/reports/first-lifted-3000.json) | 12 | 100.0% | 7,404 / 15,768 | 3,444 / 12,419 | 576 / 4,829 | 0.174 | 38.3 | 9 | 0 / 0 |
+| [first-lifted-3000-10ms](../bench/fleet/reports/first-lifted-3000-10ms.json) | 12 | 100.0% | 3,310 / 13,582 | 2,362 / 10,592 | 452 / 1,880 | 0.161 | 36.8 | 9 | 0 / 0 |
+| [first-lifted-3000-10ms-calm](../bench/fleet/reports/first-lifted-3000-10ms-calm.json) | 10 | 100.0% | 2,557 / 10,487 | 1,526 / 5,718 | 390 / 1,252 | 0.159 | 35.6 | 8 | 0 / 0 |
+| [first-long-logs-3000](../bench/fleet/reports/first-long-logs-3000.json) | 12 | 68.8% | 6,130 / 15,002 | 4,078 / 13,183 | 585 / 9,589 | 0.157 | 35.4 | 22 | 0 / 0 |
+| [first-no-data-3000](../bench/fleet/reports/first-no-data-3000.json) (failed) | 15 | 89.2% | 12,054 / ∞ | 12,054 / ∞ | 364 / ∞ | 0.152 | 37.1 | 10 | 0 / 664 |
+| [first-burst](../bench/fleet/reports/first-burst.json) | 6 | 100.0% | 3,549 / 4,687 | 2,582 / 4,549 | 1,677 / 4,504 | 0.0598 | 36.1 | 2 | 0 / 0 |
+| [first-floor-3000](../bench/fleet/reports/first-floor-3000.json) | 8 | 100.0% | 11,243 / 15,925 | 9,978 / 12,174 | 92.4 / 3,181 | 0.0442 | 48 | 55 | 0 / 0 |
+
+| runs | differ in |
+|---|---|
+| `lifted` | Back-pressure is off, through a guaranteed rate of 10 MB/s. `10ms` fixes the length of a turn, and `calm` has no faults. |
+| `long-logs` | The default retention. What was not sent within the load was abandoned. |
+| `no-data` | The subscribers take no data. Its 664 missing deliveries are those of a starved machine that was still behind when the run was ended. |
+| `burst` | 9,000 orders in one second, from a quiet start, with the default retention. That is over three times what these machines carry. |
+| `floor` | [One copy down one tree](../docs/development/lab-fleet.md#the-floor), with no compression, cryptography or vote. |
+
+The cores ran out. In `first-lifted-3000` a machine kept 7.4 of its 8 busy. On one of them the daemons took 80% of the time, the lab 6%, and the network's tunnel 6%.
+
+**How much of the wait is the machines'.** Two figures hint at it, and neither is a clean measure. The median machine's p50 is half of the last node's at 300 orders a second, and a seventh of it in `first-lifted-3000-10ms`;
+the slowest machines were the starved ones. And the floor fell 11 s behind at the peak too, though it sends twice the bytes between machines.
+
+### Machines that fail
+
+27 scattered nodes are dead throughout. A machine has 32 nodes. What came due at a machine without power was never sent, and so counts as not taken.
+
+| run | what happened |
+|---|---|
+| `outages` | A machine with a controller lost its power for 4 s. Later a second one's packets were delayed by 50 ms for 6 s, and a third's nodes were paused for 3 s. |
+| `gap` | That machine lost its power for 16 s, which is longer than this run's logs of 32 MiB last. With `skip_gaps`, its 32 nodes reported a gap and went on. No other node had one. |
+| `blackout` | All machines lost their power under load, with their unsynced writes. |
+
+| run | s | taken | last node | outside the slowest 2% | the median machine | cores a node | MiB | starved machines | wrong / missing |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [first-outages-1000](../bench/fleet/reports/first-outages-1000.json) | 45 | 99.2% | 546 / 33,583 | 308 / 33,583 | 104 / 33,250 | 0.132 | 36.8 | 23 | 0 / 0 |
+| [first-gap-600](../bench/fleet/reports/first-gap-600.json) | 32 | 97.1% | 249 / 1,100 | 199 / 435 | 81.8 / 228 | 0.123 | 35.2 | 22 | 0 / 0 |
+| [first-blackout-1000](../bench/fleet/reports/first-blackout-1000.json) | 55 | 89.6% | 402 / 3,584 | 184 / 551 | 97.8 / 287 | 0.138 | 34.8 | 11 | 0 / 0 |
+
+| run | hosts | fault ended, s | nodes | caught up: p50 ms | max ms | slowest msg/s | times the live rate | longest wait of a healthy node, ms | stalled nodes |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [first-outages-1000](../bench/fleet/reports/first-outages-1000.json) | 33 | 8.25 | 32 | 2,943 | 3,238 | 2,034 | 2.05 | 33,955 | 4,067 |
+| [first-outages-1000](../bench/fleet/reports/first-outages-1000.json) | 70 | 38 | 32 | 1,760 | 2,015 | 1,917 | 1.94 | 33,955 | 4,067 |
+| [first-gap-600](../bench/fleet/reports/first-gap-600.json) | 33 | 19.2 | 32 | 3,766 | 3,998 | 2,461 | 4.05 | 1,441 | 46 |
+| [first-blackout-1000](../bench/fleet/reports/first-blackout-1000.json) | 121 of them | 6.47 | 3,846 | 716 | 6,129 | 19 | 0.0189 | 3,981 | 140 |
+| [first-blackout-1000](../bench/fleet/reports/first-blackout-1000.json) | 7 of them | 7.49 | 221 | 1,375 | 3,842 | 290 | 0.289 | 3,981 | 140 |
+
+Nothing that was acknowledged was lost. But healthy nodes did wait over a second, and 119, 1 and 105 of them were at some time not `ready`. In `outages` back-pressure held the busiest controller up to 34 s behind, and the others' longest wait was 4.4 s.
+After the blackout there was little to catch up on, so its rates mean nothing.

@@ -17,7 +17,7 @@ The second hire asks what the longer slice and the open windows gain, each alone
 
 ## The answers
 
-[bench/SCALE.md](../bench/SCALE.md#1024-nodes-on-32-machines) has all 27 runs. The hires lasted 9 and 10.5 minutes. Times here are p50 / p99 in ms to the last node, of **one run of 12 s** each.
+All 27 runs are [below](#the-runs). The hires lasted 9 and 10.5 minutes. Times here are p50 / p99 in ms to the last node, of **one run of 12 s** each.
 Commit 741c813 has every option behind a switch. Runs vary greatly: the same build had a p50 of 350 and of 1,557, when the worst machine lost 1.6 and 2.6 cores to its hypervisor. CPU repeats to about 2%.
 
 1. It holds it for the first seconds, and then lets go. We had 195 / 1,636, and 0cfc4eb without retention 364 / 1,789. Both took 0.14 core a node, and only our subscribers read the data.
@@ -54,6 +54,8 @@ To give the short one up everywhere would lose [what it gains](when-links-are-wr
 
 ## What is still wrong
 
+This is how it stood then. [The pacer](waiting-for-a-core.md) has since been mended, and [the start of a load](holding-the-peak.md) shortened.
+
 **A node that is too slow ever to rest never lengthens its turns.** Only a rest measures the lateness. A unit test found that by accident, after the second hire had begun, and `Pacer.ShouldLengthen...` keeps it.
 It may be why fixed turns and fixed gathering both win. One controller made 400 to 580 entries of about 680 messages by itself, and 244 to 289 with either of those.
 The plain mend counts an overrun as lateness. But a storm overruns too, on a machine with cores to spare, so that needs measuring first.
@@ -66,3 +68,50 @@ Its window then grows from the little that it has sent, and takes 3 to 5 s to re
 1. Does the peak hold on 4,096 nodes too, where more machines are starved?
 2. Does counting overruns gain what a fixed 10 ms or 60 ms of gathering does?
 3. Does the usual slice still gain a tenth of the CPU then?
+
+## The runs
+
+The torus is 32x8x4, which is 22 hops across. The load, the faults and the 32 nodes to a machine are as in [bench/SCALE.md](../bench/SCALE.md). `deep1` and `deep2` are two sets of machines, so compare only within one. With so few, none is left out as the slowest 2%.
+
+| run | s | taken | last node | outside the slowest 2% | the median machine | cores a node | MiB | starved machines | wrong / missing |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [deep2-minute](../bench/fleet/reports/deep2-minute.json) | 60 | 100.0% | 330 / 2,482 | 330 / 2,482 | 224 / 2,304 | 0.16 | 39.1 | 2 | 0 / 0 |
+| [deep2-release-3000](../bench/fleet/reports/deep2-release-3000.json) | 12 | 24.4% | 2,532 / 12,174 | 2,532 / 12,174 | 2,160 / 11,934 | 0.127 | 33.5 | 8 | 0 / 0 |
+| [deep1-1500](../bench/fleet/reports/deep1-1500.json) | 12 | 100.0% | 195 / 1,636 | 195 / 1,636 | 108 / 1,410 | 0.141 | 34.1 | 8 | 0 / 0 |
+| [deep1-release-1500](../bench/fleet/reports/deep1-release-1500.json) | 12 | 100.0% | 364 / 1,789 | 364 / 1,789 | 112 / 868 | 0.142 | 34.1 | 4 | 0 / 0 |
+| [deep2-outage-1500](../bench/fleet/reports/deep2-outage-1500.json) | 18 | 99.6% | 305 / 1,557 | 305 / 1,557 | 148 / 1,482 | 0.147 | 34.9 | 6 | 0 / 0 |
+| [deep1-burst](../bench/fleet/reports/deep1-burst.json) | 6 | 100.0% | 166 / 242 | 166 / 242 | 101 / 180 | 0.0331 | 25.6 | 0 | 0 / 0 |
+
+| run | what it is |
+|---|---|
+| `minute` | The peak, with the build `both` below. It holds, but misses the aims of a p99 of 200 ms and 0.12 core. |
+| `release` | 0cfc4eb. At 1,500 a second it has no retention. |
+| `outage` | Seven nodes are dead, and a machine loses its power for 4 s. [A first try](../bench/fleet/reports/deep1-cut-off.json) has no result, since our time limit ended it while the logs were being checked. |
+| `burst` | 1,500 orders in one second, from a quiet start, with the default retention. |
+
+These are the trials at the peak. What we kept is `deep2-packet-wait`. Their p99 is mostly the busiest controller's wait as the load begins.
+
+| run | s | taken | last node | outside the slowest 2% | the median machine | cores a node | MiB | starved machines | wrong / missing |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| [deep1-3000](../bench/fleet/reports/deep1-3000.json) | 12 | 100.0% | 1,736 / 11,816 | 1,736 / 11,816 | 215 / 11,584 | 0.159 | 37.9 | 3 | 0 / 0 |
+| [deep1-10ms](../bench/fleet/reports/deep1-10ms.json) | 12 | 100.0% | 573 / 3,656 | 573 / 3,656 | 208 / 3,057 | 0.127 | 39 | 5 | 0 / 0 |
+| [deep1-10ms-slice-links](../bench/fleet/reports/deep1-10ms-slice-links.json) | 12 | 100.0% | 213 / 1,496 | 213 / 1,496 | 146 / 1,355 | 0.119 | 35.9 | 3 | 0 / 0 |
+| [deep1-20ms-gather](../bench/fleet/reports/deep1-20ms-gather.json) | 12 | 100.0% | 546 / 6,637 | 546 / 6,637 | 329 / 6,442 | 0.104 | 38.5 | 7 | 0 / 0 |
+| [deep1-usual-slice](../bench/fleet/reports/deep1-usual-slice.json) | 12 | 100.0% | 361 / 3,343 | 361 / 3,343 | 169 / 3,213 | 0.142 | 36.7 | 3 | 0 / 0 |
+| [deep1-windows](../bench/fleet/reports/deep1-windows.json) | 12 | 100.0% | 562 / 3,245 | 562 / 3,245 | 251 / 2,968 | 0.158 | 36.8 | 4 | 0 / 0 |
+| [deep1-jemalloc](../bench/fleet/reports/deep1-jemalloc.json) | 12 | 100.0% | 2,138 / 16,084 | 2,138 / 16,084 | 519 / 15,768 | 0.155 | 52.4 | 5 | 0 / 0 |
+| [deep1-all](../bench/fleet/reports/deep1-all.json) | 12 | 100.0% | 524 / 2,362 | 524 / 2,362 | 199 / 2,160 | 0.119 | 83.7 | 6 | 0 / 0 |
+| [deep1-long-logs](../bench/fleet/reports/deep1-long-logs.json) | 12 | 100.0% | 535 / 1,588 | 535 / 1,588 | 202 / 1,355 | 0.129 | 38 | 6 | 0 / 0 |
+| [deep2-before-1](../bench/fleet/reports/deep2-before-1.json) | 12 | 100.0% | 1,452 / 9,124 | 1,452 / 9,124 | 351 / 8,510 | 0.16 | 39.7 | 4 | 0 / 0 |
+| [deep2-before-2](../bench/fleet/reports/deep2-before-2.json) | 12 | 100.0% | 1,315 / 8,343 | 1,315 / 8,343 | 282 / 7,553 | 0.158 | 36.9 | 4 | 0 / 0 |
+| [deep2-packet-wait](../bench/fleet/reports/deep2-packet-wait.json) | 12 | 100.0% | 1,526 / 6,379 | 1,526 / 6,379 | 284 / 3,566 | 0.163 | 37.6 | 2 | 0 / 0 |
+| [deep2-long-slice](../bench/fleet/reports/deep2-long-slice.json) | 12 | 100.0% | 364 / 8,510 | 364 / 8,510 | 230 / 8,260 | 0.157 | 38.3 | 3 | 0 / 0 |
+| [deep2-links](../bench/fleet/reports/deep2-links.json) | 12 | 100.0% | 1,669 / 6,316 | 1,669 / 6,316 | 288 / 4,781 | 0.161 | 39 | 2 | 0 / 0 |
+| [deep2-both-1](../bench/fleet/reports/deep2-both-1.json) | 12 | 100.0% | 350 / 5,126 | 350 / 5,126 | 235 / 4,975 | 0.161 | 39.5 | 3 | 0 / 0 |
+| [deep2-both-2](../bench/fleet/reports/deep2-both-2.json) | 12 | 100.0% | 1,557 / 7,553 | 1,557 / 7,553 | 377 / 6,069 | 0.157 | 38.9 | 4 | 0 / 0 |
+| [deep2-factor-1](../bench/fleet/reports/deep2-factor-1.json) | 12 | 100.0% | 383 / 4,829 | 383 / 4,829 | 287 / 4,595 | 0.143 | 38.2 | 3 | 0 / 0 |
+| [deep2-factor-2](../bench/fleet/reports/deep2-factor-2.json) | 12 | 100.0% | 698 / 7,553 | 698 / 7,553 | 280 / 7,404 | 0.141 | 42.9 | 6 | 0 / 0 |
+| [deep2-gather](../bench/fleet/reports/deep2-gather.json) | 12 | 100.0% | 347 / 2,385 | 347 / 2,385 | 224 / 2,292 | 0.154 | 35.7 | 3 | 0 / 0 |
+| [deep2-10ms-slice-links](../bench/fleet/reports/deep2-10ms-slice-links.json) | 12 | 100.0% | 318 / 2,117 | 318 / 2,117 | 170 / 1,975 | 0.129 | 37 | 4 | 0 / 0 |
+
+`3000` and `before` are 43bd39f. `both` has the packet wait and a longer time slice, which was not kept. `long-logs` has the default retention, turns of 10 ms and the kernel's usual slice. Each report's command has its switches.
