@@ -240,7 +240,10 @@ class ChangeFaults(FeatureFaults):
         return change
 
     def _announce(self, carrier, change):
-        keys.note_change(self.cluster, carrier, change, change.suffix[1:], valid=change.stem != "foreign")
+        """A change has no id, and may be logged again while it waits. A rise of the level is then "confirmed"."""
+        for ending in ["", " confirmed"] if self._program != "toruscast" else [""]:
+            keys.note_change(self.cluster, carrier, change, change.suffix[1:] + ending, valid=change.stem != "foreign",
+                             recurs=True)
 
     def _push(self, carrier, change, faulty=(), expected=True, wait_s=BOUND_S):
         """`expected` says whether the change must come into force, or is None if either may happen."""

@@ -45,12 +45,12 @@ def version_at(node):
     return (node.status() or {"manifest": {"version": 0}})["manifest"]["version"]
 
 
-def note_change(cluster, carrier, file, after, valid=True):
+def note_change(cluster, carrier, file, after, valid=True, **more):
     """A change travels as a message of its carrier's, whose key is the version that it comes `after`."""
     data = base64.b64decode(file.read_text().partition(":")[2])[:-32]
     message = {"topic": "toruscast.manifest", "key": str(after), "bytes": len(data), "retry_id": False, "valid": valid}
     mark = fingerprint(message["topic"], message["key"], hashlib.sha256(data).hexdigest())
-    cluster.recorder.note("send", source=carrier.id, fingerprint=mark, message=message)
+    cluster.recorder.note("send", source=carrier.id, fingerprint=mark, message=message | more)
 
 
 def sign_and_push(cluster, carrier, *options, numbers=None):
