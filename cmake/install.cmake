@@ -13,6 +13,6 @@ target_compile_features(toruscast_client INTERFACE cxx_std_17)
 install(TARGETS toruscast_client EXPORT toruscast DESTINATION lib INCLUDES DESTINATION include)
 install(DIRECTORY include/toruscast DESTINATION include)
 install(EXPORT toruscast NAMESPACE toruscast:: FILE toruscast-targets.cmake DESTINATION lib/cmake/toruscast)
-write_basic_package_version_file(toruscast-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(toruscast-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/toruscast-config.cmake ${PROJECT_BINARY_DIR}/toruscast-config-version.cmake
         DESTINATION lib/cmake/toruscast)
