@@ -9,6 +9,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being right**
 
+- [checking-every-promise.md](checking-every-promise.md): One check for every promise
 - [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
 - [independent-check-runs.md](independent-check-runs.md): The independent check: past runs
