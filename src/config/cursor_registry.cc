@@ -50,8 +50,9 @@ CursorRegistry::CursorRegistry(const fs::path& data_dir, NodeId self, uint64_t e
   names_ = std::move(names);
 }
 
-bool CursorRegistry::add(const Digest& name) {
-  if (!names_ || names_->size() >= kMostNames || !names_->insert(to_hex(name)).second) return false;
+bool CursorRegistry::add(const Digest& name, size_t reserved) {
+  if (!names_ || names_->size() + reserved >= kMostNames || !names_->insert(to_hex(name)).second)
+    return false;
   // The daemon must go on relaying while its disk hangs, and must be able to exit.
   std::thread(append_or_remove, file_, to_hex(name) + "\n").detach();
   return true;

@@ -24,8 +24,9 @@ class CursorRegistry {
   // A file that is damaged, or is of another node or epoch, counts as missing.
   CursorRegistry(const std::filesystem::path& data_dir, NodeId self, uint64_t epoch);
 
-  // Records the name, without waiting for the disk. True only if it is sure to be new.
-  bool add(const Digest& name);
+  // Records the name, without waiting for the disk. True only if it is sure to be new. It is not
+  // recorded if that would leave fewer than `reserved` places, which are for more trusted users.
+  bool add(const Digest& name, size_t reserved);
 
  private:
   std::filesystem::path file_;

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "daemon/passed_descriptors.h"
@@ -19,10 +20,10 @@ using blobs::BlobId;
 using Job = std::function<void()>;
 
 constexpr Duration kIdleThreadLife = 5s;
-// A reader of a small value then need not wait for one of a large value.
-constexpr size_t kReaderThreads = 2;
-// Each of them holds a descriptor until the loop has passed it on.
-constexpr size_t kMaxOpening = 4;
+// Values up to this size have a lane of their own, and so never wait for one that takes seconds.
+constexpr uint64_t kShortReadBytes = 8 * MiB;
+// Each read holds a descriptor until the loop has passed it on.
+constexpr size_t kThreadsPerLane = 2;
 // An upload looks this often whether it is still wanted.
 constexpr int kUploadPollMs = 100;
 
@@ -107,13 +108,28 @@ struct BlobWorkers::Shared {
   std::vector<Job> outcomes;  // each calls a `done`
 };
 
+// The requests to verify and open a value. Each round has at most one request of each user.
+struct BlobWorkers::ReaderLane {
+  struct Request {
+    BlobId id;
+    std::optional<uid_t> user;
+    std::weak_ptr<std::optional<BlobFiles::Opened>> client;
+  };
+
+  std::multimap<uint64_t, Request> waiting;  // by round
+  uint64_t round = 0;                        // of the request that was started last
+  size_t running = 0;
+};
+
 BlobWorkers::BlobWorkers(std::filesystem::path folder, EventLoop& loop)
     : loop_(loop),
       shared_(std::make_shared<Shared>(std::move(folder))),
       chunks_(std::make_shared<Queue>(1)),
       folder_(std::make_shared<Queue>(1)),
       uploads_(std::make_shared<Queue>(kMaxOffers)),
-      readers_(std::make_shared<Queue>(kReaderThreads)) {
+      readers_(std::make_shared<Queue>(2 * kThreadsPerLane)),
+      short_reads_(std::make_unique<ReaderLane>()),
+      long_reads_(std::make_unique<ReaderLane>()) {
   INVARIANT(shared_->has_outcomes);
   loop_.watch(shared_->has_outcomes.get(), EPOLLIN, [this](uint32_t) { collect(); });
 }
@@ -214,21 +230,35 @@ BlobWorkers::Pending<BlobFiles::Upload> BlobWorkers::upload(const BlobId& id, By
   return pending;
 }
 
-BlobWorkers::Pending<BlobFiles::Opened> BlobWorkers::open_verified(const BlobId& id) {
-  if (opening_ >= kMaxOpening) return nullptr;
-  ++opening_;
+BlobWorkers::Pending<BlobFiles::Opened> BlobWorkers::open_verified(const BlobId& id,
+                                                                   std::optional<uid_t> user) {
   auto pending = std::make_shared<std::optional<BlobFiles::Opened>>();
-  const std::weak_ptr client = pending;
-  run<BlobFiles::Opened>(
-      *readers_,
-      [=](const BlobFiles& files) {
-        return client.expired() ? BlobFiles::Opened() : files.open_verified(id);
-      },
-      [this, client](BlobFiles::Opened outcome) {
-        --opening_;
-        if (const auto waiting = client.lock()) *waiting = std::move(outcome);
-      });
+  ReaderLane& lane = id.ref.size <= kShortReadBytes ? *short_reads_ : *long_reads_;
+  std::erase_if(lane.waiting, [](const auto& each) { return each.second.client.expired(); });
+  const auto newest_first = lane.waiting | std::views::reverse;
+  const auto last = std::ranges::find_if(
+      newest_first, [&](const auto& each) { return each.second.user == user; });
+  const uint64_t round = (last == newest_first.end() ? lane.round : last->first) + 1;
+  lane.waiting.emplace(round, ReaderLane::Request{id, user, pending});
+  start_readers(lane);
   return pending;
+}
+
+void BlobWorkers::start_readers(ReaderLane& lane) {
+  for (; lane.running < kThreadsPerLane && !lane.waiting.empty(); ++lane.running) {
+    lane.round = lane.waiting.begin()->first;
+    const ReaderLane::Request next = lane.waiting.extract(lane.waiting.begin()).mapped();
+    run<BlobFiles::Opened>(
+        *readers_,
+        [next](const BlobFiles& files) {
+          return next.client.expired() ? BlobFiles::Opened() : files.open_verified(next.id);
+        },
+        [this, &lane, client = next.client](BlobFiles::Opened outcome) {
+          --lane.running;
+          if (const auto waiting = client.lock()) *waiting = std::move(outcome);
+          start_readers(lane);
+        });
+  }
 }
 
 }  // namespace toruscast

@@ -35,16 +35,18 @@ class BlobWorkers final : public blobs::BlobDisk {
   // The value's frame is `head`, and then the next bytes on the socket, which nobody else may read
   // meanwhile.
   Pending<BlobFiles::Upload> upload(const blobs::BlobId& id, ByteSpan head, int socket);
-  // Null while too many others wait. A turn follows when that may have changed.
-  Pending<BlobFiles::Opened> open_verified(const blobs::BlobId& id);
+  // Users take turns, so one user's many readers do not keep another's waiting.
+  Pending<BlobFiles::Opened> open_verified(const blobs::BlobId& id, std::optional<uid_t> user);
 
  private:
   class Queue;
   struct Shared;
+  struct ReaderLane;
 
   template <class Outcome>
   void run(Queue& queue, std::function<Outcome(const BlobFiles&)> work, Done<Outcome> done);
   void collect();
+  void start_readers(ReaderLane& lane);
 
   EventLoop& loop_;
   std::shared_ptr<Shared> shared_;  // with the threads
@@ -52,7 +54,8 @@ class BlobWorkers final : public blobs::BlobDisk {
   std::shared_ptr<Queue> folder_;  // whatever changes the folder, in order
   std::shared_ptr<Queue> uploads_;
   std::shared_ptr<Queue> readers_;
-  size_t opening_ = 0;
+  std::unique_ptr<ReaderLane> short_reads_;
+  std::unique_ptr<ReaderLane> long_reads_;
   std::map<Source, Seq> floors_;  // as the names of their files have them
 };
 

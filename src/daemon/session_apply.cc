@@ -10,6 +10,14 @@ namespace {
 
 // Each costs a role for every source.
 constexpr size_t kMaxDescribedTopics = 256;
+// In the registry of first uses, each rank of users leaves this many places to the rank above it.
+constexpr size_t kFirstUsesPerRank = 64;
+
+results::CursorOwner cursor_owner(const ClientRights& rights) {
+  using enum results::CursorOwner::Rank;
+  if (rights.applies_any_topic) return {};
+  return {rights.applied_topics.empty() ? kReader : kGranted, rights.user.value_or(UINT32_MAX)};
+}
 
 // Of a topic that the controller no longer has. Nothing if more may yet come.
 std::optional<Seq> last_seq_of(std::string_view topic, const Controller& controller,
@@ -102,9 +110,10 @@ Session::Progress Session::handle(const request::RegisterCursor& request, Turn) 
   request::RegisterCursor of_user = request;
   of_user.name =
       sha256(FixedBuffer<36>(uint32_t{user().value_or(UINT32_MAX)}, request.name).bytes());
+  const results::CursorOwner owner = cursor_owner(rights_);
   reply::CursorRegistered reply =
-      core_.assembly().cursor_service().report(of_user, core_.time_for_answer());
-  reply.is_first_use = core_.cursors().add(request.name);
+      core_.assembly().cursor_service().report(of_user, core_.time_for_answer(), owner);
+  reply.is_first_use = core_.cursors().add(request.name, owner.rank * kFirstUsesPerRank);
   return answer(reply);
 }
 

@@ -5,7 +5,7 @@ namespace toruscast {
 
 Session::Progress Session::handle(const request::OpenValue& request, Turn turn) {
   if (!value_) value_ = std::make_unique<ValueRequest>();
-  if (!value_->opening) value_->opening.emplace(turn.now);
+  if (!value_->opening) value_->opening.emplace(turn.now, user());
   if (!value_->opening->answer(request, core_, socket_, turn.now)) return Progress::kWaiting;
   value_.reset();
   return Progress::kTaken;

@@ -90,7 +90,7 @@ bool ValueOpening::answer(const request::OpenValue& request, Core& core, ClientS
   if (!blob || !blob->is_named()) return refuse(kNotKept);
   if (!blob->refusal.empty()) return refuse(blob->refusal);
   if (blob->phase == Blob::kStored) {
-    opened_ = core.blob_workers().open_verified(id);
+    opened_ = core.blob_workers().open_verified(id, user_);
     return false;
   }
   if (now < asked_at_ + request.patience_ms * 1ms) return false;

@@ -49,12 +49,13 @@ class ValueUpload {
 // An OpenValue.
 class ValueOpening {
  public:
-  explicit ValueOpening(Time now) : asked_at_(now) {}
+  ValueOpening(Time now, std::optional<uid_t> user) : asked_at_(now), user_(user) {}
   // False while it has to wait.
   bool answer(const request::OpenValue& request, Core& core, ClientSocket& socket, Time now);
 
  private:
   const Time asked_at_;
+  const std::optional<uid_t> user_;
   BlobWorkers::Pending<BlobFiles::Opened> opened_;
 };
 

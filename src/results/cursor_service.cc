@@ -39,12 +39,13 @@ CursorService::CursorService(const Settings& settings, Links& links, WitnessStor
       outbox_(settings.shape, links),
       rounds_(round_interval(settings.shape), kRoundBurst) {}
 
-reply::CursorRegistered CursorService::report(const request::RegisterCursor& request, Time now) {
+reply::CursorRegistered CursorService::report(const request::RegisterCursor& request, Time now,
+                                              CursorOwner owner) {
   // A cursor in doubt is not stored, or a witness that had lost it would then vouch for it.
-  News news =
-      tracker_.report(request.name, Digest(), request.is_trusted ? request.generation : 0, now);
+  News news = tracker_.report(request.name, Digest(), request.is_trusted ? request.generation : 0,
+                              now, owner);
   const uint64_t version = request.is_trusted ? request.version : 0;
-  news = std::max(news, tracker_.report(request.name, request.secret, version, now));
+  news = std::max(news, tracker_.report(request.name, request.secret, version, now, owner));
   if (news != News::kNone) owed_report_.set();
   news_ = std::max(news_, news);
   if (news_ != News::kNone) {
@@ -54,8 +55,10 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
   CursorTracker::Sentinels heard;
   for (size_t id = 0; id < settings_.sentinels.size(); ++id)
     heard[id] = environment_.run_of(static_cast<SentinelId>(id), now).has_value();
-  return tracker_.judge(request.name, request.secret, request.is_witnessed, heard,
-                        environment_.quorum(), now);
+  const reply::CursorRegistered reply = tracker_.judge(
+      request.name, request.secret, request.is_witnessed, heard, environment_.quorum(), now);
+  tracker_.evict_excess();
+  return reply;
 }
 
 bool CursorService::receive(Port port, ByteSpan frame) {

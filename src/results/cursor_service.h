@@ -38,7 +38,8 @@ class CursorService final : public Service {
                 const Environment& environment);
 
   // The request's name must also tell the users of the host apart.
-  reply::CursorRegistered report(const request::RegisterCursor& request, Time now);
+  reply::CursorRegistered report(const request::RegisterCursor& request, Time now,
+                                 CursorOwner owner = {});
 
   FrameRange frames() const override { return kCursorsRange; }
   bool receive(Port port, ByteSpan frame) override;

@@ -13,26 +13,39 @@ ShortDigest hash_of(const Fields&... fields) {
 }  // namespace
 
 CursorRecord CursorTracker::Cursor::record(uint64_t version) const {
-  return {name, version, hash_of(secret, name, version)};
+  CursorRecord record{name, version, hash_of(secret, name, version)};
+  mark_owner(record, owner);
+  return record;
 }
 
 uint64_t CursorTracker::Cursor::version_in(const CursorRecords& records) const {
   const auto found = std::ranges::find(records, name, &CursorRecord::name);
-  return found != records.end() && found->tag == record(found->version).tag ? found->version : 0;
+  if (found == records.end()) return 0;
+  const ShortDigest genuine = record(found->version).tag;
+  const auto mac = [](const ShortDigest& tag) { return ByteSpan(tag).subspan(kOwnerMarkBytes); };
+  return same_bytes(mac(found->tag), mac(genuine)) ? found->version : 0;
 }
 
 CursorTracker::News CursorTracker::report(const Digest& path, const Digest& secret,
-                                          uint64_t version, Time now) {
+                                          uint64_t version, Time now, CursorOwner owner) {
   const ShortDigest name = hash_of(secret, path);
   const auto found = std::ranges::find(cursors_, name, &Cursor::name);
   if (found == cursors_.end()) {
-    if (cursors_.size() == kMaxCursorRecords) cursors_.erase(cursors_.begin());
-    cursors_.push_back({name, secret, version, round_ + 1, now});
+    cursors_.push_back({name, secret, version, round_ + 1, now, owner});
     return News::kUrgent;
   }
   std::rotate(found, found + 1, cursors_.end());
+  cursors_.back().owner = owner;
   if (version <= cursors_.back().reported) return News::kNone;
   return std::exchange(cursors_.back().reported, version) == 0 ? News::kUrgent : News::kVersion;
+}
+
+void CursorTracker::evict_excess() {
+  while (cursors_.size() > kMaxCursorRecords) {
+    std::vector<CursorOwner> owners;
+    std::ranges::transform(cursors_, std::back_inserter(owners), &Cursor::owner);
+    cursors_.erase(cursors_.begin() + record_to_evict(owners));
+  }
 }
 
 const CursorTracker::Cursor& CursorTracker::find(const Digest& path, const Digest& secret) const {

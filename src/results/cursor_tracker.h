@@ -3,7 +3,7 @@
 
 #include "broadcast/settings.h"
 #include "ports/links.h"
-#include "results/cursor_frames.h"
+#include "results/cursor_owner.h"
 #include "torus/sentinels.h"
 #include "wire/apply_frames.h"
 
@@ -27,7 +27,10 @@ class CursorTracker {
   enum class News { kNone, kVersion, kUrgent };
   // A version of 0 only asks. With a secret of zeros, the record stands for the path itself, and
   // its version is the generation.
-  News report(const Digest& path, const Digest& secret, uint64_t version, Time now);
+  News report(const Digest& path, const Digest& secret, uint64_t version, Time now,
+              CursorOwner owner = {});
+  // Call it once the records of one request have been reported and judged.
+  void evict_excess();
   // For a cursor that has just been reported. `heard` are the sentinels within reach, and `quorum`
   // is less than the settings' only if the operator has forced it.
   reply::CursorRegistered judge(const Digest& path, const Digest& secret, bool is_witnessed,
@@ -48,6 +51,7 @@ class CursorTracker {
     uint64_t reported = 0;  // by `apply`
     uint64_t first_round = 0;
     Time last_answered_at;
+    CursorOwner owner;
     Sentinels answered{};
     std::array<uint64_t, kMaxSentinels> remembered{};  // the highest version that each has shown
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "results/cursor_owner.h"
+
 namespace toruscast::results {
 
 void WitnessStore::merge(NodeId node, const CursorRecords& records) {
@@ -9,15 +11,19 @@ void WitnessStore::merge(NodeId node, const CursorRecords& records) {
     if (record.version == 0) continue;
     Row& row = rows_[node];
     const auto kept = std::ranges::find(row.records, record.name, &CursorRecord::name);
-    if (kept == row.records.end() || kept->version < record.version) {
+    if (kept == row.records.end() || kept->version < record.version ||
+        (kept->version == record.version && owner_of(*kept) != owner_of(record))) {
       row.changed_at = ++version_;
       unsaved_.insert(node);
     } else {
       record = *kept;
     }
     if (kept != row.records.end()) row.records.erase(kept);
-    if (row.records.size() >= kMaxCursorRecords) row.records.erase(row.records.begin());
     row.records.push_back(record);
+    if (row.records.size() <= kMaxCursorRecords) continue;
+    std::vector<CursorOwner> owners;
+    std::ranges::transform(row.records, std::back_inserter(owners), owner_of);
+    row.records.erase(row.records.begin() + record_to_evict(owners));
   }
 }
 

@@ -276,6 +276,22 @@ TEST_F(Cursors, NoFrameOfALiarGetsAnHonestNodeBlamed) {
   EXPECT_GT(frames, 20'000U);
 }
 
+TEST_F(Cursors, OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser) {
+  build("5x5x5");
+  store_and_restart(5);
+  request::RegisterCursor request{
+      .secret = kSecret, .version = 1, .generation = 1, .is_trusted = true};
+  CursorOwner owner;
+  for (uint8_t i = 0; i < 250; ++i) {
+    request.name = {9, i};
+    owner = {i % 2 == 0 ? CursorOwner::kGranted : CursorOwner::kReader, i < 100 ? 1U : i};
+    at(host).service->report(request, now, owner);
+    if (i % 50 == 49) run(2s);
+  }
+  EXPECT_TRUE(at(host).service->report(request, now, owner).is_witnessed);
+  expect_complete(5);
+}
+
 TEST(WitnessStore, ANodeDisplacesOnlyItsOwnOldestRecord) {
   WitnessStore store;
   store.merge(NodeId(1), {{{1}, 5}});

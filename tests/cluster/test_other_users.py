@@ -1,0 +1,111 @@
+"""What one local user does must not stop or delay another user's `apply`."""
+
+import hashlib
+import json
+import os
+import select
+import shutil
+import struct
+import subprocess
+import sys
+import unittest
+
+import raw_client as raw
+from harness import BIN, PATIENCE_S, wait_until
+from test_orders import OrdersTest, order
+
+USER = 61201  # it needs no account
+OPEN_VALUE, TAKES_LARGE_VALUE = 48, 12
+
+
+class OtherUserTest(OrdersTest):
+    def setUp(self):
+        super().setUp()
+        self.home = self.dir / "home"
+        self.home.mkdir()
+        os.chown(self.home, USER, USER)
+        # The user may not be able to reach the build folder.
+        self.program = shutil.copy(BIN / "toruscast", self.dir)
+        self.open_socket()
+
+    def open_socket(self):
+        for path in (self.dir, self.dir / "nodes", self.node.folder, self.program):
+            os.chmod(path, 0o755)
+        self.node.socket.chmod(0o666)
+
+    def start_as_user(self, *arguments):
+        command = [self.program, "apply", "--socket", self.node.socket, *arguments]
+        process = self.enterContext(subprocess.Popen(command, user=USER, group=USER, extra_groups=[], cwd="/",
+                                                     stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+
+class Cursors(OtherUserTest):
+    def use_cursors(self, count):
+        for number in range(count):
+            apply = self.start_as_user("--topic", "launch", "--cursor", self.home / str(number), "--from-start",
+                                       "--count", "0", "--", "true")
+            self.assertEqual(apply.wait(PATIENCE_S), 0)
+
+    def stop_once_witnessed(self, apply, cursor):
+        wait_until(lambda: cursor.exists() and json.loads(cursor.read_text())["witnessed_as"], "it is witnessed")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+
+    def test_many_cursors_of_a_reader_leave_roots_out_of_doubt(self):
+        self.stop_once_witnessed(self.start_apply(), self.cursor)
+        self.node.stop()  # so that only the witnesses know of root's cursor
+        self.node.start()
+        self.open_socket()
+        self.use_cursors(70)
+        last = self.home / "last"
+        self.stop_once_witnessed(self.start_as_user("--topic", "launch", "--cursor", last, "--", "true"), last)
+        self.send(order("next"))
+        done = self.apply("--count", "1")
+        self.assertEqual((done.returncode, self.handed()), (0, ["next"]), done)
+
+    def test_a_reader_cannot_use_up_the_first_uses(self):
+        self.use_cursors(256)
+        self.send(order("first"))
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        self.send(order("second"))
+        self.assertEqual((self.apply("--count", "1").returncode, self.handed()), (0, ["first"]))
+
+
+class Readers(OtherUserTest):
+    def request_to_open(self, key, size):
+        data = os.urandom(size)
+        self.node.wait_delivered(0, self.nodes[0].publish(data, topic="policy", key=key)["seq"])
+        wait_until(lambda: self.node.try_command("get", "policy", key).stdout == data, "the node has the value")
+        with raw.RawClient(self.node) as client:
+            client.send(raw.frame(raw.GET, raw.string(b"policy") + raw.string(key.encode()) + bytes(5) +
+                                  bytes([TAKES_LARGE_VALUE]) + raw.string(b"\1")))
+            fields = client.expect(raw.DELIVERY)
+        start = fields.index(struct.pack("<Q", size) + hashlib.sha256(data).digest())
+        return raw.frame(OPEN_VALUE, bytes(4) + fields[start:start + 72] + bytes(4))
+
+    def test_roots_read_does_not_wait_for_all_of_another_users(self):
+        large, small = self.request_to_open("large", 32 << 20), self.request_to_open("small", 100_000)
+        os.seteuid(USER)
+        try:
+            crowd = [self.enterContext(raw.RawClient(self.node)) for _ in range(64)]
+        finally:
+            os.seteuid(0)
+        root = self.enterContext(raw.RawClient(self.node))
+        for client in crowd:
+            client.send(large)
+        root.send(small + large)
+        for _ in range(2):
+            self.assertNotIn(root.reply()[0], (raw.REFUSED, raw.UNKNOWN, raw.GOODBYE))
+        served = select.select([client.socket for client in crowd], [], [], 0)[0]
+        self.assertLess(len(served), 48, "root has waited for nearly the whole crowd")
+        for client in crowd:
+            self.assertNotIn(client.reply()[0], (raw.REFUSED, raw.UNKNOWN, raw.GOODBYE))
+
+
+if __name__ == "__main__":
+    if os.geteuid() != 0:
+        print("SKIPPED: only root can run clients as other users")
+        sys.exit(77)
+    unittest.main()
