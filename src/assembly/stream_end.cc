@@ -29,11 +29,6 @@ Index last_good_staged(const Revocation& revocation, const Settings& settings, c
   state::Table table = keeper.table(revocation.source);
   while (const StagedEntry* staged = store.find_staged(revocation.source, table.at() + 1)) {
     const Entry& entry = *staged->entry;
-    // A deletion moves the checkpoint to its entry.
-    for (const StoredMessage& message : entry.messages()) {
-      if (message.change.is_deletion && entry.header().first_seq > revocation.good_state_until)
-        return table.at();
-    }
     table.apply(entry);
     if (!table.is_proven()) return entry.index() - 1;
   }

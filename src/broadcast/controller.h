@@ -29,6 +29,9 @@ struct ControllerKey {
   // It signs the entries of the versions that list it.
   ManifestVersion first_version = kFirstManifest;
   ManifestVersion last_version{std::numeric_limits<uint32_t>::max()};
+  // With a fence: a good seq that the operator has named and the sentinels could not vouch for. It
+  // puts no value in force, and keeps any from being deleted until a change sets or withdraws it.
+  Seq unconfirmed_good_seq{};
 };
 
 // With kFrozen it may not publish the topic, but keeps the keys for a standby to take over.

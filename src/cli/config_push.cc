@@ -109,6 +109,22 @@ std::vector<NodeId> await_nodes(client::Connection& connection, const NodeStatus
   return late;
 }
 
+Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& node) {
+  for (const Json& kept : node.json.at("kept")) {
+    const Source source(kept.at("source").get<uint32_t>());
+    if (!kept.contains("unconfirmed_good_seq") ||
+        std::ranges::count(change.revoked, source, &Revocation::source) == 0)
+      continue;
+    return fail(
+        "source {} is revoked, but the sentinels could not vouch for its state up to seq {}, so "
+        "all of it is withheld. "
+        "`toruscast good-state` says why. Set another seq, or withdraw this one, with `config sign "
+        "--state-of`",
+        source, kept.at("unconfirmed_good_seq").get<uint64_t>());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> config_push(const ConfigPushOptions& options) {
@@ -135,7 +151,7 @@ Result<> config_push(const ConfigPushOptions& options) {
       options.json
           ? Json{{"version", version.value}, {"changed", !*was_in_force}, {"late", late}}.dump()
           : fmt::format("version {} {} in force", version, *was_in_force ? "was already" : "is"));
-  return {};
+  return check_good_seqs_hold(*change, node);
 }
 
 }  // namespace toruscast::cli

@@ -15,8 +15,9 @@ constexpr uint64_t kFirstWindowSeqs = 4096;
 constexpr Seq kEnd{UINT64_MAX};
 
 // Calls `visit` for each value of the key that the log has after seq `after`, and up to `last`.
-void read_log(const VersionedKey& key, Seq after, Seq last,
-              const std::function<void(Unopened)>& visit) {
+// Returns the last seq there at which the key may have had a value that is not shown, or 0.
+Seq read_log(const VersionedKey& key, Seq after, Seq last,
+             const std::function<void(Unopened)>& visit) {
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {key.topic},
                              .options = {kAttributes | kProgress | kLargeValues}};
@@ -26,27 +27,33 @@ void read_log(const VersionedKey& key, Seq after, Seq last,
   }
   Connection connection(key.socket);
   expect<reply::Following>(connection, connection.ask(request::Follow{request}, kReadTimeout));
+  Seq unseen;
   while (after < last) {
     const std::optional<Reply> reply = connection.read(deadline_after(kReadTimeout));
     if (!reply) connection.give_up("the node does not read its log; see its status");
     if (const auto* progress = std::get_if<reply::Progress>(&*reply)) {
       if (progress->source == key.source) after = progress->seq;
     } else if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
-      if (gap->source == key.source) after = gap->last;
+      if (gap->source != key.source) continue;
+      after = gap->last;
+      if (gap->first <= last) unseen = std::min(gap->last, last);
     } else {
       const auto frame = expect<reply::Delivery>(connection, *reply);
       after = frame.seq;
-      if (frame.seq <= last && frame.message.key == key.key &&
-          (frame.flags.value & reply::Delivery::kState) != 0)
+      if (frame.seq > last || frame.message.key != key.key) continue;
+      if ((frame.flags.value & reply::Delivery::kOutOfForce) != 0) {
+        unseen = frame.seq;
+      } else if ((frame.flags.value & reply::Delivery::kState) != 0) {
         visit({to_delivery(frame), frame.blob.value});
+      }
     }
   }
+  return unseen;
 }
 
 // The same backwards, in growing windows until `is_enough`, since the log may have gigabytes.
-void search_log(const VersionedKey& key, Seq after, Seq last,
-                const std::function<void(Unopened)>& visit,
-                const std::function<bool()>& is_enough) {
+Seq search_log(const VersionedKey& key, Seq after, Seq last,
+               const std::function<void(Unopened)>& visit, const std::function<bool()>& is_enough) {
   const reply::Streams description = describe_topics(key.socket, {key.topic});
   for (const StreamDescription& stream : description.streams) {
     if (stream.source == key.source) last = std::min(last, stream.delivered);
@@ -54,11 +61,13 @@ void search_log(const VersionedKey& key, Seq after, Seq last,
   // Other owners have come between the values of its earlier terms and the present ones.
   if (const TopicOwner* owner = description.owner_of(key.topic))
     after = std::max(after, owner->copied_after);
+  Seq unseen;
   for (uint64_t window = kFirstWindowSeqs; after < last && !is_enough(); window *= 8) {
     const Seq first(last.value - std::min(window, last.value - after.value));
-    read_log(key, first, last, visit);
+    unseen = std::max(unseen, read_log(key, first, last, visit));
     last = first;
   }
+  return unseen;
 }
 
 VersionedKey open_key(const std::string& socket, const std::string& topic, const std::string& key,
@@ -99,17 +108,32 @@ Version to_version(const Revision& revision) {
 }  // namespace
 
 std::optional<Delivery> find_previous_version(const VersionedKey& key) {
-  const Seq current = key.stat().seq;
+  const VersionedKey::Stat stat = key.stat();
+  const Seq current = stat.seq;
+  const Record record = key.read_record().record;
   Revision saved;
-  for (const Revision& each : key.read_record().record.revisions) {
+  for (const Revision& each : record.revisions) {
     if (each.copy && each.seq != current) saved = each;
   }
   std::optional<Unopened> logged;
   const auto take_newer = [&](Unopened each) {
     if (!logged || logged->value.seq < each.value.seq) logged = std::move(each);
   };
-  search_log(key, saved.seq, current > Seq() ? current - 1 : kEnd, take_newer,
-             [&] { return logged.has_value(); });
+  const Seq unseen = search_log(key, saved.seq, current > Seq() ? current - 1 : kEnd, take_newer,
+                                [&] { return logged.has_value(); });
+  const Seq found = logged ? Seq(logged->value.seq) : saved.seq;
+  if (found == Seq()) return std::nullopt;
+
+  // A rollout saves the value that it replaces, so no log is needed to tell which that was.
+  const Revision* known = record.find(current);
+  const bool was_rolled_out =
+      (known && known->status == Version::kKept) || stat.publish_id == record.trial.keep_id();
+  // A takeover lists an earlier owner's saved values under the seqs of their copies.
+  const bool is_of_earlier_owner = !logged && saved.seq == saved.copy.seq;
+  if (!was_rolled_out && (unseen > found || is_of_earlier_owner)) {
+    throw Error("the newest earlier value that is left is seq " + std::to_string(found.value) +
+                ", but the key may have had others since; name that seq to restore it");
+  }
   if (logged) return key.open(std::move(*logged));
   std::optional<Delivery> copy = key.read_copy(saved.copy);
   if (copy) copy->seq = saved.seq.value;
@@ -165,8 +189,11 @@ Message get_version(const std::string& socket, const std::string& topic, const s
       return std::move(copy->message);
   }
   std::optional<Unopened> found = stored.look_up();
-  if (seq > 0 && (!found || found->value.seq != seq))
-    read_log(stored, Seq(seq - 1), Seq(seq), [&](Unopened each) { found = std::move(each); });
+  if (seq > 0 && (!found || found->value.seq != seq)) {
+    search_log(
+        stored, Seq(seq - 1), Seq(seq), [&](Unopened each) { found = std::move(each); },
+        [] { return false; });
+  }
   if (found && found->value.seq == seq) return stored.open(std::move(*found)).message;
   throw Error("seq " + std::to_string(seq) +
               " is no value of that key that can still be had; see `toruscast history`");

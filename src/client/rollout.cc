@@ -50,6 +50,12 @@ ControllerNode find_controller(const std::string& socket, const std::string& top
 
 std::vector<NodeId> to_ids(const Nodes& nodes) { return {nodes.begin(), nodes.end()}; }
 
+uint64_t now_unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+bool has_expired(const Message& value) {
+  return value.expires_unix_ms != 0 && value.expires_unix_ms <= now_unix_ms();
+}
+
 // Nothing if the stage is a hostlist.
 std::optional<double> parse_share(const std::string& stage) {
   if (stage.empty()) throw Error("a stage is empty; give a hostlist, or a share such as 5%");
@@ -199,7 +205,7 @@ class Driver {
       plan_.on_progress({.kind = RolloutProgress::kSending, .total = value_.size()});
     const rollout::Copy copy =
         key_.write_copy(lease_->stored().record.free_copy_number(), value_, at_an_obstacle());
-    const uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    const uint64_t unix_ms = now_unix_ms();
     lease_->update([&](Record& changed) {
       changed.trial.value = copy;
       changed.candidate = {copy.seq, Version::kOnTrial, unix_ms, value_.size(), {}, note};
@@ -332,12 +338,20 @@ RolloutResult rollback(const std::string& socket, const std::string& topic, cons
   if (!seq) {
     std::optional<Delivery> previous = find_previous_version(versions);
     if (!previous) throw Error("no earlier value of that key is left; see `toruscast history`");
+    if (has_expired(previous->message)) {
+      throw Error("the value before the current one, seq " + std::to_string(previous->seq) +
+                  ", has expired; name that seq to restore it without an expiry");
+    }
     seq = previous->seq;
     value = std::move(previous->message);
   }
-  value->expires_unix_ms = 0;
+  std::string note = "rollback to " + std::to_string(*seq);
+  if (has_expired(*value)) {
+    value->expires_unix_ms = 0;
+    note += ", which had expired";
+  }
   return Driver(versions, std::move(node), plan, std::move(*value))
-      .run(/*has_trial=*/!plan.stages.empty(), "rollback to " + std::to_string(*seq));
+      .run(/*has_trial=*/!plan.stages.empty(), note);
 }
 
 }  // namespace toruscast::client

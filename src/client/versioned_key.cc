@@ -99,7 +99,6 @@ Seq VersionedKey::write_record(const StoredRecord& changed, const GivesUp& gives
 Copy VersionedKey::write_copy(uint8_t number, Message value, const GivesUp& gives_up) const {
   value.key = copy_key(key, number);
   value.id.clear();
-  value.expires_unix_ms = 0;
   return {number, publish(std::move(value), gives_up)};
 }
 

@@ -167,6 +167,9 @@ Json describe_state(const Core& core) {
     for (const ControllerKey& key : controller->keys) {
       if (key.starts_after) kept.back()["fence"] = to_string(*key.starts_after);
     }
+    if (const Seq named = state::named_good_seq(*controller);
+        named > state::good_state_until(*controller))
+      kept.back()["unconfirmed_good_seq"] = named.value;
     add_withheld(kept.back(), core, *controller);
     for (const auto& [topic, reason] : disguised_topics(*controller, core))
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};

@@ -5,6 +5,7 @@
 
 #include "daemon/disguised_state.h"
 #include "daemon/value_request.h"
+#include "state/lookup.h"
 #include "state/stamp.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
@@ -36,6 +37,14 @@ std::set<Source> all_sources(const Core& core) {
   for (const Controller& controller : core.settings().controllers)
     sources.insert(controller.source);
   return sources;
+}
+
+int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
+  const Controller* controller = core.settings().controller(entry.source());
+  const bool is_in_force =
+      controller && state::is_in_force(*controller, core.keeper().table(entry.source()), topic,
+                                       entry.index(), seq);
+  return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce);
 }
 
 }  // namespace
@@ -141,9 +150,10 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
       const Addressee whom =
           addressee(message.targets, core.settings().epoch, core.settings().self);
       if (whom == Addressee::kThisNode || has(kAllTargets)) {
-        const int flags =
-            (has(kAttributes) && is_state(message.topic) ? reply::Delivery::kState : 0) |
-            (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
+        const int flags = (has(kAttributes) && is_state(message.topic)
+                               ? state_flags(entry, seq, message.topic, core)
+                               : 0) |
+                          (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
         waits_for_value = !queue_delivery(position, entry, message, flags, core, socket);
         if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {

@@ -143,6 +143,11 @@ void Coordinator::advance(Groups unmet, Time now) {
       return end_check(now);
     default:
       result_.unconfirmed = std::move(unmet);
+      // Absent nodes are excused only beside one that takes part.
+      if (result_.outcome == RolloutResult::kKept && targets_.empty()) {
+        result_.unconfirmed = std::exchange(result_.left_out, {});
+        for (const ResultGroup& group : result_.unconfirmed) result_.tried += group.nodes.size();
+      }
       phase_ = Phase::kDone;
   }
 }

@@ -44,6 +44,22 @@ Term within_fences(const TermClaim& claim, const Controller& controller) {
 
 }  // namespace
 
+ManifestVersion left_at(const Controller& member, std::string_view topic) {
+  const auto changes = member.topic_changes.find(topic);
+  return member.right(topic) == TopicRight::kFrozen && changes != member.topic_changes.end()
+             ? changes->second.back().version
+             : ManifestVersion();
+}
+
+bool has_keys_in_force(const Controller& controller, const state::Table& table,
+                       std::string_view topic, Seq after) {
+  if (!state::keeps_topic(controller, table, topic)) return false;
+  auto row = state::first_in_force(controller, table, topic, after);
+  if (row && row->second == state::slot_of(topic, kTermKey))
+    row = state::first_in_force(controller, table, topic, row->first);
+  return row.has_value();
+}
+
 std::string Ownership::explain() const {
   if (revoked == newest) {
     return fmt::format(
@@ -78,7 +94,74 @@ Term Owners::highest_claim(std::string_view topic, Source member) const {
   return claimed.version < joined_at ? given : std::max(given, claimed);
 }
 
+// An owner writes its record anew whenever a member leaves. So that record may lie past a good seq
+// which covers all its keys.
 Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, Source member) {
+  Result<std::optional<LoggedRecord>> written = written_record(topic, member);
+  if (!written || *written) return written;
+  const std::optional<LoggedRecord> presumed = presumed_record(topic, member);
+  if (!presumed) return std::nullopt;
+  // A clean controller publishes only as the owner, so a later key in force vouches for the record.
+  if (presumed->seq > Seq() &&
+      has_keys_in_force(*settings_.controller(member), keeper_.table(member), topic, presumed->seq))
+    return presumed;
+  const Result<bool> is_last = is_last_to_have_begun(topic, member);
+  TRY(is_last);
+  return *is_last ? presumed : std::nullopt;
+}
+
+std::optional<LoggedRecord> Owners::presumed_record(std::string_view topic, Source member) {
+  const Controller* controller = settings_.controller(member);
+  const state::Table& table = keeper_.table(member);
+  if (!controller || controller->fence() == Index() ||
+      state::has_unchecked_stamp(*controller, table) ||
+      !has_keys_in_force(*controller, table, topic)) {
+    return std::nullopt;
+  }
+  const auto row = table.rows().find(cache_of(topic).slot);
+  std::optional<LoggedRecord> record;
+  if (row != table.rows().end()) {
+    if (!state::is_withheld(*controller, row->second)) return std::nullopt;
+    record = read_record(topic, member, row->second);
+  }
+  if (!record || record->keys != TermRecord::kWhole) {
+    // Only the first owner has had keys that were not copied.
+    if (member != group_of(topic).first_owner) return std::nullopt;
+    record = LoggedRecord{{.keys = TermRecord::kWhole, .may_lack_keys = true}};
+  }
+  // An attacker may have written any of these.
+  record->claimed = record->held = highest_claim(topic, member);
+  record->copied_after = std::min(record->copied_after, record->seq);
+  record->lost_keys_in = std::min(record->lost_keys_in, record->held);
+  return record->held.version > ManifestVersion() ? record : std::nullopt;
+}
+
+Result<bool> Owners::is_last_to_have_begun(std::string_view topic, Source member) {
+  const StandbyGroup& group = group_of(topic);
+  for (const auto& [other, each] : group.members) {
+    if (other == member || highest_claim(topic, other).version < group.members.at(member).joined_at)
+      continue;
+    const Result<std::optional<LoggedRecord>> found = written_record(topic, other);
+    TRY(found);
+    const std::optional<LoggedRecord>& record = *found;
+    if (!record || record->keys == TermRecord::kWhole) return false;
+    if (record->keys == TermRecord::kCopying && record->held.source != member) return false;
+  }
+  return true;
+}
+
+// Whether a member has left since the last term that is known to have begun, and before this
+// one's claim.
+bool Owners::may_have_renewed(std::string_view topic, Source member, const Ownership& sum) const {
+  const ManifestVersion known = sum.holder ? sum.holder->held.version : ManifestVersion();
+  return std::ranges::any_of(group_of(topic).members, [&](const auto& each) {
+    const Controller* controller = settings_.controller(each.first);
+    const ManifestVersion left = controller ? left_at(*controller, topic) : each.second.dropped_for;
+    return known < left && left <= highest_claim(topic, member).version;
+  });
+}
+
+Result<std::optional<LoggedRecord>> Owners::written_record(std::string_view topic, Source member) {
   const StandbyGroup& group = group_of(topic);
   if (!settings_.controller(member)) return std::nullopt;  // A renumbering has dropped it.
   const Controller& controller = *settings_.controller(member);
@@ -95,9 +178,8 @@ Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, So
 
   const state::Table& table = keeper_.table(member);
   const std::optional<Index> fence = first_fence_after(group.formed_at, controller);
-  const bool has_receipt = state::good_state_until(controller) > Seq();
   // The attacker's last stamp may be false, so it is no use to wait for that table.
-  if (fence && !has_receipt && table.at() <= controller.fence()) return std::nullopt;
+  if (fence && state::has_unchecked_stamp(controller, table)) return std::nullopt;
   // planted: an-unproven-table-has-no-claim
   if (!table.is_proven()) return lacks_state();
   if (newest && controller.is_void(*newest))
@@ -106,16 +188,16 @@ Result<std::optional<LoggedRecord>> Owners::record_of(std::string_view topic, So
   const bool is_kept = state::keeps_topic(controller, table, topic);
   if (!has_claimed) {
     // The first owner keeps its term only with a table that has outlasted every fence.
-    if (fence && !(has_receipt && is_kept && table.topics().find(topic)->second <= *fence))
-      return std::nullopt;
+    if (fence && !(is_kept && table.topics().find(topic)->second <= *fence)) return std::nullopt;
     LoggedRecord first{{claimed, TermRecord::kWhole, claimed}};
     first.may_lack_keys = has_unkept_past(controller, table, topic);
     return first;
   }
   const auto row = is_kept ? table.rows().find(cache_of(topic).slot) : table.rows().end();
-  if (row == table.rows().end() || state::is_withheld(controller, row->second)) return std::nullopt;
+  if (row == table.rows().end()) return std::nullopt;
   const std::optional<LoggedRecord> record = read_record(topic, member, row->second);
   if (!record) return lacks_state();
+  if (state::is_withheld(controller, row->second)) return std::nullopt;
   // planted: a-record-may-belie-its-claim
   return record->claimed == claimed ? record : std::nullopt;
 }
@@ -137,11 +219,13 @@ std::optional<LoggedRecord> Owners::read_record(std::string_view topic, Source m
 
 Result<Ownership> Owners::ownership(std::string_view topic) {
   Ownership sum;
+  Term runner_up;  // the second highest claim
   for (const auto& [source, member] : group_of(topic).members) {
     const Result<std::optional<LoggedRecord>> found = record_of(topic, source);
     TRY(found);
     const std::optional<LoggedRecord>& record = *found;
     const Term claimed = record ? record->claimed : highest_claim(topic, source);
+    runner_up = std::max(runner_up, std::min(sum.newest, claimed));
     sum.newest = std::max(sum.newest, claimed);
     if (!record) {
       sum.revoked = std::max(sum.revoked, std::optional(claimed));
@@ -154,14 +238,18 @@ Result<Ownership> Owners::ownership(std::string_view topic) {
       sum.holder = record;
     }
   }
+  const std::optional<Term> held = sum.holder ? std::optional(sum.holder->held) : std::nullopt;
+  sum.is_holder_unrivalled = held && sum.holder->claimed == sum.newest && runner_up <= held;
+  if (sum.revoked > held && may_have_renewed(topic, sum.revoked->source, sum))
+    sum.likely_holder = presumed_record(topic, sum.revoked->source);
   return sum;
 }
 
 Result<LoggedRecord> Owners::owner(std::string_view topic) {
   const Result<Ownership> sum = ownership(topic);
   TRY(sum);
-  if (!sum->owner()) return tl::unexpected(sum->explain());
-  return *sum->owner();
+  if (!sum->owner() && !sum->is_holder_unrivalled) return tl::unexpected(sum->explain());
+  return *sum->holder;
 }
 
 quorum::StreamTracker::Mark Owners::uncontested(std::string_view topic, Source member, Time now) {

@@ -26,6 +26,11 @@ struct Ownership {
   std::optional<Term> being_copied;
   // If a member's record is worthless: the highest term that such a member may have begun.
   std::optional<Term> revoked;
+  // The record of a revoked member that seems to have held the newest keys at its good seq. Only
+  // its own word from after that seq says so.
+  std::optional<LoggedRecord> likely_holder;
+  // Whether no other member has claimed a term above that of the holder's keys.
+  bool is_holder_unrivalled = false;
 
   // Null from a claim until its term has begun.
   const LoggedRecord* owner() const {
@@ -51,12 +56,14 @@ class Owners {
 
   // These fail while the node lacks part of a member's table.
   Result<Ownership> ownership(std::string_view topic);
-  // Nothing if it is worthless, because it is withheld or the member has erased or forged it.
+  // Nothing if it is worthless, because it is withheld or the member has erased or forged it. But a
+  // revoked member has one if its keys are the newest whatever it has written there.
   Result<std::optional<LoggedRecord>> record_of(std::string_view topic, Source member);
   // The highest term that the member has claimed, whatever its record says. Call it only if
   // record_of() succeeds.
   Term highest_claim(std::string_view topic, Source member) const;
-  // It also fails while the topic has no owner.
+  // Whose keys are read. It also fails while the topic has no owner, unless the owner is only
+  // renewing its own term.
   Result<LoggedRecord> owner(std::string_view topic);
 
   // How far a member's stream is uncontested by the other members. If ownership() then shows no
@@ -79,6 +86,13 @@ class Owners {
     return settings_.standby_groups.find(topic)->second;
   }
   Cache& cache_of(std::string_view topic);
+  // As record_of(), but only the record that the member has written.
+  Result<std::optional<LoggedRecord>> written_record(std::string_view topic, Source member);
+  // Whether no other member can have begun a term after this one's keys were published.
+  Result<bool> is_last_to_have_begun(std::string_view topic, Source member);
+  // The record that a revoked member would have as the holder. Nothing if it has no key in force.
+  std::optional<LoggedRecord> presumed_record(std::string_view topic, Source member);
+  bool may_have_renewed(std::string_view topic, Source member, const Ownership& sum) const;
   std::optional<LoggedRecord> read_record(std::string_view topic, Source member,
                                           const state::Row& row);
 
@@ -88,6 +102,13 @@ class Owners {
   quorum::QuorumService& quorum_;
   std::map<std::string, Cache, std::less<>> caches_;  // by topic
 };
+
+// The version of the manifest in which a member of the topic's group lost the topic, or 0.
+ManifestVersion left_at(const Controller& member, std::string_view topic);
+
+// Whether the table has a key of the topic in force after that seq, other than the term record.
+bool has_keys_in_force(const Controller& controller, const state::Table& table,
+                       std::string_view topic, Seq after = {});
 
 // Makes it a question to the owner's table alone. It fails if the question names another source.
 Result<> address_to(const LoggedRecord& owner, state::Question& question);

@@ -1,5 +1,6 @@
 #include "standby/standby_service.h"
 
+#include "standby/conditions.h"
 #include "wire/reserved_keys.h"
 #include "wire/transaction.h"
 
@@ -69,29 +70,6 @@ Takeover* StandbyService::takeover(std::string_view topic) {
   return place < memberships_.size() ? memberships_[place].takeover.get() : nullptr;
 }
 
-// A client may have read the key under an earlier owner, whose seqs overlap with this one's.
-std::optional<Refusal> StandbyService::check_bare_seqs(const MessageView& message) {
-  const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
-  if (!transaction) return std::nullopt;
-  for (const auto& [other, member] :
-       parts_.settings.standby_groups.find(message.topic)->second.members) {
-    const auto record = parts_.owners.record_of(message.topic, other).value_or(std::nullopt);
-    if (other == parts_.own || (record && record->keys == TermRecord::kNone)) continue;
-    const state::Table& table = parts_.keeper.table(other);
-    for (const auto& [key, seq] : transaction->conditions) {
-      const auto row = table.rows().find(state::slot_of(message.topic, key));
-      if (seq == Seq() || seq > (row == table.rows().end() ? table.last_seq() : row->second.seq))
-        continue;
-      return Refusal{
-          Refusal::kInvalid,
-          fmt::format("the key `{}` may also have had seq {} under source {}, which has owned "
-                      "this topic; give the condition's source as well as its seq",
-                      key, seq, other)};
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
                                                      std::optional<Source> if_source) {
   if (if_source.value_or(parts_.own) != parts_.own) {
@@ -100,7 +78,8 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
         fmt::format("a condition does not hold: it names source {}, and this is source {}",
                     *if_source, parts_.own)};
   }
-  if (!takeover(message.topic)) return std::nullopt;
+  if (!takeover(message.topic))
+    return if_source ? std::nullopt : check_other_keepers(parts_, message);
   if (touches_term_record(message)) return Refusal{Refusal::kInvalid, "that key is reserved"};
   if (parts_.node.is_recovering()) return std::nullopt;  // The node then holds it, and says why.
   const Result<Ownership> ownership = parts_.owners.ownership(message.topic);
@@ -110,7 +89,8 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     const bool is_coming = ownership->is_claimed_by(parts_.own);
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
-  if (newest.source == parts_.own) return if_source ? std::nullopt : check_bare_seqs(message);
+  if (newest.source == parts_.own)
+    return if_source ? std::nullopt : check_earlier_owners(parts_, message);
   return Refusal{Refusal::kInvalid, fmt::format("source {} owns this topic; publish there, or run "
                                                 "`toruscast take-over` here first",
                                                 newest.source)};

@@ -49,7 +49,6 @@ class StandbyService {
   const StandbyGroup* group_of(const Membership& membership) const;
   // Its place in `memberships_`, or their number.
   size_t find(std::string_view topic) const;
-  std::optional<Refusal> check_bare_seqs(const MessageView& message);
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;

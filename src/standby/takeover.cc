@@ -20,6 +20,10 @@ size_t count_keys(const state::Table& table, std::string_view topic) {
          table.rows().count(state::slot_of(topic, kTermKey));
 }
 
+const std::optional<LoggedRecord>& donor_of(const Ownership& ownership, bool accepts_risk) {
+  return accepts_risk && ownership.likely_holder ? ownership.likely_holder : ownership.holder;
+}
+
 }  // namespace
 
 tl::expected<Seq, Refusal> Takeover::write(const TermRecord& record) {
@@ -48,8 +52,9 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
   // A claim stops the topic, so it is not made for a takeover that cannot end.
   if (const Result<> fences = check_fences(); !fences)
     return refuse(Refusal::kNotReady, fences.error());
-  const Result<> is_possible =
-      check_donor(*ownership, accepts_risk).and_then([&] { return check_room(*ownership); });
+  const Result<> is_possible = check_donor(*ownership, accepts_risk).and_then([&] {
+    return check_room(donor_of(*ownership, accepts_risk));
+  });
   if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
   if (!has_claimed) return claim_above(*ownership, accepts_risk);
   accepts_risk_ = accepts_risk;
@@ -77,6 +82,8 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bo
   const Term revoked = parts_.owners.highest_claim(topic_, parts_.own);
   TermRecord record = parts_.owners.record_of(topic_, parts_.own)
                           ->value_or(LoggedRecord{{term, TermRecord::kCopying, revoked}});
+  if (const auto& donor = donor_of(ownership, accepts_risk); donor && donor->source() == parts_.own)
+    record = static_cast<const TermRecord&>(*donor);
   record.claimed = term;
   return write(record).map([&](Seq) {
     accepts_risk_ = accepts_risk;
@@ -96,12 +103,31 @@ Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) co
   } else if (ownership.being_copied > held) {
     doubt = fmt::format("source {} has owned the topic, and this node lacks the keys of that time",
                         ownership.being_copied->source);
+  } else if (const auto member = holder ? std::nullopt : find_member_with_keys()) {
+    doubt = fmt::format(
+        "source {} has keys of the topic, and nothing shows that they are the newest good ones",
+        *member);
   } else {
     return {};
   }
+  const std::optional<LoggedRecord>& donor = donor_of(ownership, /*accepts_risk=*/true);
   return fail("{}. Add --accept-risk to go on {}", doubt,
-              holder ? fmt::format("with those of source {}, which may be older", holder->source())
-                     : "without any keys");
+              donor ? fmt::format("with those of source {}, which may be older", donor->source())
+                    : "without any keys");
+}
+
+std::optional<Source> Takeover::find_member_with_keys() const {
+  for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
+    const Controller* controller = parts_.settings.controller(source);
+    if (!controller) continue;
+    const state::Table& table = parts_.keeper.table(source);
+    const bool may_yet_hold =
+        state::named_good_seq(*controller) > state::good_state_until(*controller);
+    if (may_yet_hold ? count_keys(table, topic_) > 0
+                     : has_keys_in_force(*controller, table, topic_))
+      return source;
+  }
+  return std::nullopt;
 }
 
 // Until its fence, a revoked member's record still counts, and may deny that its term has begun.
@@ -115,29 +141,29 @@ Result<> Takeover::check_fences() const {
   return {};
 }
 
-Result<> Takeover::check_room(const Ownership& ownership) const {
+Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
   const state::Table& own = parts_.keeper.table(parts_.own);
   const size_t of_other_topics =
       own.rows().size() - own.changed_after(topic_, Seq(), SIZE_MAX).size();
   const size_t keys =
-      of_other_topics + 1 +
-      (ownership.holder ? count_keys(parts_.keeper.table(ownership.holder->source()), topic_) : 0);
-  if (keys <= parts_.settings.max_state_keys) return check_room_for_blobs(ownership);
+      of_other_topics + 1 + (donor ? count_keys(parts_.keeper.table(donor->source()), topic_) : 0);
+  if (keys <= parts_.settings.max_state_keys)
+    return donor ? check_room_for_blobs(donor->source()) : Result<>();
   return fail(
       "this controller would keep {} keys, with one for its term, and `max_state_keys` is {}; "
       "raise that limit in the manifest",
       keys, parts_.settings.max_state_keys);
 }
 
-Result<> Takeover::check_room_for_blobs(const Ownership& ownership) const {
-  if (!parts_.blobs.store || !ownership.holder) return {};
+Result<> Takeover::check_room_for_blobs(Source donor) const {
+  if (!parts_.blobs.store) return {};
   uint64_t bytes = 0;
   for (const auto& [id, blob] : parts_.blobs.store->blobs()) {
     const auto stays = [&, source = id.source](const blobs::Blob::Key& key) {
       const state::Rows& rows = parts_.keeper.table(source).rows();
       const auto row = rows.find(key.slot);
       return row != rows.end() && row->second.seq == key.seq &&
-             source == (row->second.topic == topic_ ? ownership.holder->source() : parts_.own);
+             source == (row->second.topic == topic_ ? donor : parts_.own);
     };
     if (std::ranges::any_of(blob.keys, stays)) bytes += id.ref.size;
   }
@@ -153,12 +179,7 @@ Result<> Takeover::check_room_for_blobs(const Ownership& ownership) const {
 bool Takeover::must_renew(const Ownership& ownership, Time now) const {
   const auto is_out_since = [&](const auto& member) {
     const Controller* controller = parts_.settings.controller(member.first);
-    const ManifestVersion left_at = controller &&
-                                            controller->right(topic_) == TopicRight::kFrozen &&
-                                            controller->topic_changes.contains(topic_)
-                                        ? controller->topic_changes.at(topic_).back().version
-                                        : ManifestVersion();
-    return left_at > ownership.newest.version;
+    return controller && left_at(*controller, topic_) > ownership.newest.version;
   };
   return ownership.owner() && ownership.newest.source == parts_.own &&
          std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since) &&
@@ -192,7 +213,8 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
     return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
   TRY(check_fences());
   TRY(check_donor(ownership, accepts_risk_));
-  if (!ownership.holder || ownership.holder->source() != parts_.own)
+  if (const auto& donor = donor_of(ownership, accepts_risk_);
+      !donor || donor->source() != parts_.own)
     return copy_keys(ownership, now);
   TermRecord begun = own;
   begun.held = own.claimed;
@@ -205,7 +227,7 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
 }
 
 Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
-  const std::optional<LoggedRecord>& holder = ownership.holder;
+  const std::optional<LoggedRecord>& holder = donor_of(ownership, accepts_risk_);
   const Term& term = ownership.newest;
   const Controller* controller = holder ? parts_.settings.controller(holder->source()) : nullptr;
   const Donor donor =
@@ -240,9 +262,8 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
       parts_.keeper.table(controller->source).topics().find(topic_)->second <= controller->fence();
   const bool loses_keys =
       holder ? !check_donor(ownership, /*accepts_risk=*/false) ||
-                   (controller && !state::withheld_slots(
-                                       *controller, parts_.keeper.table(controller->source), topic_)
-                                       .empty())
+                   (controller && state::has_distrusted_changes(
+                                      *controller, parts_.keeper.table(controller->source), topic_))
              : ownership.revoked || ownership.being_copied;
   const TermRecord before = holder.value_or(LoggedRecord());
   const auto seq = write({term, TermRecord::kWhole, term, written_,

@@ -52,9 +52,11 @@ class Takeover {
   Result<Ownership> current_ownership();
   tl::expected<Term, Refusal> claim_above(const Ownership& ownership, bool accepts_risk);
   Result<> check_donor(const Ownership& ownership, bool accepts_risk) const;
+  // A member whose keys a takeover without a donor would leave behind.
+  std::optional<Source> find_member_with_keys() const;
   Result<> check_fences() const;
-  Result<> check_room(const Ownership& ownership) const;
-  Result<> check_room_for_blobs(const Ownership& ownership) const;
+  Result<> check_room(const std::optional<LoggedRecord>& donor) const;
+  Result<> check_room_for_blobs(Source donor) const;
   bool must_renew(const Ownership& ownership, Time now) const;
   // Returns whether there is more to do at once.
   Result<bool> advance(const Ownership& ownership, Time now);

@@ -21,16 +21,21 @@ Changes with_deletions(Changes rows, const Table& table, std::string_view topic,
 std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
                                        std::string_view topic, const Slot& slot, HeldValue held) {
   const auto kept = table.topics().find(topic);
-  // A table that outlasts a fence has a receipt, which says that the attacker has removed no key.
   const bool may_be_attackers =
       kept != table.topics().end() && kept->second <= controller.fence() &&
-      (table.at() <= controller.fence() || good_state_until(controller) == Seq());
+      (table.at() <= controller.fence() || has_unchecked_stamp(controller, table));
   if (kept == table.topics().end() || may_be_attackers || table.rows().contains(slot))
     return std::nullopt;
   if (const Tombstone* known = table.tombstones().find(slot); known && known->index >= kept->second)
     return is_distrusted(controller, known->index, known->seq) ? std::nullopt
                                                                : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
+  // A good key has gone, and the node knows all that the successor has deleted.
+  if (kept->second <= controller.fence() && held.seq <= good_state_until(controller) &&
+      table.tombstones().forgotten_seq() > good_state_until(controller) &&
+      table.tombstones().forgotten_index() <= controller.fence()) {
+    return std::nullopt;
+  }
   return Tombstone{.slot = slot, .topic = std::string(topic)};
 }
 

@@ -65,14 +65,12 @@ void Keeper::note_if_whole(Source source) {
   Table& table = tables_.at(source);
   if (!table.is_proven()) return;
   if (!found_) table.note_proven();
-  if (!checkpoint(source)) shelf_.set_checkpoint(source, shown_[source].first_seq);
-}
-
-std::optional<Seq> Keeper::checkpoint(Source source) const {
-  const std::optional<Seq> recorded = shelf_.checkpoint(source);
-  const auto agenda = agendas_.find(source);
-  return recorded && agenda != agendas_.end() ? std::max(*recorded, agenda->second.last_removal)
-                                              : recorded;
+  if (checkpoint(source)) return;
+  // A table that has been built from every entry of its stream rests on no stamp.
+  const Shown& shown = shown_[source];
+  const bool is_from_entries =
+      !shown.had_gap && std::ranges::all_of(table.rows() | std::views::values, &Row::logged);
+  shelf_.set_checkpoint(source, is_from_entries ? Seq(1) : shown.first_seq);
 }
 
 void Keeper::note_deletions(const Entry& entry) {
@@ -81,7 +79,6 @@ void Keeper::note_deletions(const Entry& entry) {
   for (const StoredMessage& message : entry.messages()) {
     const Seq seq = std::exchange(next, next + 1);
     if (!message.change.is_deletion) continue;
-    agenda.last_removal = std::max(agenda.last_removal, entry.header().first_seq);
     if (log_) {
       agenda.deleting[0] = std::min(agenda.deleting[0], entry.index());
     } else {
@@ -109,7 +106,6 @@ Table::OnChange Keeper::tracker(Source source) {
       const Shelf::Label label{source, before->hash};
       if (shelf_.has(label)) superseded_.push_back({label, slot});
     }
-    if (!after) agendas_[source].last_removal = shown_[source].first_seq;
     if (after) enlist(source, slot, *after);
   };
 }
@@ -139,7 +135,8 @@ const Row* Keeper::first_unsaved(Source source) {
 Index Keeper::keep_from(Source source) {
   // The log may trim while it is being opened. If the shelf cannot be read, all values stay in it.
   if (!log_) std::ignore = open_shelf();
-  if (!log_ && record_removals()) std::ignore = shelf_.run_chores_now();
+  // The files of deleted keys must be gone before their deletions are trimmed.
+  if (!log_) std::ignore = shelf_.run_chores_now();
   const Row* first = first_unsaved(source);
   std::optional<Index>& before_gap = shown_[source].before_gap;
   if (shelf_.is_checkpoint_saved(source)) before_gap.reset();
@@ -147,17 +144,6 @@ Index Keeper::keep_from(Source source) {
   return std::min(
       {first ? first->index : kNoIndex, before_gap.value_or(kNoIndex),
        agenda == agendas_.end() ? kNoIndex : std::ranges::min(agenda->second.deleting)});
-}
-
-// Moves the checkpoints up to the last removals. False if there has been none.
-bool Keeper::record_removals() {
-  bool has_any = false;
-  for (const auto& [source, agenda] : agendas_) {
-    has_any |= agenda.last_removal > Seq();
-    if (checkpoint(source) != shelf_.checkpoint(source))
-      shelf_.set_checkpoint(source, checkpoint(source));
-  }
-  return has_any;
 }
 
 std::set<Index> Keeper::unsaved_entries(Source source) {
@@ -237,7 +223,6 @@ Time Keeper::step(Time now, bool is_log_waiting) {
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
   const bool are_files_gone = shelf_.is_idle();
-  record_removals();
   clear_out();
   for (const auto& [source, table] : tables_) {
     if (expects_trimming_ && !shelve_settled(source)) return Time::max();

@@ -42,7 +42,7 @@ class Keeper {
   // Whether the table is unproven since such entries. If it is so without them, its stamp is false.
   bool is_filling_gap(Source source) const;
   // Nothing while the table is not whole after a gap. See checkpoint.h.
-  std::optional<Seq> checkpoint(Source source) const;
+  std::optional<Seq> checkpoint(Source source) const { return shelf_.checkpoint(source); }
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
@@ -84,9 +84,6 @@ class Keeper {
     // The oldest entry with a deletion in this round, and in each of the two before it. The log
     // keeps those until the deleted values' files are gone, or a start would bring their keys back.
     std::array<Index, 3> deleting{kNoIndex, kNoIndex, kNoIndex};
-    // The first seq of the last entry that took a key away. The next round makes it the checkpoint,
-    // since the node can no longer tell what the table held before.
-    Seq last_removal;
   };
 
   struct Shown {
@@ -101,7 +98,6 @@ class Keeper {
   void note_newest(const Entry& entry, Shown& shown);
   void note_deletions(const Entry& entry);
   void discard_found_files(Source source, const Slot& slot, Seq deleted_at);
-  bool record_removals();
   void note_if_whole(Source source);
   Table::OnChange tracker(Source source);
   void enlist(Source source, const Slot& slot, const Row& row);

@@ -38,6 +38,7 @@ bool is_left_unusable(const Controller& controller, const SourceStatus& stream, 
                       std::string_view topic) {
   if (controller.state == ControllerState::kStopping) return true;
   if (stream.last_entry.index < controller.fence()) return true;
+  if (has_unchecked_stamp(controller, table) && !table.is_proven()) return true;
   return controller.fence() > Index() && stream.last_entry.index == controller.fence() &&
          (!table.topics().contains(topic) || !table.is_proven());
 }
@@ -165,6 +166,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
 bool keeps_topic(const Controller& controller, const Table& table, std::string_view topic) {
   return table.topics().contains(topic) && may_go_on_with(controller, topic) &&
          !controller.has_dropped_state(topic, table.manifest());
+}
+
+bool is_in_force(const Controller& controller, const Table& table, std::string_view topic,
+                 Index index, Seq seq) {
+  return controller.state != ControllerState::kStopping && !is_distrusted(controller, index, seq) &&
+         keeps_topic(controller, table, topic) && index >= table.topics().find(topic)->second;
 }
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,

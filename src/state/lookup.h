@@ -27,6 +27,11 @@ struct Found {
 // controller is not there to drop them.
 bool keeps_topic(const Controller& controller, const Table& table, std::string_view topic);
 
+// Whether a message from the log may be offered as a value that its key has had. It may not if a
+// revocation withholds it, or if its topic has been dropped since.
+bool is_in_force(const Controller& controller, const Table& table, std::string_view topic,
+                 Index index, Seq seq);
+
 // Nothing if the key has not been published. An error whenever this node cannot be sure.
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper);

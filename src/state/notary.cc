@@ -1,5 +1,6 @@
 #include "state/notary.h"
 
+#include "base/fits.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -25,8 +26,10 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
     claims_ = last->term_claims();
     chosen_under_ = repeated_.chosen_under(header.manifest);
     // Until it has fetched the table it repeats this stamp, and not the attacker's own.
-    if (generation_of(header.incarnation) < controller_.generation())
+    if (generation_of(header.incarnation) < controller_.generation() ||
+        is_revoked_stamp(controller_, chosen_under_)) {
       repeated_ = as_successor(std::move(repeated_), header);
+    }
     if (header.index >= position_.next)
       position_ = {header.index + 1, header.last_seq(), header.manifest};
   }
@@ -64,8 +67,7 @@ bool Notary::choose_topics(const Stamp& earlier) {
   const auto& [next, last_seq, last_version] = position_;
   Topics topics = still_kept(earlier);
   std::erase_if(topics, [this](const auto& each) {
-    const Seq retired_after = controller_.retired_after(each.first).value_or(Seq());
-    return !should_keep(each.first) && draft_->changed_after(each.first, retired_after, 1).empty();
+    return !should_keep(each.first) && !has_keys_to_keep(each.first);
   });
   // A topic is kept from entry 1 if no earlier message can have had it, so that an absent key is
   // certain.
@@ -84,14 +86,12 @@ bool Notary::choose_topics(const Stamp& earlier) {
 // It must name the state that it does not keep, or `apply` would take the old values for orders. A
 // false stamp can thus hide only messages from before the fence.
 Stamp Notary::as_successor(Stamp revoked, const Header& last) const {
-  const bool takes_over = good_state_until(controller_) > Seq() && !revoked.topics.empty() &&
-                          std::ranges::all_of(revoked.topics, [&](const auto& each) {
-                            return should_keep(each.first) && each.second <= last.index;
-                          });
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  if (!takes_over) return {.dropped = std::move(revoked.dropped)};
+  if (named_good_seq(controller_) == Seq()) return {.dropped = std::move(revoked.dropped)};
+  // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
+  std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });
   revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());
   return revoked;
 }
@@ -103,6 +103,17 @@ bool Notary::keeps(std::string_view topic) const {
 
 bool Notary::should_keep(std::string_view topic) const {
   return std::ranges::count(controller_.state_topics, topic) > 0;
+}
+
+// An attacker may have stamped an ordered topic as state. All its rows then lie between the good
+// seq and the fence, and do not make it stay so.
+bool Notary::has_keys_to_keep(std::string_view unlisted_topic) const {
+  const Seq after = controller_.retired_after(unlisted_topic).value_or(Seq());
+  const auto oldest = draft_->changed_after(unlisted_topic, after, 1);
+  if (oldest.empty()) return false;
+  return controller_.right(unlisted_topic) == TopicRight::kFrozen ||
+         oldest.front().first <= named_good_seq(controller_) ||
+         first_in_force(controller_, *draft_, unlisted_topic, after);
 }
 
 // If the stamp has no room for them all, those that were dropped first are forgotten.
@@ -142,7 +153,9 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
                    "every node keeps this topic as state, so its messages cannot have targets; "
                    "leave them out, or use an ordered topic"};
   }
-  if (!message.change.is_deletion && draft_->rows().size() >= settings_.max_state_keys &&
+  // check() has judged a transaction as a whole, so none is stopped after its first message.
+  if (message.change.before == 0 && !message.change.is_deletion &&
+      draft_->rows().size() >= settings_.max_state_keys &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
     return Refusal{Refusal::kInvalid, fmt::format("this controller already keeps {} keys, which is "
                                                   "max_state_keys; delete one, or publish "
@@ -196,7 +209,7 @@ std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& 
     if (rows.contains(slot_of(topic, operation.key))) --keys;
     if (!operation.is_deletion) ++keys;
   }
-  if (keys <= std::max(rows.size(), settings_.max_state_keys)) return std::nullopt;
+  if (fits(rows.size(), keys, settings_.max_state_keys)) return std::nullopt;
   return refuse(
       fmt::format("this controller would keep {} keys, and its max_state_keys is {}; delete some",
                   keys, settings_.max_state_keys));

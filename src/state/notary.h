@@ -11,9 +11,9 @@ namespace toruscast::state {
 // its last stamp, which stays true because it admits nothing that would change the state.
 //
 // The successor of a revoked controller begins with an empty table. The stamps before the fence may
-// vouch for rows that were never sent, or for a table that nobody has. Only if the operator has
-// named a last good seq, and the last stamp keeps no topic that the config does not, does it take
-// the table over. The attacker's rows are then in it, but every node withholds them: revocation.h.
+// vouch for rows that were never sent, or for a table that nobody has. But if the operator has
+// named a last good seq, it takes the table over, even if that seq has not held. The attacker's
+// rows are then in it, but every node withholds them: revocation.h.
 //
 // A topic loses its keys when a version of the manifest takes it out of `state_topics` or `topics`,
 // even if the controller is down until a later version has put it back. One that was kept before
@@ -49,6 +49,7 @@ class Notary final : public Stamper {
   Stamp as_successor(Stamp revoked, const Header& last) const;
   void note_claim(const StoredMessage& term_record);
   bool should_keep(std::string_view topic) const;
+  bool has_keys_to_keep(std::string_view unlisted_topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 
   const Keeper& keeper_;

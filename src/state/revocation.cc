@@ -17,6 +17,28 @@ void visit_rows(const Table& table, std::string_view topic, Seq after, auto visi
   }
 }
 
+// By bisection: the seq of the topic's last row before the fence that follows this row.
+Seq last_before_fence(const Controller& controller, const Table& table, const Row& row) {
+  const auto fence = std::ranges::find_if(controller.keys, [&](const ControllerKey& key) {
+    return key.starts_after && row.index <= key.starts_after->index;
+  });
+  Seq last = row.seq;
+  for (uint64_t step = uint64_t{1} << 63; step > 0; step /= 2) {
+    const auto next = table.changed_after(row.topic, Seq(last.value + (step - 1)), 1);
+    if (!next.empty() && table.rows().at(next.front().second).index <= fence->starts_after->index)
+      last = std::max(last, next.front().first);
+  }
+  return last;
+}
+
+// Null if the controller has never been revoked.
+const ControllerKey* latest_fence(const Controller& controller) {
+  for (const ControllerKey& key : controller.keys | std::views::reverse) {
+    if (key.starts_after) return &key;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 bool is_distrusted(const Controller& controller, Index index, Seq seq) {
@@ -36,6 +58,17 @@ std::vector<std::pair<Seq, Slot>> changed_in_force(const Controller& controller,
   return changed;
 }
 
+std::optional<std::pair<Seq, Slot>> first_in_force(const Controller& controller, const Table& table,
+                                                   std::string_view topic, Seq after) {
+  while (true) {
+    const auto next = table.changed_after(topic, after, 1);
+    if (next.empty()) return std::nullopt;
+    const Row& row = table.rows().at(next.front().second);
+    if (!is_withheld(controller, row)) return next.front();
+    after = last_before_fence(controller, table, row);
+  }
+}
+
 std::vector<Slot> withheld_slots(const Controller& controller, const Table& table,
                                  std::string_view topic) {
   Seq good(UINT64_MAX);
@@ -50,16 +83,44 @@ std::vector<Slot> withheld_slots(const Controller& controller, const Table& tabl
   return slots;
 }
 
+bool has_distrusted_changes(const Controller& controller, const Table& table,
+                            std::string_view topic) {
+  const auto is_distrusted_deletion = [&](const Tombstone& gone) {
+    return gone.topic == topic && is_distrusted(controller, gone.index, gone.seq);
+  };
+  return !withheld_slots(controller, table, topic).empty() ||
+         std::ranges::any_of(table.tombstones().by_seq() | std::views::values,
+                             is_distrusted_deletion);
+}
+
 Seq good_state_until(const Controller& controller) {
-  Seq good;
-  for (const ControllerKey& key : controller.keys) {
-    if (key.starts_after) good = key.good_state_until;
-  }
-  return good;
+  const ControllerKey* fence = latest_fence(controller);
+  return fence ? fence->good_state_until : Seq();
+}
+
+Seq named_good_seq(const Controller& controller) {
+  const ControllerKey* fence = latest_fence(controller);
+  return fence ? std::max(fence->good_state_until, fence->unconfirmed_good_seq) : Seq();
+}
+
+bool is_revoked_stamp(const Controller& controller, ManifestVersion chosen_under) {
+  const ControllerKey* fence = latest_fence(controller);
+  return fence && chosen_under < fence->first_version;
+}
+
+bool has_unchecked_stamp(const Controller& controller, const Table& table) {
+  return latest_fence(controller) && good_state_until(controller) == Seq() &&
+         (table.at() <= controller.fence() || is_revoked_stamp(controller, table.manifest()));
 }
 
 std::string explain_withholding(const Controller& controller, std::string_view what) {
   const Seq good = good_state_until(controller);
+  if (const Seq named = named_good_seq(controller); named > good) {
+    return fmt::format(
+        "source {} was revoked, so this node withholds {}. The sentinels could not vouch for its "
+        "state up to seq {}. Publish again on a clean controller, or see `toruscast good-state`",
+        controller.source, what, named);
+  }
   if (good == Seq()) {
     return fmt::format(
         "source {} was revoked, so this node withholds {}. Publish again on a clean controller, or "

@@ -19,13 +19,30 @@ inline bool is_withheld(const Controller& controller, const Row& row) {
 std::vector<std::pair<Seq, Slot>> changed_in_force(const Controller& controller, const Table& table,
                                                    std::string_view topic, Seq after, size_t count);
 
+// The first of those rows. Its cost does not depend on the number of withheld ones.
+std::optional<std::pair<Seq, Slot>> first_in_force(const Controller& controller, const Table& table,
+                                                   std::string_view topic, Seq after);
+
 // The topic's withheld rows, with the lowest seq first. Its cost does not depend on other rows,
 // unless they lie between two revocations.
 std::vector<Slot> withheld_slots(const Controller& controller, const Table& table,
                                  std::string_view topic);
 
-// The last good seq of the latest revocation, or 0 if the operator has named none.
+// Whether the topic has a withheld row, or a key that is known to have been deleted after a good
+// seq.
+bool has_distrusted_changes(const Controller& controller, const Table& table,
+                            std::string_view topic);
+
+// The last good seq of the latest revocation, or 0 if none holds.
 Seq good_state_until(const Controller& controller);
+// The same, but also one that the operator has named and the sentinels could not vouch for.
+Seq named_good_seq(const Controller& controller);
+
+// Whether a stamp whose topics were chosen under that version is the revoked controller's. Its
+// successor repeats it until it has the table.
+bool is_revoked_stamp(const Controller& controller, ManifestVersion chosen_under);
+// Whether the table ends in such a stamp, and nobody has vouched for it. It may then be false.
+bool has_unchecked_stamp(const Controller& controller, const Table& table);
 
 // Tells the operator why `what` is not handed over, and what to do about it.
 std::string explain_withholding(const Controller& controller, std::string_view what);

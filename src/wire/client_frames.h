@@ -219,7 +219,8 @@ struct Delivery {
   uint64_t gap = 0;
   uint64_t durable_unix_ns = 0;
   MessageView message;
-  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2, kDeletion = 4 };
+  // kOutOfForce marks state that a revocation withholds, or that has been dropped with its topic.
+  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2, kDeletion = 4, kOutOfForce = 8 };
   Extension<1, uint8_t> flags;
   Extension<2, ByteSpan> targets;
   Extension<7, uint32_t> age_ms{};  // only for a Get that wants it

@@ -8,6 +8,7 @@ import unittest
 
 from faults import start_rogue, wipe
 from harness import run, succeed, wait_until
+from manifests import sign
 from rekeying import KeysTest
 from test_site import INVENTORY
 
@@ -42,6 +43,14 @@ class RevokedState(KeysTest):
         for node in self.rest:
             node.wait_ready()
             self.assertEqual(node.status()["kept"][0]["fence"], self.fence)
+
+    def make_believe_the_last_stamp(self, node):
+        """Gives the node the checkpoint that it would have after a gap."""
+        wait_until((node.data / "checkpoint-0-1").exists, "it has a checkpoint")
+        node.stop(signal.SIGTERM)
+        (node.data / "checkpoint-0-1").rename(node.data / "checkpoint-0-3")
+        node.start()
+        node.wait_ready()
 
     def ask(self, node, until):
         return node.try_command("good-state", "--source", 0, "--until", until, self.fence)
@@ -108,11 +117,7 @@ class RevokedState(KeysTest):
 
     def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
         unsure = self.nodes[4]
-        unsure.stop(signal.SIGTERM)
-        for checkpoint in unsure.data.glob("checkpoint-*"):
-            checkpoint.unlink()
-        unsure.start()
-        unsure.wait_ready()
+        self.make_believe_the_last_stamp(unsure)
         self.switch_the_attacker_off()
         self.assert_fails(self.ask(unsure, 2), "rests on what source 0 stamped at seq 3")
 
@@ -137,7 +142,7 @@ class RevokedState(KeysTest):
         for node in self.nodes:
             node.wait_delivered(0, 5)
         self.switch_the_attacker_off()
-        self.assert_fails(self.ask(self.node, 3), "stamped at seq 4")
+        self.receipt(self.node, 3)
         self.revoke("--good-state-until", 4)
         self.start_successor()
         listing = self.node.try_command("list", "policy")
@@ -148,11 +153,24 @@ class RevokedState(KeysTest):
         self.assertEqual(self.node.command("get", "policy", "--prefix", ""), b"new\nclean\nuntouched\ngood\n")
 
     def test_the_sentinels_keep_no_state_that_rests_on_a_stamp_after_the_good_seq(self):
-        self.controller.command("delete", "policy", "replaced")
-        for node in self.nodes:
-            node.wait_delivered(0, 4)
-        self.revoke("--good-state-until", 3)
+        for node in self.rest:
+            self.make_believe_the_last_stamp(node)
+        self.switch_the_attacker_off()
+        self.make_successor()
+        change = sign(self, options=["--revoke", "cn0", "--successor", "--good-state-until", 2])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
+                          "could not vouch for its state up to seq 2")
+        self.assert_check_says(1, "could not vouch")
         self.assert_fails(self.node.try_command("get", "policy", "untouched"), "source 0 was revoked, so")
+
+        # The successor deletes none of it, so another seq can still put it in force.
+        self.start_successor()
+        self.assert_fails(self.node.try_command("get", "policy", "untouched"), "source 0 was revoked, so")
+        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
+        wait_until(lambda: self.ask(self.node, 3).returncode == 0, "it gives a receipt")
+        self.sign_and_push(self.carrier, "--state-of", "cn0", "--good-state-until", self.receipt(self.node, 3),
+                           "--base", self.dir / "base")
+        self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
 
     def test_the_node_that_saves_the_history_cannot_move_its_fence(self):
         self.revoke()

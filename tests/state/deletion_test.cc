@@ -169,7 +169,7 @@ TEST_F(Deletion, IsNotInferredFromADroppedTopicOrFromANodeThatIsBehind) {
   EXPECT_FALSE(deletion_of("a", 1));
 }
 
-TEST_F(Deletion, ByAnAttackerIsNotHandedOverAndPreventsAReceipt) {
+TEST_F(Deletion, ByAnAttackerIsNotHandedOverAndLeavesTheOtherKeysGood) {
   for (const EntryPtr& entry : {put("a"), put("b"), remove("a")}) ASSERT_TRUE(node_.deliver(entry));
   EXPECT_EQ(deletion_of("a", 1).value().seq, Seq(3));
   pass_seconds(4);
@@ -178,7 +178,7 @@ TEST_F(Deletion, ByAnAttackerIsNotHandedOverAndPreventsAReceipt) {
   author_.controller.keys.push_back(
       {.starts_after = author_.last->id(), .good_state_until = Seq(2)});
   EXPECT_FALSE(deletion_of("a", 1));
-  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(3));
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
 }
 
 TEST(Tombstones, AreBoundedInNumberAndInBytes) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "state/changes.h"
 #include "state/lookup.h"
 #include "tests/state/rig.h"
 
@@ -231,18 +232,40 @@ TEST_F(Revoked, RowsFromWitnessesMoveTheCheckpointOfANodeThatHasMissedNoEntry) {
   author_.publish("launch", "job", "");
   deliver();
   close_with(old->stamp());
-  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(6));
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
   ASSERT_TRUE(node_.keeper->offer_rows(kKeeping, old_rows));
   EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(7));
 }
 
-TEST_F(Revoked, ItsSuccessorTakesOverNoTableWithATopicThatItsConfigDoesNotKeep) {
+TEST_F(Revoked, ItsSuccessorDropsOnlyTheTopicThatTheAttackerHasMadeState) {
   author_.restart_as_before({"routes", "launch"});
-  close_with(author_.notary->stamp());
+  author_.publish("launch", "job", "evil");
+  deliver();
   revoke(2);
   start_successor();
-  EXPECT_TRUE(node_.table().rows().empty());
   EXPECT_FALSE(node_.table().topics().contains("launch"));
+  EXPECT_EQ(node_.table().rows().size(), 3);
+  EXPECT_EQ(get("untouched"), "good");
+}
+
+TEST_F(Revoked, ItsSuccessorDropsOnlyTheTopicThatTheManifestHasDropped) {
+  author_.restart({"routes", "policy"});
+  author_.publish("policy", "rule", "good");
+  deliver();
+  revoke(5);
+  author_.change({"routes"});
+  start_successor();
+  EXPECT_FALSE(node_.table().topics().contains("policy"));
+  EXPECT_EQ(get("untouched"), "good");
+}
+
+TEST_F(Revoked, NoProgramIsToldOfTheAttackersDeletionOnceTheSuccessorHasTheTable) {
+  author_.publish("routes", "untouched", "", {.is_deletion = true});
+  deliver();
+  revoke(2);
+  start_successor();
+  EXPECT_FALSE(find_deletion(author_.controller, node_.table(), "routes",
+                             slot_of("routes", "untouched"), {Seq(1), Index(1)}));
 }
 
 // `apply` would take the coming orders for dropped state.

@@ -1,0 +1,82 @@
+"""A transaction is judged as a whole, and by all that `get` would judge its keys by."""
+
+import json
+import os
+import signal
+import sys
+import unittest
+from pathlib import Path
+
+from faults import begin_again, send_signal, stream, wait_status, wipe
+from harness import PATIENCE_S, ClusterTest, known_issue, message_line, wait_until
+from manifests import change_manifest, controller_setting, setting
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast  # noqa: E402
+
+KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
+
+
+class Conditions(ClusterTest):
+    def setUp(self):
+        super().setUp()
+        self.first, self.second = self.nodes[0], self.nodes[4]
+
+    def test_a_transaction_that_adds_no_key_fits_a_lowered_limit(self):
+        self.first.publish_lines(message_line(b"v", "routes", key) for key in "abcd")
+        change_manifest(self, setting(max_state_keys=2))
+        self.first.command("txn", "routes", "--delete", "a", "--put", "e=-", input=b"v")
+        self.assert_fails(self.first.try_command("txn", "routes", "--put", "f=-"), "max_state_keys")
+        self.assertEqual(self.first.command("list", "routes", "--source", 0).split(), [b"b", b"c", b"d", b"e"])
+
+    def test_a_key_that_another_controller_keeps_is_not_absent(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
+        self.second.wait_delivered(0, self.first.publish(b"held", topic="locks")["seq"])
+        self.assert_fails(self.second.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"), "under source 0")
+        self.second.command("txn", "locks", "--put", "other=-", "--if", "other=0")
+        self.second.command("txn", "locks", "--put", "k=-", "--if", "k=4:0")
+
+    @known_issue("both have taken the lock")
+    def test_two_controllers_do_not_take_one_lock_at_the_same_moment(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
+        keepers = (self.first, self.second)
+        publishers = [self.enterContext(toruscast.Publisher(node.socket)) for node in keepers]
+        for number, publisher in enumerate(publishers):
+            publisher.publish("locks", str(number), b"", only_if={str(number): 0})
+        others = [node for node in self.nodes if node not in keepers]
+        send_signal(others, signal.SIGSTOP)
+        try:
+            pending = [publisher.send("locks", "k", b"mine", only_if={"k": 0}) for publisher in publishers]
+            for node in keepers * 3:
+                node.status()  # By then it has read the earlier request.
+        finally:
+            send_signal(others, signal.SIGCONT)
+        with self.assertRaises(toruscast.Refused, msg="both have taken the lock"):
+            for each in pending:
+                each.result(PATIENCE_S)
+
+    def test_a_reimaged_owner_does_not_take_an_earlier_owners_seq_for_its_own(self):
+        begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]),
+                    log={"retain_bytes": 10 << 20})
+        old = self.first.publish_lines([message_line(b"old", "locks")] * 4)[-1]["seq"]
+        self.second.command("take-over", "locks")
+        self.assertEqual(self.second.publish(b"new", topic="locks")["seq"], old)
+
+        def logs_have_turned_over():
+            self.first.publish_lines(message_line(os.urandom(60_000)) for _ in range(100))
+            return all(line["source"] != 0 or line["seq"] > old for node in self.nodes for line in node.dump())
+
+        wait_until(logs_have_turned_over, "no log has the first owner's values")
+        self.second.stop()
+        wipe(self.second)
+        self.second.start()
+        wait_until(lambda: self.second.try_command("publish", "--topic", "locks", "--key", "x").returncode == 0,
+                   "it takes publishes")
+        wait_status(self.second, lambda status: stream(status)["delivered"] == 0, "it lacks the first stream")
+        line = message_line(b"stale", "locks", **{"if": {"k": old}})
+        self.assertEqual(json.loads(self.second.try_command("publish", "--jsonl", input=line).stdout).get("outcome"),
+                         "refused")
+
+
+if __name__ == "__main__":
+    unittest.main()

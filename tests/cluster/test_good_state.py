@@ -1,0 +1,103 @@
+"""A revoked controller's good state outlasts deletions, changes of its topics, and its successor."""
+
+import json
+import unittest
+
+from faults import wipe
+from harness import succeed, wait_until
+from manifests import controller_setting, edit_inventory
+from rekeying import KeysTest
+from test_site import INVENTORY
+
+
+class GoodState(KeysTest):
+    INVENTORY = (INVENTORY.replace('"policy"]', '"policy", "routes"]') + 'state_topics = ["policy", "routes"]\n'
+                 '[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstandby_topics = ["routes"]\n')
+
+    def setUp(self):
+        super().setUp()
+        self.controller, *self.rest = self.nodes
+        self.standby, self.node = self.nodes[5], self.nodes[8]
+        self.boot()
+        for node in self.nodes:
+            node.wait_ready()
+        self.put("routes", b"good")
+        self.good = self.put("policy", b"good")
+
+    def put(self, topic, data, key="k"):
+        seq = self.controller.publish(data, topic=topic, key=key)["seq"]
+        for node in self.nodes:
+            node.wait_delivered(0, seq)
+        return seq
+
+    def revoke(self):
+        self.controller.stop()
+        wipe(self.controller)
+        self.make_successor()
+        self.sign_and_push(self.standby, "--revoke", "cn0", "--successor", "--good-state-until", self.good,
+                           nodes=self.rest)
+        self.push(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.put("launch", b"the successor has begun")
+
+    def assert_serves(self, topic, data, key="k"):
+        self.assertEqual(wait_until(lambda: self.node.try_command("get", topic, key).stdout, "it has a value"), data)
+
+    def test_a_deletion_after_the_good_seq_costs_no_other_key(self):
+        self.controller.command("delete", "routes", "k")
+        self.put("launch", b"every node has the deletion")
+        self.revoke()
+        self.assert_serves("policy", b"good")
+
+    def test_nor_does_a_start_on_whole_logs_that_have_no_checkpoint(self):
+        self.put("routes", b"evil")
+        for node in self.rest:
+            node.stop()
+            for checkpoint in node.data.glob("checkpoint-*"):
+                checkpoint.unlink()
+            node.start()
+            node.wait_ready()
+        self.revoke()
+        self.assert_serves("policy", b"good")
+
+    def test_nor_does_a_topic_that_is_left_to_its_standby(self):
+        edit_inventory(self.inventory.parent,
+                       controller_setting("cn0", topics=["launch", "policy"], state_topics=["policy"]))
+        self.sign_and_push(self.standby)
+        self.put("launch", b"its stamp is of the new version")
+        self.revoke()
+        self.assert_serves("policy", b"good")
+        self.standby.command("take-over", "routes")
+        self.assert_serves("routes", b"good")
+
+    def test_withdrawing_the_good_seq_leaves_the_successors_keys(self):
+        self.revoke()
+        self.put("routes", b"clean", "new")
+        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
+        self.sign_and_push(self.standby, "--state-of", "cn0", "--good-state-until", 0, "--base", self.dir / "base")
+        self.assert_serves("routes", b"clean", "new")
+        self.standby.command("take-over", "routes")
+        self.assert_serves("routes", b"clean", "new")
+        self.assertEqual(self.node.try_command("get", "routes", "k").stdout, b"")
+
+    def test_also_if_the_topic_has_changed_hands(self):
+        for owner in (self.standby, self.controller):
+            owner.command("take-over", "routes")
+        self.good = self.put("routes", b"good")
+        self.test_withdrawing_the_good_seq_leaves_the_successors_keys()
+
+    def test_history_and_rollback_hand_over_no_withheld_value(self):
+        evil = self.put("policy", b"evil")
+        self.revoke()
+        clean = self.put("policy", b"clean")
+        versions = json.loads(self.node.command("history", "policy", "k", "--json"))["versions"]
+        self.assertEqual([each["seq"] for each in versions], [clean, self.good])
+        self.assert_fails(self.node.try_command("history", "policy", "k", "--show", evil), "is no value")
+        self.assert_fails(self.controller.try_command("rollback", "policy", "k", evil), "is no value")
+        self.assert_fails(self.controller.try_command("rollback", "policy", "k"), f"is seq {self.good}")
+        self.assert_serves("policy", b"clean")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,76 @@
+"""`rollback` restores the value before the current one and has it confirmed, or fails."""
+
+import json
+import os
+import time
+import unittest
+
+from faults import begin_again
+from harness import message_line, wait_until
+from manifests import change_manifest, controller_setting
+from test_rollout import RolloutTest, value
+
+
+class Rollback(RolloutTest):
+    ONLY_NODE_4 = ("--exclude", "[0-3,5-8]")
+
+    def try_to_roll_back(self, *options):
+        return self.nodes[0].try_command("rollback", "routes", "table", *options, *self.ONLY_NODE_4)
+
+    def test_it_fails_if_no_apply_confirms_it(self):
+        self.begin_with_old([4])
+        self.put(value("bad"))
+        self.assert_ran([4], "old bad")
+        self.stop_apply(4)
+        done = self.try_to_roll_back("--json")
+        self.assert_fails(done, "have not confirmed")
+        self.assertEqual([group["nodes"] for group in json.loads(done.stdout)["unconfirmed"]], [[4]])
+
+    def test_it_does_not_pass_over_a_value_that_the_log_has_lost(self):
+        begin_again(self, log={"retain_bytes": 8 << 20})
+        self.start_applies([4])
+        first = self.roll_out(value("first"), *self.ONLY_NODE_4, code=0)["seq"]
+        second = self.put(value("second"))
+        self.put(value("third"))
+
+        def has_lost_it():
+            self.nodes[0].publish_lines(message_line(os.urandom(60_000)) for _ in range(40))
+            return second not in [each["seq"] for each in self.history()]
+
+        wait_until(has_lost_it, "the log has turned over")
+        self.assert_fails(self.try_to_roll_back(), f"is seq {first}")
+        self.assertEqual(self.get(), value("third"))
+        self.roll_back(first, *self.ONLY_NODE_4)
+        self.assertEqual(self.get(), value("first"))
+
+    def test_it_revives_an_expired_value_only_by_its_seq(self):
+        seq = self.nodes[0].publish(value("brief"), "--expires-in", "1s", topic="routes", key="table")["seq"]
+        self.begin_with_old([4])
+        time.sleep(1.1)
+        self.assert_fails(self.try_to_roll_back(), "has expired")
+        self.roll_back(seq, *self.ONLY_NODE_4)
+        self.assert_ran([4], "old brief")
+
+    def test_a_saved_value_keeps_its_expiry(self):
+        def expiry():
+            return json.loads(self.nodes[0].command("get", "routes", "table", "--json")).get("expires_unix_ms")
+
+        self.start_applies([4])
+        self.nodes[0].publish(value("brief"), "--expires-in", "1h", topic="routes", key="table")
+        before = expiry()
+        self.roll_out(value("new"), *self.ONLY_NODE_4, code=0)
+        self.assertNotEqual(expiry(), before)
+        self.roll_back(*self.ONLY_NODE_4)
+        self.assertEqual(expiry(), before)
+
+    def test_it_brings_back_no_key_of_a_dropped_topic(self):
+        seq = self.put(value("dropped"))
+        for state_topics in ([], ["routes"]):
+            change_manifest(self, controller_setting(0, state_topics=state_topics))
+        self.put(value("new"), "other")
+        self.assert_fails(self.nodes[0].try_command("history", "routes", "table", "--show", seq), "is no value")
+        self.assert_fails(self.try_to_roll_back(), "no earlier value")
+
+
+if __name__ == "__main__":
+    unittest.main()
