@@ -58,7 +58,7 @@ class Conditions(ClusterTest):
     def test_a_reimaged_owner_does_not_take_an_earlier_owners_seq_for_its_own(self):
         begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]),
                     log={"retain_bytes": 10 << 20})
-        old = self.first.publish_lines([message_line(b"old", "locks")] * 4)[-1]["seq"]
+        old = self.first.publish_lines([message_line(b"old", "locks")] * 5)[-1]["seq"]
         self.second.command("take-over", "locks")
         self.assertEqual(self.second.publish(b"new", topic="locks")["seq"], old)
 
@@ -70,9 +70,9 @@ class Conditions(ClusterTest):
         self.second.stop()
         wipe(self.second)
         self.second.start()
-        wait_until(lambda: self.second.try_command("publish", "--topic", "locks", "--key", "x").returncode == 0,
-                   "it takes publishes")
-        wait_status(self.second, lambda status: stream(status)["delivered"] == 0, "it lacks the first stream")
+        wait_until(lambda: self.second.try_command("publish", "--topic", "launch").returncode == 0, "it has recovered")
+        status = wait_status(self.second, lambda status: status["owners"][0]["source"] == 4, "it has its own keys")
+        self.assertEqual(stream(status)["delivered"], 0)
         line = message_line(b"stale", "locks", **{"if": {"k": old}})
         self.assertEqual(json.loads(self.second.try_command("publish", "--jsonl", input=line).stdout).get("outcome"),
                          "refused")
