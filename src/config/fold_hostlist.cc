@@ -82,6 +82,11 @@ std::string fold_hostlist(const Names& names) {
   Names items = fold_once(fold_once(names));
   for (std::string& item : items) {
     if (Pattern().match(item)) item = fmt::format("[{}]", item);
+    // A name such as "2-5" would be read as a range, and "[2]-5" is not.
+    const size_t hyphen = item.find('-');
+    if (item.find_first_not_of("0123456789-") == item.npos &&
+        Pattern().match(std::string_view(item).substr(0, hyphen)))
+      item = fmt::format("[{}]{}", item.substr(0, hyphen), item.substr(hyphen));
   }
   return fmt::format("{}", fmt::join(items, ","));
 }

@@ -111,8 +111,17 @@ std::vector<size_t> brackets_by_speed(const std::vector<Piece>& pieces, Order or
   return places;
 }
 
-Result<Names> expand_item(std::string_view item, Order order) {
-  if (item.find_first_not_of("0123456789-") == item.npos) return expand_ranges(item);
+bool looks_like_range(std::string_view item) {
+  return item.find_first_not_of("0123456789-") == item.npos;
+}
+
+bool is_bare_range(std::string_view item) {
+  return looks_like_range(item) && item.find('-') != item.npos;
+}
+
+// With `has_range_like_names`, an item such as "2-5" is one name, and a range needs brackets.
+Result<Names> expand_item(std::string_view item, Order order, bool has_range_like_names) {
+  if (looks_like_range(item) && !has_range_like_names) return expand_ranges(item);
   const Result<std::vector<Piece>> pieces = read_pieces(item);
   TRY(pieces);
   const std::vector<size_t> brackets = brackets_by_speed(*pieces, order);
@@ -135,7 +144,7 @@ Result<Names> expand_item(std::string_view item, Order order) {
   return names;
 }
 
-Result<Names> expand(std::string_view hostlist, Order order) {
+Result<Names> expand(std::string_view hostlist, Order order, bool has_range_like_names = false) {
   if (trim(hostlist).empty()) return fail("it is empty");
   Names names;
   for (const std::string_view between_commas : split(hostlist, ",")) {
@@ -143,7 +152,7 @@ Result<Names> expand(std::string_view hostlist, Order order) {
     if (between_commas.empty()) return fail("a comma has no name before or after it");
     for (const std::string_view item : split(between_commas, kSpaces)) {
       if (item.empty()) continue;
-      const Result<Names> more = expand_item(item, order);
+      const Result<Names> more = expand_item(item, order, has_range_like_names);
       TRY(more);
       if (names.size() + more->size() > kMaxNodes) return fail("it names too many hosts");
       names.insert(names.end(), more->begin(), more->end());
@@ -183,7 +192,10 @@ Result<Hosts> Hosts::parse(std::string_view hostlist, uint32_t nodes) {
 }
 
 Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
-  const Result<Names> names = expand_hostlist(hostlist);
+  // The first test spares most requests a look at every name.
+  const bool is_ambiguous = std::ranges::any_of(split(hostlist, ", \t\r\n"), is_bare_range) &&
+                            std::ranges::any_of(names_, is_bare_range);
+  const Result<Names> names = expand(hostlist, Order::kSlurm, is_ambiguous);
   if (!names) return fail("cannot read the hostlist: {}", names.error());
   // Some options take a bare number for a count. One from `wc -l` must not become a node's id.
   if (const std::string_view bare = trim(hostlist); bare != hostlist && to_number(bare)) {

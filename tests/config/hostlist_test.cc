@@ -87,6 +87,15 @@ TEST(Hosts, TakesNamesAndIdsAndPrintsNames) {
   EXPECT_EQ(Hosts::parse("", 8)->fold({NodeId(5)}), "[5]");
 }
 
+TEST(Hosts, ANameOfDigitsAndAHyphenIsNoRangeOfIds) {
+  const Hosts hosts = *Hosts::parse("[1-3]-[1-9]", 27);
+  EXPECT_EQ(hosts.resolve("2-5"), std::vector{NodeId(13)});
+  EXPECT_EQ(hosts.resolve("3-1 0,2-5"), (std::vector{NodeId(0), NodeId(13), NodeId(18)}));
+  EXPECT_EQ(hosts.resolve("[2-3]"), (std::vector{NodeId(2), NodeId(3)}));
+  EXPECT_FALSE(hosts.resolve("2-10"));
+  EXPECT_EQ(expand_hostlist(hosts.fold({NodeId(13)})), std::vector<std::string>{"2-5"});
+}
+
 TEST(Hosts, NamesEveryNodeOnce) {
   EXPECT_FALSE(Hosts::parse("cn[1-3]", 4));
   EXPECT_FALSE(Hosts::parse("cn[1-3],cn2", 4));
