@@ -20,6 +20,7 @@ from ._wire import MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, Data, Reply, Request, t
 Value = Union[Data, "os.PathLike[str]", IO[bytes]]
 
 _PIECE_BYTES = 1 << 17
+_FILE_CHANGED = "the value's file has changed while it was being read"
 _VERIFY_TIMEOUT = 300  # the node reads all of a value before it hands it over
 
 
@@ -40,6 +41,11 @@ def _size_and_time(file: IO[bytes]) -> tuple[int, int]:
     return (about.st_size, about.st_mtime_ns) if stat.S_ISREG(about.st_mode) else (0, 0)
 
 
+def _has_true_size(file: IO[bytes]) -> bool:
+    """The files in /proc and /sys are regular too, but their sizes mean nothing."""
+    return _size_and_time(file) != (0, 0) and os.fstatvfs(file.fileno()).f_blocks > 0
+
+
 def _upload_of_file(file: IO[bytes]) -> Upload:
     before, begin = _size_and_time(file), file.tell()
     size = max(0, file.seek(0, os.SEEK_END) - begin)
@@ -49,7 +55,7 @@ def _upload_of_file(file: IO[bytes]) -> Upload:
         for left in range(size, 0, -_PIECE_BYTES):
             piece = file.read(min(left, _PIECE_BYTES))
             if len(piece) < min(left, _PIECE_BYTES) or (left <= _PIECE_BYTES and _size_and_time(file) != before):
-                raise FileChanged("the value's file has changed while it was being read")
+                raise FileChanged(_FILE_CHANGED)
             yield piece
 
     return Upload(size, pieces)
@@ -66,12 +72,14 @@ def open_upload(value: Value) -> Iterator[Upload]:
             yield Upload(len(flat), lambda: iter([flat]))
             return
         file = cast(IO[bytes], value)
-        # The files in /proc and /sys are regular too, but their small sizes mean nothing.
-        if _size_and_time(file)[0] <= MAX_DATA_BYTES:
+        before = _size_and_time(file)
+        if before[0] <= MAX_DATA_BYTES:
             copy = opened.enter_context(
                 tempfile.SpooledTemporaryFile(MAX_DATA_BYTES, dir=os.environ.get("TMPDIR") or "/var/tmp"))
             while copy.tell() <= MAX_VALUE_BYTES and (piece := file.read(_PIECE_BYTES)) != b"":
                 copy.write(piece)
+            if _size_and_time(file) != before or (copy.tell() and _has_true_size(file) and file.tell() != before[0]):
+                raise Refused(_FILE_CHANGED)
             copy.seek(0)
             file = copy
         yield _upload_of_file(file)

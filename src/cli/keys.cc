@@ -1,5 +1,6 @@
 #include "cli/keys.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <set>
@@ -36,6 +37,14 @@ Result<std::string> read_value(const std::string& key, const std::string& path) 
       path, file->size(), kMaxDataBytes);
 } catch (const client::Error& error) {
   return fail("{}. Its key is `{}`, which ends at the last `=`", error.what(), printable(key));
+}
+
+// What is read from a pipe or a socket is gone, under whichever of its names it is opened next.
+std::optional<std::pair<dev_t, ino_t>> pipe_behind(const std::string& path) {
+  struct stat about {};
+  const int failed = path == "-" ? ::fstat(STDIN_FILENO, &about) : ::stat(path.c_str(), &about);
+  if (failed != 0 || !(S_ISFIFO(about.st_mode) || S_ISSOCK(about.st_mode))) return std::nullopt;
+  return std::pair(about.st_dev, about.st_ino);
 }
 
 Result<uint32_t> own_source(const std::string& socket) {
@@ -159,11 +168,17 @@ Result<> transact(const TransactionOptions& options) {
   for (const std::string& key : options.deletes)
     message.operations->push_back(Operation::remove(key));
   bool has_read_input = false;
+  std::set<std::pair<dev_t, ino_t>> pipes;
   for (const std::string& put : options.puts) {
     const auto parts = split(put, "--put KEY=FILE");
     TRY(parts);
     if (parts->second == "-" && std::exchange(has_read_input, true))
       return fail("only one --put can read standard input");
+    if (const auto pipe = pipe_behind(parts->second); pipe && !pipes.insert(*pipe).second) {
+      return fail(
+          "--put {} names a pipe that another --put has emptied; save its data in a file first",
+          printable(put));
+    }
     Result<std::string> data = read_value(parts->first, parts->second);
     TRY(data);
     message.operations->push_back(Operation::put(parts->first, std::move(*data)));

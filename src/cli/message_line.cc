@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/parse_number.h"
 #include "cli/json.h"
+#include "wire/transaction.h"
 
 namespace toruscast::cli {
 namespace {
@@ -18,7 +19,8 @@ using Json = nlohmann::json;
 
 constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data",   "id",
                                          "expires_unix_ms", "to",  "put",        "delete", "if"};
-constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap", "kind", "age_ms"};
+constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq",    "gap",
+                                                     "kind",   "age_ms", "transaction"};
 
 constexpr std::string_view kTransactionForm =
     R"(write "put": {KEY: BASE64, ...}, "delete": [KEY, ...] and "if": {KEY: SEQ, ...})";
@@ -33,6 +35,7 @@ class MemberCheck {
     const bool has_keys = last_ == "put" || last_ == "delete" || last_ == "if";
     if (has_keys && depth > 1 && (event == object_start || event == array_start))
       throw std::invalid_argument(std::string(kTransactionForm));
+    if (last_ == "transaction" && depth == 1 && event == array_start) return true;
     if (depth > 0 && !has_keys && (event == object_start || event == array_start)) {
       throw std::invalid_argument(
           last_.empty() ? "the line is a list; write each JSON object on a line of its own"
@@ -72,7 +75,6 @@ auto not_an_object(std::string_view cause) {
 }
 
 Result<Json> parse_object(std::string_view line) try {
-  if (line.find_first_not_of(" \t\r") == line.npos) return not_an_object("it is empty");
   // The parser would take a NUL for the end of its input.
   if (line.find('\0') != line.npos) return not_an_object("it has NUL bytes, as UTF-16 does");
   Json object = Json::parse(line, MemberCheck());
@@ -160,7 +162,40 @@ Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
   return {};
 }
 
+Result<> take_value(Json& object, client::Message& message) {
+  if (object.contains("put") || object.contains("delete"))
+    return take_operations(object, message.operations.emplace());
+  TRY(take_key(object, message.key));
+  if (object["kind"] != "deleted") return take_string(object, "data", message.data);
+  if (object.contains("data"))
+    return fail(R"(a line of the kind "deleted" has no "data"; remove one of the two)");
+  message.operations = {client::Operation::remove(std::exchange(message.key, {}))};
+  return {};
+}
+
+Result<> take_part(Json& object, std::optional<TransactionPart>& part) {
+  const Json& seqs = object["transaction"];
+  if (seqs.is_null()) return {};
+  for (const char* name : {"put", "delete", "if", "to", "expires_unix_ms"}) {
+    if (!object[name].is_null()) return fail(R"(a line with "transaction" cannot have "{}")", name);
+  }
+  if (seqs.size() == 2 && std::ranges::all_of(seqs, &Json::is_number_unsigned) &&
+      object["source"].is_number_unsigned() && object["seq"].is_number_unsigned()) {
+    part = TransactionPart{object["source"], seqs[0], object["seq"], seqs[1]};
+    if (part->first_seq <= part->seq && part->seq <= part->last_seq &&
+        part->last_seq - part->first_seq < kMaxOperations)
+      return {};
+  }
+  return fail(R"(leave "source", "seq" and "transaction" as `subscribe` has printed them)");
+}
+
 }  // namespace
+
+bool is_blank(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  return line.find_first_not_of(" \t\r") == line.npos;
+}
 
 // OpenSSL's decoder turns misplaced padding into data, so its result must encode to the same text.
 Result<std::string> from_base64(std::string_view text, const char* name) {
@@ -189,19 +224,14 @@ bool add_condition(client::Message& message, const std::string& key, std::string
   return parse_number(place, message.only_if.emplace_back(key, 0).second);
 }
 
-Result<client::Message> parse_message(std::string_view line) {
+Result<MessageLine> parse_message(std::string_view line) {
   Result<Json> parsed = parse_object(line);
   TRY(parsed);
   Json& object = *parsed;
   client::Message message;
   TRY(take_string(object, "topic", message.topic));
   TRY(take_conditions(object, message));
-  if (object.contains("put") || object.contains("delete")) {
-    TRY(take_operations(object, message.operations.emplace()));
-  } else {
-    TRY(take_key(object, message.key));
-    TRY(take_string(object, "data", message.data));
-  }
+  TRY(take_value(object, message));
   if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
   if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
     TRY(take_expiry(expiry, message.expires_unix_ms));
@@ -211,7 +241,9 @@ Result<client::Message> parse_message(std::string_view line) {
   Result<std::string> data = from_base64(message.data, "data");
   TRY(data);
   message.data = std::move(*data);
-  return message;
+  MessageLine parsed_line{std::move(message), {}};
+  TRY(take_part(object, parsed_line.part));
+  return parsed_line;
 }
 
 }  // namespace toruscast::cli

@@ -14,9 +14,10 @@
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/keys.h"
-#include "cli/message_line.h"
+#include "cli/line_grouper.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "client/read_value.h"
 #include "wire/blob_ref.h"
 
 namespace toruscast::cli {
@@ -33,16 +34,6 @@ constexpr size_t kLinesPerWrite = 64;
 class Input {
  public:
   explicit Input(Fd fd) : fd_(std::move(fd)) {}
-
-  // All of the input becomes the message's value. A large one stays in a file.
-  void read_value(client::Message& message) {
-    while (buffer_.size() <= kMaxDataBytes && fill()) continue;
-    if (buffer_.size() > kMaxDataBytes) {
-      message.file = client::ValueFile::from_descriptor(fd_.get(), buffer_);
-    } else {
-      message.data = std::move(buffer_);
-    }
-  }
 
   // Nothing at the end. Of a line that is longer than `limit`, a part that still is.
   std::optional<std::string> line(size_t limit) {
@@ -88,11 +79,16 @@ class Input {
   Result<> outcome_;
 };
 
+// The lines of one request.
+struct SentLines {
+  std::vector<uint64_t> numbers;
+  Result<> sent;  // or why the request was not sent
+};
+
 // The lines that are not yet answered, in order, from the thread that sends to the one that prints.
-// Each is either with the daemon, or the reason why it was not sent.
 class LinesUnderWay {
  public:
-  void push(Result<> line) {
+  void push(SentLines line) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return lines_.size() < kMaxLinesUnderWay; });
     lines_.push_back(std::move(line));
@@ -110,11 +106,11 @@ class LinesUnderWay {
     changed_.notify_one();
   }
 
-  std::optional<Result<>> pop() {
+  std::optional<SentLines> pop() {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return closed_ || !lines_.empty(); });
     if (lines_.empty()) return std::nullopt;
-    Result<> line = std::move(lines_.front());
+    SentLines line = std::move(lines_.front());
     lines_.pop_front();
     changed_.notify_one();
     return line;
@@ -123,7 +119,7 @@ class LinesUnderWay {
  private:
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Result<>> lines_;
+  std::deque<SentLines> lines_;
   bool closed_ = false;
 };
 
@@ -141,10 +137,10 @@ std::string to_json(const Answer& answer) {
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
 }
 
-Result<client::Message> parse_line(const std::string& line) {
+Result<MessageLine> parse_line(const std::string& line) {
   if (line.size() <= kMaxLineBytes) {
-    Result<client::Message> message = parse_message(line);
-    if (!message || message->size() <= kMaxDataBytes) return message;
+    Result<MessageLine> parsed = parse_message(line);
+    if (!parsed || parsed->message.size() <= kMaxDataBytes) return parsed;
   }
   return fail(
       "the line is too long; shorten the message to at most {} bytes, or use `publish FILE`",
@@ -154,13 +150,18 @@ Result<client::Message> parse_line(const std::string& line) {
 // Lines that were read together are written together. None waits for further input.
 void send_lines(Input& input, client::Publisher& publisher, LinesUnderWay& under_way) {
   std::vector<client::Message> batch;
-  while (const auto line = input.line(kMaxLineBytes)) {
-    under_way.push(parse_line(*line).map(
-        [&](client::Message message) { batch.push_back(std::move(message)); }));
-    if (batch.size() < kLinesPerWrite && input.has_line() && !under_way.is_full()) continue;
-    publisher.send_all(batch);
-    batch.clear();
+  const auto send_batch = [&] { publisher.send_all(std::exchange(batch, {})); };
+  LineGrouper grouper([&](std::vector<uint64_t> numbers, Result<client::Message> request) {
+    under_way.push({std::move(numbers), std::move(request).map([&](client::Message message) {
+                      batch.push_back(std::move(message));
+                    })});
+    if (batch.size() >= kLinesPerWrite || under_way.is_full()) send_batch();
+  });
+  for (uint64_t number = 1; const auto line = input.line(kMaxLineBytes); ++number) {
+    if (line->size() > kMaxLineBytes || !is_blank(*line)) grouper.add(number, parse_line(*line));
+    if (!input.has_line()) send_batch();
   }
+  grouper.finish();
   under_way.close();
 }
 
@@ -187,14 +188,19 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
   uint64_t lines = 0;
   uint64_t failed = 0;
   std::string first_failure;
-  while (const std::optional<Result<>> sent = under_way.pop()) {
-    const Answer answer = *sent ? publisher.next_answer() : refusal(sent->error());
-    print_line(to_json(answer));
-    std::fflush(stdout);
-    ++lines;
-    if (!answer.warning.empty()) warn(fmt::format("line {}: {}", lines, printable(answer.warning)));
-    if (answer.outcome != Answer::kAcknowledged && failed++ == 0) {
-      first_failure = fmt::format("line {}: {}", lines, printable(answer.error));
+  while (const std::optional<SentLines> request = under_way.pop()) {
+    Answer answer = request->sent ? publisher.next_answer() : refusal(request->sent.error());
+    // A transaction is answered with its last seq, and each of its lines gets its own.
+    answer.seq -= request->numbers.size();
+    for (const uint64_t number : request->numbers) {
+      ++answer.seq;
+      print_line(to_json(answer));
+      std::fflush(stdout);
+      ++lines;
+      if (!answer.warning.empty())
+        warn(fmt::format("line {}: {}", number, printable(answer.warning)));
+      if (answer.outcome != Answer::kAcknowledged && failed++ == 0)
+        first_failure = fmt::format("line {}: {}", number, printable(answer.error));
     }
   }
   sender.join();
@@ -246,11 +252,10 @@ void show_progress(uint64_t sent, uint64_t size) {
   std::fputs(fmt::format("{:30}\r", sent < size ? text : "").c_str(), stderr);
 }
 
-Result<> publish_one(const PublishOptions& options, Input& input) {
+Result<> publish_one(const PublishOptions& options, const Fd& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
   client::Message message{options.topic, options.key, "", options.id, expiry(options), options.to};
-  input.read_value(message);
-  TRY(input.outcome());
+  client::read_value(input.get(), message);
   return publish_message(options, message);
 }
 
@@ -291,8 +296,9 @@ Result<> publish_message(PublishOptions options, const client::Message& message)
 Result<> publish(const PublishOptions& options) {
   Fd fd(options.file == "-" ? ::dup(STDIN_FILENO) : ::open(options.file.c_str(), O_RDONLY));
   if (!fd) return fail("cannot read {}: {}", options.file, std::strerror(errno));
+  if (!options.jsonl) return publish_one(options, fd);
   Input input(std::move(fd));
-  return options.jsonl ? publish_lines(options, input) : publish_one(options, input);
+  return publish_lines(options, input);
 }
 
 }  // namespace toruscast::cli

@@ -3,15 +3,19 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <system_error>
 
 #include "client/connection.h"
 #include "client/open_value.h"
+#include "client/read_value.h"
 #include "client/temporary_file.h"
 
 namespace toruscast::client {
 namespace {
+
+constexpr const char* kFileChanged = "the value's file has changed while it was being read";
 
 [[noreturn]] void throw_errno(const std::string& action, const std::string& advice = "") {
   throw Error("cannot " + action + ": " + std::generic_category().message(errno) + advice);
@@ -44,26 +48,63 @@ void read_at(int fd, uint64_t offset, std::string& into) {
   for (size_t done = 0; done < into.size();) {
     const ssize_t count =
         ::pread(fd, &into[done], into.size() - done, static_cast<off_t>(offset + done));
-    if (count == 0) throw Error("the value's file has changed while it was being read");
+    if (count == 0) throw Error(kFileChanged);
     if (count < 0 && errno != EINTR) throw_errno("read the value's file");
     done += std::max<ssize_t>(count, 0);
   }
 }
 
-std::shared_ptr<const ValueFile> copy_to_temporary_file(int input, std::string_view head) {
-  TemporaryFile copy;
-  copy.append(head);
-  std::string buffer(128 * KiB, '\0');
-  while (!copy.is_too_large()) {
-    const ssize_t count = ::read(input, buffer.data(), buffer.size());
-    if (count == 0) break;
-    if (count > 0) copy.append({buffer.data(), static_cast<size_t>(count)});
-    if (count < 0 && !should_retry(input, POLLIN)) throw_errno("read the input");
+// False at the end of the input.
+bool read_more(int input, std::string& buffer) {
+  char piece[64 * KiB];
+  ssize_t count = 0;
+  while ((count = ::read(input, piece, sizeof piece)) < 0) {
+    if (!should_retry(input, POLLIN)) throw_errno("read the input");
   }
-  return copy.finish();
+  buffer.append(piece, count);
+  return count > 0;
+}
+
+void copy_input(int input, std::string buffer, Message& message) {
+  while (buffer.size() <= kMaxDataBytes) {
+    if (read_more(input, buffer)) continue;
+    message.data = std::move(buffer);
+    return;
+  }
+  TemporaryFile copy;
+  do {
+    copy.append(buffer);
+    buffer.clear();
+  } while (!copy.is_too_large() && read_more(input, buffer));
+  message.file = copy.finish();
+}
+
+// The files in /proc and /sys are regular too, but their sizes mean nothing.
+bool has_true_size(int fd) {
+  struct statvfs about {};
+  return ::fstatvfs(fd, &about) == 0 && about.f_blocks > 0;
 }
 
 }  // namespace
+
+void read_value(int fd, Message& message, std::string_view head) {
+  struct stat about {};
+  const bool is_regular = ::fstat(fd, &about) == 0 && S_ISREG(about.st_mode);
+  const auto before = size_and_time(fd);
+  const off_t begin = ::lseek(fd, 0, SEEK_CUR);
+  bool is_whole = true;
+  if (is_regular && before.first > kMaxDataBytes && begin == std::ssize(head)) {
+    Fd file(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
+    if (!file) throw_errno("open the input");
+    message.file = std::make_shared<const ValueFile>(file.release());
+  } else {
+    copy_input(fd, std::string(head), message);
+    // A file's time moves only at a tick of the clock, so it may miss a change that is undone.
+    is_whole = !has_true_size(fd) || message.size() > kMaxValueBytes ||
+               ::lseek(fd, 0, SEEK_CUR) == std::max(begin, static_cast<off_t>(before.first));
+  }
+  if (is_regular && (!is_whole || size_and_time(fd) != before)) throw Error(kFileChanged);
+}
 
 TemporaryFile::TemporaryFile() {
   const char* chosen = std::getenv("TMPDIR");
@@ -91,16 +132,13 @@ std::shared_ptr<const ValueFile> ValueFile::open(const std::string& path) {
   return from_descriptor(file.get());
 }
 
-// The files in /proc and /sys are regular too, but their small sizes mean nothing.
 std::shared_ptr<const ValueFile> ValueFile::from_descriptor(int fd, std::string_view head) {
-  struct stat about {};
-  const bool is_the_value = ::fstat(fd, &about) == 0 && S_ISREG(about.st_mode) &&
-                            std::cmp_greater(about.st_size, kMaxDataBytes) &&
-                            ::lseek(fd, 0, SEEK_CUR) == std::ssize(head);
-  if (!is_the_value) return copy_to_temporary_file(fd, head);
-  Fd file(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
-  if (!file) throw_errno("open the input");
-  return std::make_shared<const ValueFile>(file.release());
+  Message value;
+  read_value(fd, value, head);
+  if (value.file) return value.file;
+  TemporaryFile copy;
+  copy.append(value.data);
+  return copy.finish();
 }
 
 std::shared_ptr<const ValueFile> ValueFile::from_bytes(std::string_view bytes) {
@@ -126,7 +164,7 @@ void ValueFile::for_each_piece(const std::function<void(std::string_view)>& show
     piece.resize(std::clamp<uint64_t>(piece_bytes, 1, size_ - offset));
     read_at(fd_, offset, piece);
     if (offset + piece.size() == size_ && size_and_time(fd_) != std::pair(size_, modified_ns_))
-      throw Error("the value's file has changed while it was being read");
+      throw Error(kFileChanged);
     show(piece);
   }
 }

@@ -13,6 +13,7 @@ FUZZ(input) {
   const std::string sound =
       R"({"topic":"data","key":"\"data\":","data":")" + cli::to_base64(data) + R"("})";
   const std::string line(as_text(choose.near(as_bytes(sound))));
-  const Result<client::Message> message = cli::parse_message(line);
-  INVARIANT(line != sound || (message && message->data == data && message->topic == "data"));
+  const Result<cli::MessageLine> parsed = cli::parse_message(line);
+  INVARIANT(line != sound ||
+            (parsed && parsed->message.data == data && parsed->message.topic == "data"));
 }

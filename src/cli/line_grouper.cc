@@ -1,0 +1,52 @@
+#include "cli/line_grouper.h"
+
+#include <utility>
+
+#include "toruscast/keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+auto incomplete() {
+  return fail(
+      "another line of this line's transaction is missing or refused, so none of it is published; "
+      R"(give all its lines in a row, or remove "transaction" to publish this key alone)");
+}
+
+}  // namespace
+
+void LineGrouper::add(uint64_t number, Result<MessageLine> line) {
+  if (!line || line->part != next_part_ || line->message.topic != transaction_.topic) finish();
+  if (line && line->part) return add_part(number, std::move(*line));
+  emit({number}, std::move(line).map([](MessageLine whole) { return std::move(whole.message); }));
+}
+
+void LineGrouper::finish() {
+  if (!numbers_.empty()) emit(std::exchange(numbers_, {}), incomplete());
+}
+
+void LineGrouper::add_part(uint64_t number, MessageLine line) {
+  const TransactionPart part = *line.part;
+  client::Message& message = line.message;
+  if (numbers_.empty()) {
+    // The deletions come first, and `subscribe` prints them only if it is asked to. So the lines
+    // may begin late, unless the one before them is refused, and may have been one of them.
+    if (part.seq != part.first_seq && has_just_refused_) return emit({number}, incomplete());
+    transaction_ = client::transaction(message.topic, {});
+  }
+  numbers_.push_back(number);
+  transaction_.operations->push_back(
+      message.operations ? std::move(message.operations->front())
+                         : client::Operation::put(std::move(message.key), std::move(message.data)));
+  transaction_.id = std::move(message.id);
+  next_part_ = part;
+  ++next_part_.seq;
+  if (part.seq == part.last_seq) emit(std::exchange(numbers_, {}), std::exchange(transaction_, {}));
+}
+
+void LineGrouper::emit(std::vector<uint64_t> numbers, Result<client::Message> request) {
+  has_just_refused_ = !request;
+  sink_(std::move(numbers), std::move(request));
+}
+
+}  // namespace toruscast::cli
