@@ -176,6 +176,10 @@ class Subscriber {
   const Subscription& resumption() const;
 
  private:
+  friend class ReconnectingSubscriber;
+  Subscriber(const std::string& socket, const Subscription& subscription, bool follows_progress);
+  void reconnect();
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

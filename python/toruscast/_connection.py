@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import os
@@ -16,6 +17,7 @@ from ._wire import GREETING, MAX_REPLY_BYTES, U32, Fields, Reply, Request, frame
 
 SocketPath = Union[str, "os.PathLike[str]", None]
 _Self = TypeVar("_Self")
+_LOST = "the connection to the daemon was lost"
 
 
 class TimedOut(Error):
@@ -77,6 +79,24 @@ class Connection(Closeable):
         self._unread.clear()
         self._has_ended = True
 
+    def shut_down(self) -> None:
+        """The replies that have arrived can still be read."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def require_daemon(self) -> None:
+        """Raises Error if the daemon has hung up, even if read() has yet to come to that."""
+        poller = select.poll()
+        if not self._has_ended:
+            poller.register(self._socket, select.POLLRDHUP)
+        if self._has_ended or poller.poll(0):
+            raise Error(_LOST)
+
+    def read_ahead(self) -> None:
+        """Empties the socket, so that the daemon need not hold answers back, where a crash would lose them."""
+        while not self._has_ended and self._receive():
+            pass
+
     def ask(self, kind: int, fields: bytes, timeout: float | None, *wanted: int) -> Fields:
         """One request and its reply."""
         deadline = deadline_after(timeout)
@@ -116,7 +136,7 @@ class Connection(Closeable):
             if end <= len(unread):
                 break
             if self._has_ended:
-                raise Error("the connection to the daemon was lost")
+                raise Error(_LOST)
             if not self._receive():
                 self._wait(select.POLLIN, deadline)
         fields = Fields(bytes(unread[5:end]), unread[4])

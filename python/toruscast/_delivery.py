@@ -115,8 +115,8 @@ def _with_extensions(delivery: Delivery, extensions: dict[int, bytes]) -> Delive
     return delivery
 
 
-def read_delivery(fields: Fields, dropped: dict[int, int]) -> Delivery:
-    """Its source's count in `dropped` moves to its `gap`.
+def read_delivery(fields: Fields, missed: dict[int, int]) -> Delivery:
+    """Its source's count in `missed` is its `gap`.
 
     A subscriber spends most of its time here, so this reads the frame without a call for each field.
     """
@@ -132,7 +132,7 @@ def read_delivery(fields: Fields, dropped: dict[int, int]) -> Delivery:
     fields.at = end = id_end + _UP_TO_DATA.size + size
     if end > len(frame):
         raise Error(OTHER_VERSION)
-    delivery = Delivery(source, seq, gap + dropped.pop(source, 0), durable_unix_ns,
+    delivery = Delivery(source, seq, missed.get(source, gap), durable_unix_ns,
                         frame[_UP_TO_TOPIC.size:topic_end].decode("utf-8", "surrogateescape"),
                         frame[topic_end + 4:key_end].decode("utf-8", "surrogateescape"),
                         frame[key_end + 4:id_end].decode("utf-8", "surrogateescape"),

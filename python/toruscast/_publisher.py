@@ -22,6 +22,7 @@ Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warn
 MAX_UNANSWERED = 8192
 _TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
 _WARNING_TAG = 2  # of its acknowledgement
+_FLAGS_TAG = 1  # of an Unknown
 
 
 @dataclasses.dataclass
@@ -176,12 +177,12 @@ class Publisher(Closeable):
         finally:
             self.close()
 
-    def _connect(self) -> Connection:
+    def _connect(self, timeout: float = 30) -> Connection:
         connection = Connection(self._path)
         if self._wait:
-            connection.ask(Request.AWAIT_SETTLED, b"", 30, Reply.DONE)
+            connection.ask(Request.AWAIT_SETTLED, b"", timeout, Reply.DONE)
         if self._max_wait is not None:
-            connection.ask(Request.LIMIT_WAIT, U32.pack(round(self._max_wait * 1000)), 30, Reply.DONE)
+            connection.ask(Request.LIMIT_WAIT, U32.pack(round(self._max_wait * 1000)), timeout, Reply.DONE)
         return connection
 
     def _send(self, request: PublishRequest, deadline: float) -> Pending:
@@ -227,7 +228,7 @@ class Publisher(Closeable):
             self._unseen_failures.clear()
             raise cause
 
-    # A ReconnectingPublisher extends these three.
+    # A ReconnectingPublisher extends the next three.
 
     def _is_full(self) -> bool:
         return len(self._unanswered) >= MAX_UNANSWERED
@@ -241,13 +242,19 @@ class Publisher(Closeable):
                 self._connection.write(piece, deadline)
 
     def _read_answer(self, deadline: float) -> Outcome:
+        return self._read_reply(deadline)[0]
+
+    def _read_reply(self, deadline: float) -> tuple[Outcome, int]:
+        """The next answer on the connection, and the flags that an Unknown may have."""
         while True:
             try:
-                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.VALUE_PROGRESS)
-            except (Refused, Unknown) as failure:
-                return failure
+                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.UNKNOWN, Reply.VALUE_PROGRESS)
+            except Refused as refusal:
+                return refusal, 0
             if answer.kind == Reply.ACKNOWLEDGED:
                 source, seq = answer.numbers("IQ")
-                return source, seq, answer.extensions().get(_WARNING_TAG, b"")
+                return (source, seq, answer.extensions().get(_WARNING_TAG, b"")), 0
+            if answer.kind == Reply.UNKNOWN:
+                return Unknown(answer.text()), int.from_bytes(answer.extensions().get(_FLAGS_TAG, b""), "little")
             if self._on_progress:
                 self._on_progress(*answer.numbers("QQ"))

@@ -3,27 +3,47 @@
 from __future__ import annotations
 
 import collections
+import contextlib
+import dataclasses
 import math
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal
 
-from ._connection import SocketPath, status
+from ._connection import Connection, SocketPath, TimedOut, status
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged
 from ._publisher import Outcome, Publisher, PublishRequest
 from ._subscriber import Gap, Subscriber
+from ._wire import U64, Reply, Request, extension, to_bytes
 
 _RETRY_EVERY = 0.1
 _MAX_KEPT_BYTES = 16 << 20
 # An id names a recent seq, and the controller cannot judge it once 65,536 other ids have followed that seq.
 _SEQ_IS_RECENT_FOR = 0.1
+_FIRST_TRIED_AFTER_TAG = 7  # of a publish
+_NOT_ADMITTED, _ID_TOO_OLD = 1, 2  # the flags of an Unknown
+_UNKNOWN_REQUEST = "that is not version 1 of the toruscast client protocol"
 
 
 def _pause(until: float) -> None:
     time.sleep(max(0, min(_RETRY_EVERY, until - time.monotonic())))
+
+
+@dataclasses.dataclass
+class _Kept:
+    """A message, from send() until its answer and those of all earlier messages are final.
+
+    `tried_after` is a seq that the stream had reached before any try that may have been admitted. Until there
+    has been such a try, each try takes a fresh seq, and a fresh id unless the request has the caller's.
+    """
+    request: PublishRequest
+    id: str = ""
+    tried_after: int = 0
+    may_be_admitted: bool = False
+    outcome: Outcome | None = None
 
 
 class ReconnectingPublisher(Publisher):
@@ -38,17 +58,29 @@ class ReconnectingPublisher(Publisher):
         self._learn_seq(path, math.inf)
         super().__init__(path, wait=wait)
         self._give_up_after = give_up_after
-        # Together these are the requests of the unanswered messages, oldest first.
-        self._written: collections.deque[PublishRequest] = collections.deque()
-        self._unwritten: collections.deque[PublishRequest] = collections.deque()
+        self._kept: collections.deque[_Kept] = collections.deque()  # one for each unanswered message
         self._kept_bytes = 0
-        # A controller that is recovering may turn one message away and take the next. So a new
-        # connection carries only the oldest message until that is answered.
+        # Each of those that has no outcome is in one of these two, oldest first.
+        self._written: collections.deque[_Kept] = collections.deque()  # on this connection
+        self._unwritten: collections.deque[_Kept] = collections.deque()
+        # Nothing is sent again between the caller's calls. So until a connection has brought an
+        # acknowledgement it carries only the oldest message, and send() blocks on the others.
         self._state: Literal["lost", "probing", "open", "closed"] = "probing"
 
     def close(self) -> None:
         super().close()
         self._state = "closed"
+
+    def _connect(self, timeout: float = 30) -> Connection:
+        """A daemon that does not know KeepOrder, as during an upgrade, gets one message at a time."""
+        connection, self._keeps_order = super()._connect(timeout), True
+        try:
+            connection.ask(Request.KEEP_ORDER, b"", timeout, Reply.DONE)
+        except Error as error:
+            if not str(error).startswith(_UNKNOWN_REQUEST):
+                raise
+            connection, self._keeps_order = super()._connect(timeout), False
+        return connection
 
     def _learn_seq(self, path: SocketPath, deadline: float) -> None:
         node = status(path, min(5, deadline - time.monotonic()))
@@ -63,7 +95,8 @@ class ReconnectingPublisher(Publisher):
     def _write(self, request: PublishRequest, deadline: float) -> None:
         if self._state == "closed":
             raise Error("the publisher has been closed")
-        self._unwritten.append(request)
+        self._kept.append(_Kept(request))
+        self._unwritten.append(self._kept[-1])
         self._kept_bytes += len(request.head) + len(request.tail)
         try:
             self._write_unwritten(deadline)
@@ -74,46 +107,85 @@ class ReconnectingPublisher(Publisher):
 
     def _write_unwritten(self, deadline: float) -> None:
         if self._state == "lost":
-            self._connection, self._state = self._connect(), "probing"
+            self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
         while self._unwritten and (self._state == "open" or not self._written):
-            request = self._unwritten[0]
-            if not request.id:
-                if time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
-                    self._learn_seq(self._path, deadline)
-                request.id = f"after:{self._recent_seq}:{os.urandom(12).hex()}"
+            request = self._next_try(self._unwritten[0], deadline)
+            # A write to a daemon that has already gone would count as a try that may have been admitted.
+            self._connection.require_daemon()
+            self._connection.read_ahead()
             self._written.append(self._unwritten.popleft())
             super()._write(request, deadline)
 
+    def _next_try(self, kept: _Kept, deadline: float) -> PublishRequest:
+        request, tail = kept.request, kept.request.tail
+        if not kept.may_be_admitted:
+            if time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
+                self._learn_seq(self._path, deadline)
+            kept.tried_after = self._recent_seq
+            kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
+        if request.id and self._keeps_order:
+            tail += extension(_FIRST_TRIED_AFTER_TAG, b"\1" + U64.pack(kept.tried_after))
+        return PublishRequest(request.head, kept.id, tail, request.upload)
+
     def _read_answer(self, deadline: float) -> Outcome:
-        while True:
+        oldest, reason = self._kept[0], ""
+        while oldest.outcome is None:
             try:
                 self._write_unwritten(deadline)
-                outcome = super()._read_answer(deadline)
-                if isinstance(outcome, Unknown):
-                    raise outcome
+                self._take_reply(deadline)
             except Error as error:
                 self._disconnect()
+                if oldest.outcome is not None:
+                    break
                 deadline = min(deadline, time.monotonic() + self._give_up_after)
                 if time.monotonic() >= deadline or isinstance(error, FileChanged):
-                    raise Unknown(str(error)) from None
+                    raise Unknown(f"{error}{reason if isinstance(error, TimedOut) else ''}") from None
+                reason = f". The try before that failed with: {error}"
                 _pause(deadline)
-            else:
-                request = self._written.popleft()
-                self._kept_bytes -= len(request.head) + len(request.tail)
+        self._kept.popleft()
+        self._kept_bytes -= len(oldest.request.head) + len(oldest.request.tail)
+        return oldest.outcome
+
+    def _take_reply(self, deadline: float) -> None:
+        """Reads the answer to the oldest try on this connection, and raises it if it is Unknown."""
+        outcome, flags = self._read_reply(deadline)
+        kept = self._written.popleft()
+        if not isinstance(outcome, Unknown):
+            kept.outcome = outcome
+            if self._keeps_order and not isinstance(outcome, Refused):
                 self._state = "open"
-                return outcome
+            return
+        if flags & _NOT_ADMITTED:
+            self._written.clear()
+        else:
+            kept.may_be_admitted = True
+        if flags & _ID_TOO_OLD and (kept.may_be_admitted or to_bytes(kept.request.id).startswith(b"after:")):
+            kept.outcome = outcome
+        raise outcome
 
     def _disconnect(self) -> None:
+        """Every answer that has arrived is taken first, since a retry may be too late to get it again."""
+        self._connection.shut_down()
+        with contextlib.suppress(Error):
+            while self._written:
+                with contextlib.suppress(Unknown):
+                    self._take_reply(deadline=0)
         self._connection.close()
-        self._unwritten.extendleft(reversed(self._written))
-        self._written.clear()
+        while self._written:
+            self._written.pop().may_be_admitted = True
+        self._unwritten = collections.deque(kept for kept in self._kept if kept.outcome is None)
         if self._state != "closed":
             self._state = "lost"
 
     def _give_up(self, cause: BaseException) -> None:
-        self._disconnect()
-        self._unwritten.clear()
+        # Any other exception may have come between two steps, so that answers and messages no longer match.
+        if isinstance(cause, Error):
+            for kept in self._kept:
+                self._resolve_oldest(kept.outcome or Unknown(str(cause)))
+        self._kept.clear()
+        self._written.clear()
         self._kept_bytes = 0
+        self._disconnect()
         super()._give_up(cause)
 
 
@@ -122,6 +194,8 @@ class ReconnectingSubscriber(Subscriber):
 
     next() raises Error once the daemon has been away for `give_up_after` seconds.
     """
+
+    _follows_progress = True
 
     def __init__(self, path: SocketPath = None, *, give_up_after: float = 60, from_start: bool = False,
                  after: Mapping[int, int] | None = None, topics: str | Iterable[str] = (), with_data: bool = True,
@@ -141,7 +215,7 @@ class ReconnectingSubscriber(Subscriber):
         while not self._is_closed:
             try:
                 if self._is_lost:
-                    self._subscribe(from_start=True)
+                    self._subscribe(from_start=True, after=self._passed)
                     self._is_lost = False
                 began = time.monotonic()
                 try:

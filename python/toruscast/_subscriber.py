@@ -13,7 +13,7 @@ from ._errors import Refused, Unknown
 from ._wire import Reply, Request, extension, listed, sized
 
 _OPTIONS_TAG = 1
-_WITH_ATTRIBUTES, _ALL_TARGETS, _DELETIONS, _LARGE_VALUES = 1, 2, 32, 64
+_WITH_ATTRIBUTES, _ALL_TARGETS, _PROGRESS, _DELETIONS, _LARGE_VALUES = 1, 2, 4, 32, 64
 
 
 class Gap(NamedTuple):
@@ -37,16 +37,21 @@ class Subscriber(Closeable):
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
     """
 
+    _follows_progress = False  # whether the daemon also tells it of the messages that it leaves out
+
     def __init__(self, path: SocketPath = None, *, from_start: bool = False, after: Mapping[int, int] | None = None,
                  topics: str | Iterable[str] = (), with_data: bool = True,
                  on_gap: Callable[[Gap], object] | None = None, all_targets: bool = False,
                  with_deletions: bool = False) -> None:
         self.after = dict(after or {})
+        self._passed = dict(self.after)  # the last seq that has been handed over, left out, or covered by a gap
+        self._missed: dict[int, int] = {}  # by source: the messages that gaps have covered since its last delivery
         self._path, self._with_data, self._on_gap = socket_path(path), with_data, on_gap
         options = _WITH_ATTRIBUTES | _LARGE_VALUES | _ALL_TARGETS * all_targets | _DELETIONS * with_deletions
+        options |= _PROGRESS * self._follows_progress
         self._filter = (listed([sized(topic) for topic in ([topics] if isinstance(topics, str) else topics)])
                         + extension(_OPTIONS_TAG, bytes([options])))
-        self._subscribe(from_start)
+        self._subscribe(from_start, self.after)
 
     @overload
     def next(self, timeout: None = None) -> Delivery:
@@ -70,29 +75,45 @@ class Subscriber(Closeable):
     def close(self) -> None:
         self._connection.close()
 
-    def _subscribe(self, from_start: bool, timeout: float = 30) -> None:
+    def _subscribe(self, from_start: bool, after: Mapping[int, int], timeout: float = 30) -> None:
         self._unopened: LargeDelivery | None = None
-        self._dropped: dict[int, int] = {}  # by source: messages whose values went before they were opened
-        places = [struct.pack("<IQ", *place) for place in self.after.items()]
+        places = [struct.pack("<IQ", *place) for place in after.items()]
         request = struct.pack("<??", from_start, self._with_data) + listed(places) + self._filter
         self._connection = Connection(self._path)
         fields = self._connection.ask(Request.FOLLOW, request, timeout, Reply.FOLLOWING)
         for _ in range(*fields.numbers("I")):
-            source, seq = fields.numbers("IQ")
+            self._pass(*fields.numbers("IQ"))
+
+    def _pass(self, source: int, seq: int) -> None:
+        """`after` stays before a gap until a delivery has counted it, so that a new subscriber hears of it too."""
+        self._passed[source] = seq
+        if source not in self._missed:
             self.after[source] = seq
 
+    def _pass_gap(self, gap: Gap) -> Gap:
+        self._missed[gap.source] = self._missed.get(gap.source, 0) + gap.last_seq + 1 - gap.first_seq
+        self._pass(gap.source, gap.last_seq)
+        return gap
+
+    def _hand_over(self, delivery: Delivery) -> Delivery:
+        self._missed.pop(delivery.source, None)
+        self._passed[delivery.source] = self.after[delivery.source] = delivery.seq
+        return delivery
+
     def _next_event(self, deadline: float) -> Delivery | Gap | None:
-        if self._unopened is None:
+        while self._unopened is None:
             try:
-                fields = self._connection.read(deadline, Reply.DELIVERY, Reply.GAP)
+                fields = self._connection.read(deadline, Reply.DELIVERY, Reply.GAP, Reply.PROGRESS)
             except TimedOut:
                 return None
             if fields.kind == Reply.GAP:
-                return Gap(*fields.numbers("IQQ"))
-            delivery = read_delivery(fields, self._dropped)
+                return self._pass_gap(Gap(*fields.numbers("IQQ")))
+            if fields.kind == Reply.PROGRESS:
+                self._pass(*fields.numbers("IQ"))
+                continue
+            delivery = read_delivery(fields, self._missed)
             if not isinstance(delivery, LargeDelivery):
-                self.after[delivery.source] = delivery.seq
-                return delivery
+                return self._hand_over(delivery)
             self._unopened = delivery
         return self._open(self._unopened, deadline)
 
@@ -104,8 +125,10 @@ class Subscriber(Closeable):
                 if time.monotonic() >= deadline:
                     return None
             except Refused:
-                self._unopened, self._dropped[delivery.source] = None, delivery.gap + 1
-                return Gap(delivery.source, delivery.seq, delivery.seq)
+                # The refusal may be that of a restarted daemon, which has yet to fetch the message.
+                self._connection.require_daemon()
+                self._unopened = None
+                return self._pass_gap(Gap(delivery.source, delivery.seq, delivery.seq))
             else:
-                self._unopened, self.after[delivery.source] = None, delivery.seq
-                return delivery
+                self._unopened = None
+                return self._hand_over(delivery)

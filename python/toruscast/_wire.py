@@ -32,6 +32,7 @@ class Request:
     FORGET_APPLIER = 23
     ASK_RESULTS = 24
     AWAIT_SETTLED = 35
+    KEEP_ORDER = 38
     OPEN_VALUE = 48
     VALUE = 49
     READ_KEYS = 56
@@ -48,6 +49,7 @@ class Reply:
     GOODBYE = 7
     FOLLOWING = 10
     GAP = 11
+    PROGRESS = 17
     SAVED = 20
     RESULTS = 21
     VALUE_OPENED = 48

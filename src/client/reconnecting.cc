@@ -5,7 +5,7 @@
 #include <random>
 #include <thread>
 
-#include "client/connection.h"
+#include "client/publish_connection.h"
 
 namespace toruscast::client {
 namespace {
@@ -29,6 +29,17 @@ size_t bytes_of(const Message& message) {
   return message.operations ? 64 * KiB : message.key.size() + message.data.size();
 }
 
+// A message, from send() until its answer and those of all earlier messages are final.
+struct Kept {
+  Message message;
+  bool has_callers_id = false;
+  // A seq that the stream had reached before any try that may have been admitted. Until there has
+  // been such a try, each try takes a fresh seq, and a fresh id unless the caller has given one.
+  Seq tried_after{};
+  bool may_be_admitted = false;
+  std::optional<Answer> answer{};
+};
+
 }  // namespace
 
 struct ReconnectingPublisher::Parts {
@@ -36,8 +47,9 @@ struct ReconnectingPublisher::Parts {
     const auto node = nlohmann::json::parse(status(socket));
     for (const auto& source : node.at("sources")) {
       if (source.at("node") != node.at("node")) continue;
+      recent_seq = Seq(source.at("delivered").get<uint64_t>());
       std::random_device random;
-      id_prefix = "after:" + source.at("delivered").dump() + ":" +
+      id_prefix = "after:" + std::to_string(recent_seq.value) + ":" +
                   std::to_string(uint64_t{random()} << 32 | random()) + "-";
       ids_given = 0;
       seq_learned_at = steady_clock::now();
@@ -46,72 +58,123 @@ struct ReconnectingPublisher::Parts {
     throw Error("node " + node.at("node").dump() + " is not a controller");
   }
 
+  // A daemon that does not know KeepOrder, as during an upgrade, gets one message at a time.
+  void connect() {
+    keeps_order = true;
+    try {
+      connection.emplace(socket, wait).set_terms(request::KeepOrder{});
+    } catch (const Error& error) {
+      if (error.what() != kNotOurProtocol) throw;
+      keeps_order = false;
+      connection.emplace(socket, wait);
+    }
+  }
+
+  void send(Kept& kept) {
+    if (!kept.may_be_admitted) {
+      if (steady_clock::now() > seq_learned_at + kSeqIsRecentFor) learn_seq();
+      kept.tried_after = recent_seq;
+      if (!kept.has_callers_id) kept.message.id = id_prefix + std::to_string(ids_given++);
+    }
+    // A write to a daemon that has already gone would count as a try that may have been admitted.
+    if (!connection->is_connected()) throw Error("the connection to " + socket + " was lost");
+    connection->read_ahead();
+    const bool states_age = keeps_order && kept.has_callers_id;
+    connection->append(kept.message, states_age ? std::optional(kept.tried_after) : std::nullopt);
+    connection->write();
+  }
+
   void send_unsent() {
-    if (!publisher) publisher.emplace(socket, std::nullopt, wait);
-    for (; sent < unanswered.size() && (has_answered || sent == 0); ++sent) {
-      Message& message = unanswered[sent];
-      if (message.id.empty()) {
-        if (steady_clock::now() > seq_learned_at + kSeqIsRecentFor) learn_seq();
-        message.id = id_prefix + std::to_string(ids_given++);
-      }
-      publisher->send(message);
+    if (!connection) connect();
+    for (; !unsent.empty() && (pipelines || sent.empty()); unsent.pop_front()) {
+      send(*unsent.front());
+      sent.push_back(unsent.front());
     }
   }
 
   // send() returns only once its message is on its way to a daemon that is there.
   bool must_wait() const {
-    return sent < unanswered.size() || (sent > 0 && !publisher->is_connected()) ||
-           sent > kMaxUnanswered || unanswered_bytes > kMaxUnansweredBytes;
+    return !unsent.empty() || (!sent.empty() && !connection->is_connected()) ||
+           unanswered.size() > kMaxUnanswered || unanswered_bytes > kMaxUnansweredBytes;
   }
 
+  // Reads the answer to the oldest try on this connection. If that is kUnknown, returns its reason.
+  std::optional<std::string> read_answer() {
+    auto [answer, flags] = connection->next_answer();
+    Kept& kept = *sent.front();
+    sent.pop_front();
+    if (answer.outcome != Answer::kUnknown) {
+      pipelines |= keeps_order && answer.outcome == Answer::kAcknowledged;
+      kept.answer = std::move(answer);
+      return std::nullopt;
+    }
+    if (flags & reply::Unknown::kNotAdmitted) {
+      sent.clear();
+    } else {
+      kept.may_be_admitted = true;
+    }
+    const bool has_fixed_age =
+        kept.may_be_admitted || (kept.has_callers_id && kept.message.id.starts_with("after:"));
+    if ((flags & reply::Unknown::kIdTooOld) && has_fixed_age) kept.answer = answer;
+    return answer.error;
+  }
+
+  // Every answer that has arrived is taken first, since a retry may be too late to get it again.
   void disconnect() {
-    publisher.reset();
-    sent = 0;
-    has_answered = false;
+    if (connection) connection->shutdown();
+    while (!sent.empty()) read_answer();
+    connection.reset();
+    pipelines = false;
+    unsent.clear();
+    for (Kept& kept : unanswered) {
+      if (!kept.answer) unsent.push_back(&kept);
+    }
   }
 
-  Answer try_oldest() try {
+  // Returns why it has failed, if it has.
+  std::optional<std::string> try_oldest() try {
     send_unsent();
-    return publisher->next_answer();
+    return read_answer();
   } catch (const Error& error) {
-    return {.outcome = Answer::kUnknown, .error = error.what()};
+    return error.what();
   }
 
   void take_answer() {
-    Time give_up_at = kNever;
-    Answer answer;
-    while ((answer = try_oldest()).outcome == Answer::kUnknown) {
-      disconnect();
+    Kept& oldest = unanswered.front();
+    for (Time give_up_at = kNever; !oldest.answer;) {
+      const std::optional<std::string> failure = try_oldest();
+      if (failure) disconnect();
+      if (oldest.answer) break;
       give_up_at = std::min(give_up_at, deadline_after(give_up_after));
       if (steady_clock::now() >= give_up_at) {
-        answers.insert(answers.end(), unanswered.size(), answer);
-        unanswered.clear();
-        unanswered_bytes = 0;
-        return;
+        for (Kept* kept : std::exchange(unsent, {}))
+          kept->answer = {.outcome = Answer::kUnknown, .error = *failure};
       }
       pause(give_up_at);
     }
-    answers.push_back(std::move(answer));
-    unanswered_bytes -= bytes_of(unanswered.front());
+    answers.push_back(std::move(*oldest.answer));
+    unanswered_bytes -= bytes_of(oldest.message);
     unanswered.pop_front();
-    --sent;
-    has_answered = true;
   }
 
   std::string socket;
   milliseconds give_up_after{};
   Wait wait = Wait::kUsual;
-  std::optional<Publisher> publisher{};
-  // A controller that is recovering may turn one message away and take the next. So a connection
-  // carries only the oldest message until it has answered.
-  bool has_answered = false;
+  std::optional<PublishConnection> connection{};
+  bool keeps_order = false;  // the connection's daemon has agreed to KeepOrder
+  // Nothing is sent again between the caller's calls. So until a connection has brought an
+  // acknowledgement it carries only the oldest message, and send() blocks on the others.
+  bool pipelines = false;
   std::deque<Answer> answers{};  // for messages before the unanswered ones, and not yet taken
-  std::deque<Message> unanswered{};
+  std::deque<Kept> unanswered{};
   size_t unanswered_bytes = 0;
-  size_t sent = 0;  // of the unanswered, on this connection
+  // Each of those that has no answer is in one of these two, oldest first.
+  std::deque<Kept*> sent{};  // on this connection
+  std::deque<Kept*> unsent{};
+  Seq recent_seq{};
+  Time seq_learned_at{};
   std::string id_prefix{};
   uint32_t ids_given = 0;
-  Time seq_learned_at{};
 };
 
 ReconnectingPublisher::ReconnectingPublisher(const std::string& socket, milliseconds give_up_after,
@@ -133,7 +196,9 @@ Answer ReconnectingPublisher::publish(Message message) {
 void ReconnectingPublisher::send(Message message) {
   Parts& parts = *parts_;
   parts.unanswered_bytes += bytes_of(message);
-  parts.unanswered.push_back(std::move(message));
+  const bool has_id = !message.id.empty();
+  parts.unanswered.push_back({std::move(message), has_id});
+  parts.unsent.push_back(&parts.unanswered.back());
   try {
     parts.send_unsent();
   } catch (const Error&) {
@@ -153,9 +218,8 @@ Answer ReconnectingPublisher::next_answer() {
 }
 
 struct ReconnectingSubscriber::Parts {
-  std::string socket;
   milliseconds give_up_after{};
-  std::unique_ptr<Subscriber> subscriber{};  // a lost one stays, since it knows where it stood
+  std::unique_ptr<Subscriber> subscriber{};
   bool is_lost = false;
   bool is_in_callback = false;  // so an Error is the user's own
   Time give_up_at = kNever;     // until something fails
@@ -163,7 +227,7 @@ struct ReconnectingSubscriber::Parts {
 
 ReconnectingSubscriber::ReconnectingSubscriber(const std::string& socket, Subscription subscription,
                                                milliseconds give_up_after)
-    : parts_(new Parts{socket, give_up_after}) {
+    : parts_(new Parts{give_up_after}) {
   if (subscription.on_gap) {
     subscription.on_gap = [parts = parts_.get(), on_gap = subscription.on_gap](const Gap& gap) {
       parts->is_in_callback = true;
@@ -171,7 +235,7 @@ ReconnectingSubscriber::ReconnectingSubscriber(const std::string& socket, Subscr
       parts->is_in_callback = false;
     };
   }
-  parts_->subscriber = std::make_unique<Subscriber>(socket, subscription);
+  parts_->subscriber.reset(new Subscriber(socket, subscription, /*follows_progress=*/true));
 }
 
 ReconnectingSubscriber::~ReconnectingSubscriber() = default;
@@ -184,9 +248,7 @@ std::optional<Delivery> ReconnectingSubscriber::next(milliseconds timeout) {
   for (const Time deadline = deadline_after(timeout);; pause(deadline)) {
     Time began = kNever;
     try {
-      if (parts.is_lost)
-        parts.subscriber =
-            std::make_unique<Subscriber>(parts.socket, parts.subscriber->resumption());
+      if (parts.is_lost) parts.subscriber->reconnect();
       parts.is_lost = false;
       began = steady_clock::now();
       auto delivery = parts.subscriber->next(std::chrono::ceil<milliseconds>(deadline - began));

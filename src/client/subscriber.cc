@@ -93,10 +93,45 @@ struct Subscriber::Parts {
   Connection connection;
   Subscription resumption;
   std::string socket;
+  // The daemon also tells it of the messages that it leaves out, so that it reconnects after those.
+  bool follows_progress = false;
+  // By source: the last seq that has been handed over, left out, or covered by a gap.
+  std::map<uint32_t, uint64_t> passed{};
   // A delivery whose large value the node has found damaged, and is fetching again.
   std::optional<std::pair<Delivery, BlobRef>> unopened{};
-  // Messages whose values the node dropped just after it had sent them, for the next `gap`.
-  std::map<uint32_t, uint64_t> dropped{};
+  // By source: the messages that gaps have covered since its last delivery, for the next one's
+  // `gap`.
+  std::map<uint32_t, uint64_t> missed{};
+
+  // Waits for the daemon's word, so that "from now on" misses nothing that is published next.
+  void subscribe() {
+    using enum request::Subscribe::Option;
+    request::Subscribe request{.from_start = resumption.from_start,
+                               .with_data = resumption.with_data};
+    request.options.value = kAttributes | kLargeValues | kCompressedData |
+                            (resumption.with_deletions ? kDeletions : 0) |
+                            (resumption.all_targets ? kAllTargets : 0) |
+                            (follows_progress ? kProgress : 0);
+    for (const auto& [source, seq] : passed) request.after.emplace_back(source, seq);
+    request.topics.assign(resumption.topics.begin(), resumption.topics.end());
+    const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
+    const auto following = expect<reply::Following>(connection, reply);
+    for (const auto& [source, seq] : following.after) pass(source.value, seq.value);
+    resumption.from_start = true;  // for a source that the node comes to know only later
+  }
+
+  // The resumption stays before a gap until a delivery has counted it, so that a new subscriber
+  // hears of it too.
+  void pass(uint32_t source, uint64_t seq) {
+    passed[source] = seq;
+    if (!missed.contains(source)) resumption.after[source] = seq;
+  }
+
+  void pass_gap(const Gap& gap) {
+    missed[gap.source] += gap.last_seq + 1 - gap.first_seq;
+    pass(gap.source, gap.last_seq);
+    if (resumption.on_gap) resumption.on_gap(gap);
+  }
 
   // False at the deadline. Otherwise `unopened` has its file, or has become a gap.
   bool open(Time deadline) {
@@ -106,39 +141,37 @@ struct Subscriber::Parts {
       opened = open_value(socket, Source(delivery.source), blob, time_until(deadline));
     delivery.message.file = opened.file;
     if (opened.file || opened.is_coming) return !opened.is_coming;
+    // The refusal may be that of a restarted daemon, which has yet to fetch the message.
+    if (connection.is_hung_up()) throw Error("the connection to " + socket + " was lost");
     const Gap gap{delivery.source, delivery.seq, delivery.seq, false, opened.reason};
-    dropped[gap.source] += delivery.gap + 1;
     unopened.reset();
-    if (resumption.on_gap) resumption.on_gap(gap);
+    pass_gap(gap);
     return true;
   }
 
   Delivery hand_over(Delivery delivery) {
     if (!resumption.large_in_files) read_into_memory(delivery.message);
-    if (const auto count = dropped.extract(delivery.source)) delivery.gap += count.mapped();
-    resumption.after[delivery.source] = delivery.seq;
+    if (const auto count = missed.extract(delivery.source)) delivery.gap = count.mapped();
+    pass(delivery.source, delivery.seq);
     unopened.reset();
     return delivery;
   }
 };
 
-// Waits for the daemon's word, so that "from now on" misses nothing that is published next.
 Subscriber::Subscriber(const std::string& socket, const Subscription& subscription)
-    : parts_(new Parts{Connection(socket), subscription, socket}) {
-  request::Subscribe request{.from_start = subscription.from_start,
-                             .with_data = subscription.with_data};
-  request.options.value = request::Subscribe::kAttributes | request::Subscribe::kLargeValues |
-                          request::Subscribe::kCompressedData |
-                          (subscription.with_deletions ? request::Subscribe::kDeletions : 0) |
-                          (subscription.all_targets ? request::Subscribe::kAllTargets : 0);
-  for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
-  request.topics.assign(subscription.topics.begin(), subscription.topics.end());
-  Connection& connection = parts_->connection;
-  Subscription& resumption = parts_->resumption;
-  const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
-  const auto following = expect<reply::Following>(connection, reply);
-  for (const auto& [source, seq] : following.after) resumption.after[source.value] = seq.value;
-  resumption.from_start = true;  // for a source that the node comes to know only later
+    : Subscriber(socket, subscription, /*follows_progress=*/false) {}
+
+Subscriber::Subscriber(const std::string& socket, const Subscription& subscription,
+                       bool follows_progress)
+    : parts_(new Parts{Connection(socket), subscription, socket, follows_progress,
+                       subscription.after}) {
+  parts_->subscribe();
+}
+
+void Subscriber::reconnect() {
+  parts_->unopened.reset();
+  parts_->connection = Connection(parts_->socket);
+  parts_->subscribe();
 }
 
 Subscriber::~Subscriber() = default;
@@ -147,16 +180,18 @@ Delivery Subscriber::next() { return *next(std::chrono::milliseconds::max()); }
 
 std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
   Connection& connection = parts_->connection;
-  Subscription& resumption = parts_->resumption;
   const Time deadline = deadline_after(timeout);
   while (!parts_->unopened || parts_->open(deadline)) {
     if (parts_->unopened) return parts_->hand_over(parts_->unopened->first);
     const std::optional<Reply> reply = connection.read(deadline);
     if (!reply) break;
     if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
-      if (resumption.on_gap)
-        resumption.on_gap({gap->source.value, gap->first.value, gap->last.value,
-                           gap->is_of_earlier_epoch.value, std::string(gap->missing_value.value)});
+      parts_->pass_gap({gap->source.value, gap->first.value, gap->last.value,
+                        gap->is_of_earlier_epoch.value, std::string(gap->missing_value.value)});
+      continue;
+    }
+    if (const auto* progress = std::get_if<reply::Progress>(&*reply)) {
+      parts_->pass(progress->source.value, progress->seq.value);
       continue;
     }
     const auto frame = expect<reply::Delivery>(connection, *reply);

@@ -22,10 +22,19 @@ std::optional<Seq> lower_bound_of(std::string_view id) {
 
 }  // namespace
 
+tl::expected<void, Refusal> check_ids_reach_back(Seq tried_after, Seq complete_after) {
+  if (tried_after >= complete_after) return {};
+  return tl::unexpected(
+      Refusal{Refusal::kForgotten,
+              fmt::format("the id dates from seq {}, and this controller remembers ids only after "
+                          "seq {}, so it cannot tell whether this is a retry",
+                          tried_after, complete_after)});
+}
+
 // A controller has at most a window of entries that are not in its log.
 const size_t DedupCache::kMaxBytes =
     kRememberedPublishIds * 2 * sizeof(Place) +
-    kWindowEntries * (kMaxEntryBytes / kLeastMessageBytes) * sizeof(Known);
+    kWindowEntries * (kMaxEntryBytes / kLeastMessageBytes) * sizeof(KnownId);
 
 std::optional<std::string> DedupCache::obstacle() const {
   if (loaded_ || !history_.missing()) return std::nullopt;
@@ -44,7 +53,9 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
   if (id.empty()) return std::nullopt;
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (!std::exchange(loaded_, true)) load();
-  if (const auto first = look_up(hash_publish_id(message.topic, id)))
+  const ShortDigest key = hash_publish_id(message.topic, id);
+  const auto pinned = find_pinned(key);
+  if (const auto first = pinned ? pinned->first_try : look_up(key))
     return judge_retry(message, *first);
 
   const std::optional<Seq> bound = lower_bound_of(id);
@@ -53,17 +64,30 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
     return refuse(Refusal::kForgotten,
                   fmt::format("the id names seq {}, which this controller has not sent", *bound));
   }
-  if (bound && *bound < complete_after_) {
-    return refuse(Refusal::kForgotten,
-                  fmt::format("the id dates from seq {}, and this controller remembers ids only "
-                              "after seq {}, so it cannot tell whether this is a retry",
-                              *bound, complete_after_));
-  }
+  if (bound) TRY(check_ids_reach_back(*bound, pinned ? pinned->complete_after : complete_after_));
   return std::nullopt;
 }
 
+std::shared_ptr<const PinnedId> DedupCache::pin(const MessageView& message) {
+  if (message.publish_id.empty() || obstacle()) return nullptr;
+  if (!std::exchange(loaded_, true)) load();
+  std::erase_if(pinned_, [](const auto& each) { return each.expired(); });
+  const ShortDigest key = hash_publish_id(message.topic, message.publish_id);
+  if (auto pinned = find_pinned(key)) return pinned;
+  auto pinned = std::make_shared<PinnedId>(PinnedId{key, look_up(key), complete_after_});
+  pinned_.push_back(pinned);
+  return pinned;
+}
+
+std::shared_ptr<PinnedId> DedupCache::find_pinned(const ShortDigest& key) const {
+  for (const auto& each : pinned_) {
+    if (auto pinned = each.lock(); pinned && pinned->key == key) return pinned;
+  }
+  return nullptr;
+}
+
 tl::expected<std::optional<Seq>, Refusal> DedupCache::judge_retry(const MessageView& message,
-                                                                  const Known& first) const {
+                                                                  const KnownId& first) const {
   const auto refuse = [&](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason), first.seq});
   };
@@ -75,7 +99,7 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::judge_retry(const MessageV
                     "of that very message, publish it with an id of its own",
                     first.seq));
   }
-  if (first.content_hash == hash_content(message)) return first.seq;
+  if (has_content_hash(message, first.content_hash)) return first.seq;
   // Targets are node ids, so the same hosts are other bytes after a renumbering.
   if (!message.targets.empty() && first.seq <= earlier_epoch_end_) {
     return refuse(Refusal::kForgotten,
@@ -92,6 +116,7 @@ void DedupCache::remember(const IdRecord& record) {
   const uint64_t unlogged = count_ - std::min(count_, history_.chain().count);
   while (unlogged_.size() > unlogged) unlogged_.pop_front();
   unlogged_.push_back({record.id, record.seq, record.content_hash});
+  if (const auto pinned = find_pinned(record.id)) pinned->first_try = unlogged_.back();
   link(++count_, record.id);
 }
 
@@ -107,7 +132,7 @@ void DedupCache::load() {
   }
 }
 
-DedupCache::Known DedupCache::known(uint64_t number) const {
+KnownId DedupCache::known(uint64_t number) const {
   if (const uint64_t age = count_ - number; age < unlogged_.size())
     return unlogged_[unlogged_.size() - 1 - age];
   const IdRecord record = history_.record(number);
@@ -122,10 +147,11 @@ uint16_t DedupCache::hash_of(const ShortDigest& key) const {
 }
 
 // A head that is out of date leads into some other chain, where the key is not found.
-std::optional<DedupCache::Known> DedupCache::look_up(const ShortDigest& key) const {
+std::optional<KnownId> DedupCache::look_up(const ShortDigest& key) const {
   const auto age = [this](Place place) { return static_cast<Place>(count_ - place); };
   for (Place place = heads_[hash_of(key)]; age(place) < count_; place = older_[place]) {
-    if (const Known candidate = known(count_ - age(place)); candidate.key == key) return candidate;
+    if (const KnownId candidate = known(count_ - age(place)); candidate.key == key)
+      return candidate;
     if (age(older_[place]) <= age(place)) break;
   }
   return std::nullopt;

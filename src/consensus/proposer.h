@@ -39,6 +39,9 @@ class Proposer {
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
+  std::shared_ptr<const PinnedId> pin_id(const MessageView& message) {
+    return obstacle() ? nullptr : ids_.pin(message);
+  }
   // Adds an entry that replaces the offers of blobs. False if it cannot just now.
   bool offer_blobs(const BlobOffers& offers);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.

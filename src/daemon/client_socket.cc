@@ -155,6 +155,12 @@ bool ClientSocket::is_full() const {
          unread_bytes_ > send_buffer_bytes_ / 4;
 }
 
+bool ClientSocket::is_backed_up() {
+  const size_t few_bytes = send_buffer_bytes_ / 16;
+  if (unread_bytes_ > few_bytes) measure_unread();
+  return unread_bytes_ > few_bytes;
+}
+
 void ClientSocket::flush(Time now) {
   if (!output_.empty()) {
     const ssize_t sent =

@@ -45,6 +45,8 @@ class ClientSocket {
   size_t queued_bytes() const { return output_.size(); }
   // Whether the socket can take what is queued, and the largest message after it.
   bool has_room() const;
+  // Whether the client has left more than a few replies unread. It may ask the kernel.
+  bool is_backed_up();
   // Writes the queue, and asks the kernel whether a socket that seemed full has been read since.
   void flush(Time now);
 

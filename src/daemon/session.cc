@@ -1,4 +1,5 @@
 #include "daemon/session.h"
+#include "consensus/dedup_cache.h"
 #include "daemon/first_try.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
@@ -11,10 +12,6 @@ constexpr Duration kRecoveryPatience = 5s;
 // No descriptor says when the disk has read an entry, or when a request that is not being read has
 // arrived whole. A session looks again after this long.
 constexpr Duration kLookAgainAfter = 2ms;
-
-constexpr std::string_view kNotOurProtocol =
-    "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
-    "client library of this release";
 
 }  // namespace
 
@@ -65,10 +62,19 @@ bool Session::goes_out_of_turn(Progress ahead, Time now) {
   return (is_out_of_patience(now) || is_hold_over) && can_answer();
 }
 
+void Session::answer_unadmitted(std::string_view reason, bool may_be_retry, uint8_t flags) {
+  if (!may_be_retry) return socket_.queue(reply::Refused{reason});
+  reply::Unknown unknown{reason};
+  if (keeps_order_) {
+    unknown.flags.value = flags | reply::Unknown::kNotAdmitted;
+    leaving_ = true;
+  }
+  socket_.queue(unknown);
+}
+
 // With an id it may be a retry, whose first try has been admitted.
 void Session::turn_down_unread(std::string_view reason) {
-  const bool may_be_retry = may_have_publish_id(socket_.input().subspan(kLengthBytes));
-  socket_.queue(may_be_retry ? Reply(reply::Unknown{reason}) : reply::Refused{reason});
+  answer_unadmitted(reason, may_have_publish_id(socket_.input().subspan(kLengthBytes)));
 }
 
 Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
@@ -152,9 +158,7 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     say_goodbye(kNotOurProtocol, now);
   } else if (!allowed) {
     // The right may have been taken away since an earlier try.
-    socket_.queue(publish && core_.node().may_be_retry(publish->message)
-                      ? Reply(reply::Unknown{allowed.error()})
-                      : reply::Refused{allowed.error()});
+    answer_unadmitted(allowed.error(), publish && may_be_retry(*publish));
   } else {
     constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
     const Turn turn{.now = publish ? now : core_.time_for_answer(),
@@ -200,24 +204,25 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const std::optional<Refusal> not_owner =
       standby ? standby->check_publish(message, if_source) : std::nullopt;
   if (not_owner && not_owner->kind == Refusal::kInvalid)
-    return turn_down(message, not_owner->reason);
+    return turn_down(request, not_owner->reason);
   if (request.value_bytes.is_set() && !not_owner) {
     const Result<ByteSpan> blob = spread_value(request, turn);
-    if (!blob) return turn_down(message, blob.error());
+    if (!blob) return turn_down(request, blob.error());
     if (blob->empty()) return Progress::kWaiting;
     message.blob = *blob;
   }
   if (request.to.is_set()) {
     const Result<ByteSpan> targets = core_.targets().resolve(request.to.value.second);
-    if (!targets) return turn_down(message, targets.error());
+    if (!targets) return turn_down(request, targets.error());
     message.targets = *targets;
   }
   const Time now = turn.now;
   // The end of an epoch means the same under every version of the manifest.
   tl::expected<void, Refusal> is_current;
   if (message.topic != kEndOfEpochTopic) is_current = core_.node().check_version_is_current(now);
-  auto seq = is_current.and_then(
-      [&] { return not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message); });
+  auto seq = is_current.and_then([&] { return check_age_of_id(request); }).and_then([&] {
+    return not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message);
+  });
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
     const Seq first = seq.error().first_seq;
@@ -263,19 +268,30 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
 
   // With an id it may be a retry. The recovery may yet turn up the first try, or that may still be
   // waiting in another connection.
-  if (kind != Refusal::kInvalid && !message.publish_id.empty()) {
-    socket_.queue(reply::Unknown{reason});
-  } else {
-    socket_.queue(reply::Refused{reason});
-  }
+  // A node that is no controller remembers no ids, but may yet become one again.
+  const bool is_too_old = kind == Refusal::kForgotten && core_.node().own_source();
+  answer_unadmitted(reason, kind != Refusal::kInvalid && !message.publish_id.empty(),
+                    is_too_old ? reply::Unknown::kIdTooOld : 0);
   return Progress::kTaken;
 }
 
+// If the controller cannot judge ids just now, it admits no message that has one.
+tl::expected<void, Refusal> Session::check_age_of_id(const request::Publish& request) {
+  const auto& [is_given, after] = request.first_tried_after.value;
+  const auto id = is_given ? core_.node().pin_id(request.message) : nullptr;
+  if (!id || id->first_try) return {};
+  return check_ids_reach_back(after, id->complete_after);
+}
+
+bool Session::may_be_retry(const request::Publish& request) {
+  return core_.node().may_be_retry(request.message) || !check_age_of_id(request);
+}
+
 // An earlier try may have got further, as before a host left the config or a disk filled up.
-Session::Progress Session::turn_down(const MessageView& message, std::string_view reason) {
+Session::Progress Session::turn_down(const request::Publish& request, std::string_view reason) {
   if (!can_answer()) return Progress::kWaiting;
-  return answer(core_.node().may_be_retry(message) ? Reply(reply::Unknown{reason})
-                                                   : reply::Refused{reason});
+  answer_unadmitted(reason, may_be_retry(request));
+  return Progress::kTaken;
 }
 
 Session::Progress Session::answer(const Reply& reply) {
@@ -285,6 +301,11 @@ Session::Progress Session::answer(const Reply& reply) {
 
 Session::Progress Session::handle(const request::LimitWait& request, Turn) {
   longest_wait_.emplace(request.milliseconds);
+  return answer(reply::Done{});
+}
+
+Session::Progress Session::handle(const request::KeepOrder& /*request*/, Turn /*turn*/) {
+  keeps_order_ = true;
   return answer(reply::Done{});
 }
 

@@ -90,6 +90,8 @@ class Session {
   bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
   // The answers to earlier publishes come first.
   bool can_answer() const { return unanswered_.empty() && socket_.has_room(); }
+  // The one way to answer a publish that is not admitted. `flags` are further ones for an Unknown.
+  void answer_unadmitted(std::string_view reason, bool may_be_retry, uint8_t flags = 0);
   void turn_down_unread(std::string_view reason);
   std::optional<size_t> next_request_bytes(Time now);
   bool is_for_controller(size_t request_bytes) const;
@@ -121,6 +123,7 @@ class Session {
   Progress handle(const request::ForgetIds& request, Turn turn);
   Progress handle(const request::ForceRecovery& request, Turn turn);
   Progress handle(const request::LimitWait& request, Turn turn);
+  Progress handle(const request::KeepOrder& request, Turn turn);
   Progress handle(const request::AwaitSettled& request, Turn turn);
   Progress handle(const request::ForceFence& request, Turn turn);
   Progress handle(const request::ForceQuorum& request, Turn turn);
@@ -143,10 +146,12 @@ class Session {
   Progress answer(const Reply& reply);
   Progress subscribe(const request::Subscribe& request, bool follows);
   Progress ask_state(const Request& request, Turn turn);
+  tl::expected<void, Refusal> check_age_of_id(const request::Publish& request);
+  bool may_be_retry(const request::Publish& request);
   Result<> check_large_publish(const request::Publish& request) const;
   Result<ByteSpan> spread_value(const request::Publish& request, Turn turn);
   void end_large_publish(const request::Publish& request);
-  Progress turn_down(const MessageView& message, std::string_view reason);
+  Progress turn_down(const request::Publish& request, std::string_view reason);
   Progress force_recovery(std::optional<Source> source);
   ApplierConnection& applier();
   Progress answer_applier(const Result<>& taken);
@@ -163,6 +168,7 @@ class Session {
   bool needs_step_ = false;       // of the node, for what a request has begun
   bool leaving_ = false;
   bool is_queued_ = false;
+  bool keeps_order_ = false;
   bool awaits_settled_ = false;  // on every topic
   size_t skipping_ = 0;          // the rest of a publish that was turned down unread
 

@@ -37,6 +37,7 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
     value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()),
                            must_settle(request.message.topic), core_, turn.now);
   }
+  if (!value_->id) value_->id = core_.node().pin_id(request.message);
   ValueUpload& upload = *value_->upload;
   Result<ByteSpan> attribute = upload.advance(core_, socket_);
   if (can_answer()) upload.report_progress(socket_, turn.now);

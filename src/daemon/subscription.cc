@@ -231,6 +231,8 @@ void Subscription::queue_progress(const Position& position, const Core& core,
 Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time now) {
   if (!owes_progress_ || !socket.has_room()) return Time::max();
   if (now < next_progress_at_) return next_progress_at_;
+  // These reports must not take the room that a busy subscriber's deliveries need.
+  if (socket.is_backed_up()) return next_progress_at_ = now + kProgressEvery;
   for (Position& position : positions_) {
     if (std::exchange(position.has_moved, false)) queue_progress(position, core, socket);
   }

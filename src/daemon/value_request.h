@@ -61,6 +61,7 @@ class ValueOpening {
 
 // A session has one of these at a time.
 struct ValueRequest {
+  std::shared_ptr<const PinnedId> id;  // of the upload, which many other ids may pass
   std::optional<ValueUpload> upload;
   std::optional<ValueOpening> opening;
 };

@@ -446,6 +446,10 @@ bool Node::may_be_retry(const MessageView& message) {
   return !earlier || earlier->has_value();
 }
 
+std::shared_ptr<const PinnedId> Node::pin_id(const MessageView& message) {
+  return parts_->proposer ? parts_->proposer->pin_id(message) : nullptr;
+}
+
 std::unique_ptr<SealJob> Node::begin_seal(Time now) {
   parts_->context.now = now;
   if (!parts_->proposer || parts_->seal != Parts::Seal::kNone) return nullptr;

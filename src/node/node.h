@@ -14,6 +14,7 @@
 namespace toruscast {
 
 class AdmissionControl;
+struct PinnedId;
 class Quorum;
 class Stamper;
 class StoppedAcceptor;
@@ -58,6 +59,8 @@ class Node final : public LinkListener {
   bool is_recovering() const;
   // False only if no earlier try with this message's id can have been sent. It sends nothing.
   bool may_be_retry(const MessageView& message);
+  // The message's id does not age while the result lives. Null if it cannot be judged just now.
+  std::shared_ptr<const PinnedId> pin_id(const MessageView& message);
   // What has been published goes out once it is sealed. Ask for a job before each step(), run it
   // anywhere, and hand it back. There is one at a time, and what is published meanwhile makes up
   // the next. Null if there is none to begin.

@@ -18,6 +18,10 @@ namespace toruscast {
 
 // A client's first bytes. The last of them is the protocol's version.
 constexpr std::string_view kClientGreeting = "TCC1";
+// The Goodbye for a request that the daemon does not know. Clients recognise it by this text.
+constexpr std::string_view kNotOurProtocol =
+    "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
+    "client library of this release";
 
 // Each frame is a u32 length, then that many bytes: its `kType` and its `fields()`, which may end
 // in extensions. Decoded frames point into the bytes that they came from. Programs in other
@@ -48,9 +52,12 @@ struct Publish {
   Extension<5, ByteSpan> transaction{};
   // True, and the source whose seqs the transaction's conditions name.
   Extension<6, std::pair<bool, Source>> if_source{};
+  // True, and a seq that the stream had reached before the first try. It makes any id as safe to
+  // retry as one of the form "after:SEQ:NAME".
+  Extension<7, std::pair<bool, Seq>> first_tried_after{};
   auto fields() {
     return std::tuple_cat(message_fields(message),
-                          std::tie(to, value_bytes, transaction, if_source));
+                          std::tie(to, value_bytes, transaction, if_source, first_tried_after));
   }
 };
 struct Subscribe {
@@ -151,6 +158,12 @@ struct AwaitSettled {
   static constexpr uint8_t kType = 35;
   auto fields() { return std::tie(); }
 };
+// From now on, the daemon hangs up once it has answered Unknown to a publish that it has not
+// admitted. So no later publish overtakes one that the client is going to send again.
+struct KeepOrder {
+  static constexpr uint8_t kType = 38;
+  auto fields() { return std::tie(); }
+};
 struct ForceQuorum {
   static constexpr uint8_t kType = 36;
   auto fields() { return std::tie(); }
@@ -177,14 +190,16 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request = std::variant<
-    request::Publish, request::Subscribe, request::Status, request::SkipGaps, request::CallRoll,
-    request::Get, request::ListKeys, request::GetSlot, request::ForgetIds, request::ForceRecovery,
-    request::LimitWait, request::Follow, request::FindEntry, request::DescribeTopics,
-    request::RegisterCursor, request::ForceRecoveryOf, request::BeginApplying,
-    request::ReportResult, request::KeepAlive, request::ForgetApplier, request::AskResults,
-    request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
-    request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence>;
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
+                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
+                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
+                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
+                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
+                 request::KeepAlive, request::ForgetApplier, request::AskResults,
+                 request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
+                 request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence,
+                 request::KeepOrder>;
 
 namespace reply {
 
@@ -206,7 +221,13 @@ struct Refused {
 struct Unknown {
   static constexpr uint8_t kType = 3;
   std::string_view reason;
-  auto fields() { return std::tie(reason); }
+  enum Flag : uint8_t {
+    kNotAdmitted =
+        1,          // neither this try nor any later publish of this connection has had an effect
+    kIdTooOld = 2,  // the controller cannot tell whether there was an earlier try, and never will
+  };
+  Extension<1, uint8_t> flags{};  // only after KeepOrder
+  auto fields() { return std::tie(reason, flags); }
 };
 struct Done {
   static constexpr uint8_t kType = 4;

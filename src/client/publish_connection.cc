@@ -1,0 +1,133 @@
+#include "client/publish_connection.h"
+
+#include <sys/socket.h>
+
+#include "base/limits.h"
+#include "wire/transaction.h"
+
+namespace toruscast::client {
+namespace {
+
+// A socket holds only about 170 writes, however small, and a busy daemon empties it once a turn.
+constexpr size_t kWriteBytes = 32 * KiB;
+
+// A field this long is refused whatever follows, so the rest of it need not travel.
+std::string_view clipped(std::string_view field) { return field.substr(0, kMaxRequestBytes); }
+
+// Empty for a plain message.
+Bytes encode_transaction(const Message& message) {
+  if (!message.operations && message.only_if.empty()) return {};
+  Transaction transaction{.guards_message = !message.operations};
+  for (const auto& [key, seq] : message.only_if) transaction.conditions.push_back({key, Seq(seq)});
+  if (!message.operations) return transaction.encode();
+  for (const auto& [key, data] : *message.operations)
+    transaction.operations.push_back({!data, key, data ? as_bytes(clipped(*data)) : ByteSpan()});
+  return transaction.encode();
+}
+
+TryAnswer to_answer(Connection& connection, const Reply& reply) {
+  if (auto* refused = std::get_if<reply::Refused>(&reply)) {
+    return {{.outcome = Answer::kRefused, .error = std::string(refused->reason)}};
+  }
+  if (auto* unknown = std::get_if<reply::Unknown>(&reply)) {
+    return {{.outcome = Answer::kUnknown, .error = std::string(unknown->reason)},
+            unknown->flags.value};
+  }
+  const auto done = expect<reply::Acknowledged>(connection, reply);
+  return {{.outcome = Answer::kAcknowledged,
+           .source = done.source.value,
+           .seq = done.seq.value,
+           .warning = std::string(done.warning.value)}};
+}
+
+}  // namespace
+
+PublishConnection::PublishConnection(const std::string& socket, Wait wait) : connection_(socket) {
+  if (wait == Wait::kSettled) set_terms(request::AwaitSettled{});
+}
+
+void PublishConnection::set_terms(const Request& request) {
+  expect<reply::Done>(connection_, connection_.ask(request, 30s));
+}
+
+uint64_t PublishConnection::append(const Message& message, std::optional<Seq> first_tried_after) {
+  const bool is_large = message.file && message.size() > kMaxDataBytes;
+  std::string small_file;
+  if (message.file && !is_large)  // unlike read(), this throws if the file has changed
+    message.file->for_each_piece([&](std::string_view piece) { small_file += piece; });
+  ++sent_;
+  if (!message.file && message.size() > kMaxDataBytes) {
+    const std::lock_guard lock(failing_);
+    too_large_.insert(sent_);
+  }
+  const std::string& data = message.file ? small_file : message.data;
+  request::Publish request{{.topic = clipped(message.topic),
+                            .key = clipped(message.key),
+                            .publish_id = clipped(message.id),
+                            .expires_unix_ms = message.expires_unix_ms,
+                            .data = as_bytes(clipped(data))}};
+  if (message.to) request.to.value = {true, clipped(*message.to)};
+  if (is_large) request.value_bytes.value = message.size();
+  const Bytes transaction = encode_transaction(message);
+  request.transaction.value = transaction;
+  if (message.if_source) request.if_source.value = {true, Source(*message.if_source)};
+  if (first_tried_after) request.first_tried_after.value = {true, *first_tried_after};
+  append_request(unwritten_, request);
+  if (is_large || unwritten_.size() >= kWriteBytes) write();
+  if (is_large && message.size() <= kMaxValueBytes) {
+    write(value_frame_header(message.size()));
+    write_file(*message.file);
+  }
+  return sent_;
+}
+
+void PublishConnection::write() {
+  write(unwritten_);
+  unwritten_.clear();
+}
+
+void PublishConnection::write(ByteSpan bytes) {
+  while (!(bytes = connection_.write_some(bytes, 10ms)).empty()) {
+    // The daemon may be waiting for its answers to be taken, by a caller that sends first.
+    read_ahead();
+  }
+}
+
+// The daemon refuses a value whose bytes end early, which is the only way to take it back.
+void PublishConnection::write_file(const ValueFile& file) try {
+  file.for_each_piece([this](std::string_view piece) { write(as_bytes(piece)); });
+} catch (const Error& error) {
+  const std::lock_guard lock(failing_);
+  failure_ = std::string(error.what()) + ": ";
+  ::shutdown(connection_.fd(), SHUT_WR);
+}
+
+TryAnswer PublishConnection::read_answer() try {
+  while (true) {
+    const Reply reply = *connection_.read(kNever);
+    const auto* progress = std::get_if<reply::ValueProgress>(&reply);
+    if (!progress) return to_answer(connection_, reply);
+    if (on_progress_) on_progress_(progress->sent_bytes, progress->size);
+  }
+} catch (const Error& lost) {
+  return {{.outcome = Answer::kUnknown, .error = lost.what()}};
+}
+
+TryAnswer PublishConnection::next_answer() {
+  const std::lock_guard lock(reading_);
+  TryAnswer next = read_answer();
+  Answer& answer = next.answer;
+  ++answered_;
+  if (answer.outcome == Answer::kAcknowledged) return next;
+  const std::lock_guard failure_lock(failing_);
+  answer.error.insert(0, failure_);
+  if (too_large_.erase(answered_) > 0)
+    answer.error += ". A larger value goes in Message::file, as from ValueFile::from_bytes()";
+  return next;
+}
+
+void PublishConnection::read_ahead() {
+  if (const std::unique_lock lock(reading_, std::try_to_lock); lock) connection_.read_ahead();
+}
+
+}  // namespace toruscast::client
