@@ -15,38 +15,45 @@ auto incomplete() {
 
 }  // namespace
 
-void LineGrouper::add(uint64_t number, Result<MessageLine> line) {
+void LineGrouper::add(Result<MessageLine> line) {
   if (!line || line->part != next_part_ || line->message.topic != transaction_.topic) finish();
-  if (line && line->part) return add_part(number, std::move(*line));
-  emit({number}, std::move(line).map([](MessageLine whole) { return std::move(whole.message); }));
+  if (line && line->part) return add_part(std::move(*line));
+  emit({LineKind::kMessage},
+       std::move(line).map([](MessageLine whole) { return std::move(whole.message); }));
+}
+
+void LineGrouper::add_blank() {
+  if (lines_.empty()) return sink_({LineKind::kBlank}, fail("it is empty"));
+  lines_.push_back(LineKind::kBlank);
 }
 
 void LineGrouper::finish() {
-  if (!numbers_.empty()) emit(std::exchange(numbers_, {}), incomplete());
+  if (!lines_.empty()) emit(std::exchange(lines_, {}), incomplete());
 }
 
-void LineGrouper::add_part(uint64_t number, MessageLine line) {
+void LineGrouper::add_part(MessageLine line) {
   const TransactionPart part = *line.part;
   client::Message& message = line.message;
-  if (numbers_.empty()) {
+  if (lines_.empty()) {
     // The deletions come first, and `subscribe` prints them only if it is asked to. So the lines
     // may begin late, unless the one before them is refused, and may have been one of them.
-    if (part.seq != part.first_seq && has_just_refused_) return emit({number}, incomplete());
+    if (part.seq != part.first_seq && has_just_refused_)
+      return emit({LineKind::kMessage}, incomplete());
     transaction_ = client::transaction(message.topic, {});
   }
-  numbers_.push_back(number);
+  lines_.push_back(LineKind::kMessage);
   transaction_.operations->push_back(
       message.operations ? std::move(message.operations->front())
                          : client::Operation::put(std::move(message.key), std::move(message.data)));
   transaction_.id = std::move(message.id);
   next_part_ = part;
   ++next_part_.seq;
-  if (part.seq == part.last_seq) emit(std::exchange(numbers_, {}), std::exchange(transaction_, {}));
+  if (part.seq == part.last_seq) emit(std::exchange(lines_, {}), std::exchange(transaction_, {}));
 }
 
-void LineGrouper::emit(std::vector<uint64_t> numbers, Result<client::Message> request) {
+void LineGrouper::emit(std::vector<LineKind> lines, Result<client::Message> request) {
   has_just_refused_ = !request;
-  sink_(std::move(numbers), std::move(request));
+  sink_(std::move(lines), std::move(request));
 }
 
 }  // namespace toruscast::cli

@@ -5,26 +5,29 @@
 
 namespace toruscast::cli {
 
+enum class LineKind : uint8_t { kMessage, kBlank };
+
 // Most lines are a request each. But `subscribe` prints a line for each key of a transaction, and
 // those lines are published together or not at all.
 class LineGrouper {
  public:
-  // It gets the numbers of a request's lines, and the request or why all those lines are refused.
-  using Sink = std::function<void(std::vector<uint64_t>, Result<client::Message>)>;
+  // It gets a request's lines, and the request or why all those lines are refused.
+  using Sink = std::function<void(std::vector<LineKind>, Result<client::Message>)>;
 
   explicit LineGrouper(Sink sink) : sink_(std::move(sink)) {}
 
-  void add(uint64_t number, Result<MessageLine> line);
+  void add(Result<MessageLine> line);
+  void add_blank();
   // Refuses the lines of a transaction whose last line has not come.
   void finish();
 
  private:
-  void add_part(uint64_t number, MessageLine line);
-  void emit(std::vector<uint64_t> numbers, Result<client::Message> request);
+  void add_part(MessageLine line);
+  void emit(std::vector<LineKind> lines, Result<client::Message> request);
 
   Sink sink_;
   // The transaction that is being gathered, which has no lines if there is none.
-  std::vector<uint64_t> numbers_;
+  std::vector<LineKind> lines_;
   client::Message transaction_;
   TransactionPart next_part_;
   bool has_just_refused_ = false;

@@ -20,7 +20,6 @@ struct MessageLine {
   std::optional<TransactionPart> part;
 };
 
-// Such a line is no message, and gets no answer.
 bool is_blank(std::string_view line);
 
 // {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms". Any other member is

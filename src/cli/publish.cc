@@ -81,7 +81,7 @@ class Input {
 
 // The lines of one request.
 struct SentLines {
-  std::vector<uint64_t> numbers;
+  std::vector<LineKind> lines;
   Result<> sent;  // or why the request was not sent
 };
 
@@ -137,6 +137,45 @@ std::string to_json(const Answer& answer) {
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
 }
 
+// Every line is answered in its place, since callers pair the answers with their lines. But a blank
+// line holds no message, so it does not make the command fail.
+class AnswerPrinter {
+ public:
+  // A transaction is answered with its last seq, and each of its lines gets its own.
+  void print(const std::vector<LineKind>& lines, Answer answer) {
+    answer.seq -= std::ranges::count(lines, LineKind::kMessage);
+    for (const LineKind kind : lines) {
+      if (kind == LineKind::kBlank) {
+        print_next(refusal("the line is not a JSON object: it is empty, and is passed over"));
+        continue;
+      }
+      ++answer.seq;
+      print_next(answer);
+      if (answer.outcome != Answer::kAcknowledged && first_failure_.empty())
+        first_failure_ = fmt::format("line {}: {}", lines_, printable(answer.error));
+    }
+  }
+
+  Result<> outcome() const {
+    if (first_failure_.empty()) return {};
+    return fail("{} of {} were not acknowledged; {}", failed_, lines_, first_failure_);
+  }
+
+ private:
+  void print_next(const Answer& answer) {
+    print_line(to_json(answer));
+    std::fflush(stdout);
+    ++lines_;
+    if (answer.outcome != Answer::kAcknowledged) ++failed_;
+    if (!answer.warning.empty())
+      warn(fmt::format("line {}: {}", lines_, printable(answer.warning)));
+  }
+
+  uint64_t lines_ = 0;
+  uint64_t failed_ = 0;
+  std::string first_failure_;
+};
+
 Result<MessageLine> parse_line(const std::string& line) {
   if (line.size() <= kMaxLineBytes) {
     Result<MessageLine> parsed = parse_message(line);
@@ -151,14 +190,18 @@ Result<MessageLine> parse_line(const std::string& line) {
 void send_lines(Input& input, client::Publisher& publisher, LinesUnderWay& under_way) {
   std::vector<client::Message> batch;
   const auto send_batch = [&] { publisher.send_all(std::exchange(batch, {})); };
-  LineGrouper grouper([&](std::vector<uint64_t> numbers, Result<client::Message> request) {
-    under_way.push({std::move(numbers), std::move(request).map([&](client::Message message) {
+  LineGrouper grouper([&](std::vector<LineKind> lines, Result<client::Message> request) {
+    under_way.push({std::move(lines), std::move(request).map([&](client::Message message) {
                       batch.push_back(std::move(message));
                     })});
     if (batch.size() >= kLinesPerWrite || under_way.is_full()) send_batch();
   });
-  for (uint64_t number = 1; const auto line = input.line(kMaxLineBytes); ++number) {
-    if (line->size() > kMaxLineBytes || !is_blank(*line)) grouper.add(number, parse_line(*line));
+  while (const auto line = input.line(kMaxLineBytes)) {
+    if (line->size() <= kMaxLineBytes && is_blank(*line)) {
+      grouper.add_blank();
+    } else {
+      grouper.add(parse_line(*line));
+    }
     if (!input.has_line()) send_batch();
   }
   grouper.finish();
@@ -185,28 +228,13 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
   LinesUnderWay under_way;
   std::thread sender([&] { send_lines(input, publisher, under_way); });
 
-  uint64_t lines = 0;
-  uint64_t failed = 0;
-  std::string first_failure;
-  while (const std::optional<SentLines> request = under_way.pop()) {
-    Answer answer = request->sent ? publisher.next_answer() : refusal(request->sent.error());
-    // A transaction is answered with its last seq, and each of its lines gets its own.
-    answer.seq -= request->numbers.size();
-    for (const uint64_t number : request->numbers) {
-      ++answer.seq;
-      print_line(to_json(answer));
-      std::fflush(stdout);
-      ++lines;
-      if (!answer.warning.empty())
-        warn(fmt::format("line {}: {}", number, printable(answer.warning)));
-      if (answer.outcome != Answer::kAcknowledged && failed++ == 0)
-        first_failure = fmt::format("line {}: {}", number, printable(answer.error));
-    }
-  }
+  AnswerPrinter printer;
+  while (const std::optional<SentLines> request = under_way.pop())
+    printer.print(request->lines,
+                  request->sent ? publisher.next_answer() : refusal(request->sent.error()));
   sender.join();
   TRY(input.outcome());
-  if (failed > 0) return fail("{} of {} were not acknowledged; {}", failed, lines, first_failure);
-  return {};
+  return printer.outcome();
 }
 
 Time own_deadline(const PublishOptions& options) {

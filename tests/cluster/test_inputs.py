@@ -40,6 +40,7 @@ class JsonLines(ClusterTest):
     def test_a_line_that_cannot_be_read_says_why(self):
         line = message_line(b"")
         self.assert_refused([
+            (b"\r\n", "it is empty"),
             (line.decode().encode("utf-16-be"), "UTF-16"),
             (line.replace(b'"k"', b'"caf\xe9"'), "ill-formed UTF-8"),
             (b"[" + line.rstrip() + b"]\n", "each JSON object on a line of its own"),

@@ -54,11 +54,12 @@ class Inputs(ClusterTest):
             self.assertIn(b"transaction is missing or refused", done.stdout)
         self.assertEqual(self.node.publish(b"")["seq"], 4)
 
-    def test_blank_lines_are_passed_over_and_still_count_as_lines(self):
-        lines = [b"\xef\xbb\xbf\r\n", message_line(b""), b" \t\n", message_line(b""), b"\n"]
-        self.assertEqual(self.node.publish_lines(lines), [{"source": 0, "seq": 1}, {"source": 0, "seq": 2}])
-        self.assert_fails(self.node.try_command("publish", "--jsonl", input=b"\n\n{\n"),
-                          "1 of 1 were not acknowledged; line 3")
+    def test_blank_lines_are_answered_in_their_places_and_are_no_failure(self):
+        self.publisher.transact("routes", dict.fromkeys("ab", b""))
+        a, b = self.subscribed(0, 2)
+        answers = self.node.publish_lines([b"\xef\xbb\xbf\r\n", message_line(b""), a, b" \t\n", b, b"\n"])
+        self.assertEqual([answer.get("seq") for answer in answers], [None, 3, 4, None, 5, None])
+        self.assert_fails(self.node.try_command("publish", "--jsonl", input=b"\n\n{\n"), "acknowledged; line 3")
 
     def test_one_pipe_cannot_be_the_value_of_two_keys(self):
         for first in "-", "/dev/stdin":
