@@ -14,6 +14,7 @@
 #include "cli/rollout.h"
 #include "cli/site_commands.h"
 #include "cli/take_over.h"
+#include "client/connection.h"
 #include "wire/release.h"
 
 namespace toruscast::cli {
@@ -633,6 +634,14 @@ bool explain_missing_command(const CLI::App& app) {
   return true;
 }
 
+bool is_operators_command(const CLI::App& app) {
+  constexpr std::string_view kNames[] = {
+      "status",     "check",       "torus",        "batches",        "config",
+      "last-entry", "good-state",  "take-over",    "skip-gap",       "forget-apply",
+      "forget-ids", "force-fence", "force-quorum", "force-recovery", "end-epoch"};
+  return std::ranges::count(kNames, app.get_subcommands().front()->get_name()) > 0;
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.set_version_flag("--version", fmt::format("toruscast {}", release()));
@@ -655,6 +664,7 @@ int dispatch(int argc, char** argv) {
     return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;
   }
 
+  if (is_operators_command(app)) client::prefer_operator_socket();
   const Result<> outcome = commands.run_chosen();
   if (!outcome) warn(outcome.error());
   return outcome ? 0 : 1;

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/limits.h"
+#include "base/operator_socket.h"
 #include "base/unix_socket.h"
 #include "toruscast/client.h"
 
@@ -28,6 +29,8 @@ std::chrono::milliseconds within_wait_limit(std::chrono::milliseconds timeout) {
   return std::min(timeout, std::max(left, kShortestWait));
 }
 
+bool prefers_operator_socket = false;
+
 std::string_view advice(int error) {
   if (error == EACCES) return "join the socket's group, or change socket_mode in the node's config";
   return "check that toruscastd is running, and that this is the socket in its config";
@@ -39,6 +42,8 @@ std::string default_socket() {
   const char* chosen = std::getenv("TORUSCAST_SOCKET");
   return chosen && *chosen != '\0' ? chosen : "/run/toruscast/client.sock";
 }
+
+void prefer_operator_socket() { prefers_operator_socket = true; }
 
 Time deadline_after(std::chrono::milliseconds timeout) {
   return timeout > 24h * 365 ? kNever : std::chrono::steady_clock::now() + timeout;
@@ -53,7 +58,9 @@ Connection::Connection(const std::string& socket)
   int error = fd_ ? 0 : errno;
   if (error == 0) {
     ::setsockopt(fd(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
-    error = at_unix_path(::connect, fd(), socket);
+    if (!prefers_operator_socket ||
+        at_unix_path(::connect, fd(), operator_socket_beside(socket)) != 0)
+      error = at_unix_path(::connect, fd(), socket);
   }
   if (error != 0) {
     throw Error("cannot connect to " + socket + ": " + std::generic_category().message(error) +

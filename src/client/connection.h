@@ -24,6 +24,11 @@ class WaitLimit {
   Time before_;
 };
 
+// From now on this process connects through the operator's socket, if the daemon has opened that.
+// It has few places, so it is not for programs that stay connected. Call it before any thread
+// starts.
+void prefer_operator_socket();
+
 // Frames to and from the daemon. One thread may write while another reads.
 class Connection {
  public:

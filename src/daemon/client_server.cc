@@ -9,6 +9,8 @@
 #include <map>
 #include <queue>
 
+#include "base/operator_socket.h"
+
 namespace toruscast {
 namespace {
 
@@ -55,14 +57,37 @@ size_t ClientServer::most_bytes(size_t sources) {
 // end of the process, when the kernel does not linger.
 ClientServer::~ClientServer() {
   for (const auto& session : sessions_) closer_.close(session->socket().release());
-  if (listener_) loop_.forget(listener_.release());
+  for (Listener* listener : {&listener_, &operator_listener_}) {
+    if (listener->fd) loop_.forget(listener->fd.release());
+  }
+}
+
+Result<> ClientServer::open(Listener& listener, const std::filesystem::path& file, uint32_t mode) {
+  Result<Fd> fd = listen_at(file, mode, listener.file);
+  TRY(fd);
+  listener.fd = std::move(*fd);
+  loop_.watch(listener.fd.get(), EPOLLIN, [&listener](uint32_t) { listener.has_callers = true; });
+  return {};
+}
+
+// A caller's user is known only once it is accepted, and by then it may hold a descriptor that
+// cannot be closed. So only the permissions of another socket can keep places free for the
+// operator.
+void ClientServer::open_operator_socket(Time now) {
+  if (operator_listener_.fd) return;
+  const Result<> opened = open(operator_listener_, operator_socket_beside(socket_file_), 0600);
+  if (opened) {
+    spdlog::warn(
+        "new clients have to wait, because a local user has passed descriptors that are slow to "
+        "close; the operator's commands still work for root");
+  } else if (warnings_.try_spend(now)) {
+    spdlog::warn("{}", opened.error());
+  }
 }
 
 Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) {
-  Result<Fd> listener = listen_at(file, mode, socket_file_);
-  TRY(listener);
-  listener_ = std::move(*listener);
-  loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { callers_waiting_ = true; });
+  TRY(open(listener_, file, mode));
+  socket_file_ = file;
   core_.node().on_stepping_down([this] {
     const Time now = std::chrono::steady_clock::now();
     for (const auto& session : sessions_)
@@ -96,7 +121,8 @@ void ClientServer::feed_after_large_commit() {
 }
 
 Time ClientServer::serve(Time now) {
-  Time wake = accept_clients(now);
+  Time wake = accept_clients(listener_, max_clients_, now);
+  wake = std::min(wake, accept_clients(operator_listener_, max_clients_ + kOperatorPlaces, now));
   find_awake_sessions();
   for (Session* session : awake_) counting_memory(*session, [&] { session->acknowledge(now); });
   if (take_other_requests(now)) wake = now;
@@ -132,18 +158,19 @@ void ClientServer::settle_publishes(std::string_view reason) {
   }
 }
 
-Time ClientServer::accept_clients(Time now) {
-  if (accept_again_at_ && now >= *accept_again_at_) {
-    accept_again_at_.reset();
-    loop_.change(listener_.get(), EPOLLIN);
+Time ClientServer::accept_clients(Listener& listener, size_t places, Time now) {
+  if (listener.paused_until && now >= *listener.paused_until) {
+    listener.paused_until.reset();
+    loop_.change(listener.fd.get(), EPOLLIN);
   }
-  for (size_t accepted = 0; callers_waiting_ && accepted < kAcceptsPerTurn; ++accepted) {
+  for (size_t accepted = 0; listener.has_callers && accepted < kAcceptsPerTurn; ++accepted) {
     if (const size_t closing = closer_.waiting();
-        closing > 0 && sessions_.size() + closing >= max_clients_) {
-      pause_accepting(now + kCloserPatience);
+        closing > 0 && sessions_.size() + closing >= places) {
+      open_operator_socket(now);
+      pause_accepting(listener, now + kCloserPatience);
       break;
     }
-    if (Fd fd{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    if (Fd fd{::accept4(listener.fd.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
       // A newcomer is never turned away, since it may be an operator.
       if (sessions_.size() >= max_clients_) {
         evict(choose_victim_for_connection(profiles()),
@@ -154,20 +181,20 @@ Time ClientServer::accept_clients(Time now) {
       sessions_.push_back(std::make_unique<Session>(std::move(fd), policy_, core_, loop_, now));
       continue;
     }
-    callers_waiting_ = false;
+    listener.has_callers = false;
     if (errno == EAGAIN || errno == ECONNABORTED) break;
     // The whole machine is out of descriptors or memory. The caller stays in the backlog, and would
     // spin the loop.
     spdlog::warn("cannot accept a client: {}", std::strerror(errno));
-    pause_accepting(now + 1s);
+    pause_accepting(listener, now + 1s);
   }
-  return accept_again_at_.value_or(Time::max());
+  return listener.paused_until.value_or(Time::max());
 }
 
-void ClientServer::pause_accepting(Time until) {
-  callers_waiting_ = false;
-  accept_again_at_ = until;
-  loop_.change(listener_.get(), 0);
+void ClientServer::pause_accepting(Listener& listener, Time until) {
+  listener.has_callers = false;
+  listener.paused_until = until;
+  loop_.change(listener.fd.get(), 0);
 }
 
 // Idle connections cost a turn no more than this one look.

@@ -33,8 +33,18 @@ class ClientServer {
   void settle_publishes(std::string_view reason);
 
  private:
-  Time accept_clients(Time now);
-  void pause_accepting(Time until);
+  struct Listener {
+    OwnedFile file;
+    Fd fd;
+    bool has_callers = false;
+    std::optional<Time> paused_until;
+  };
+
+  Result<> open(Listener& listener, const std::filesystem::path& file, uint32_t mode);
+  void open_operator_socket(Time now);
+  // It leaves callers waiting while the sessions and the unclosed sockets come to `places`.
+  Time accept_clients(Listener& listener, size_t places, Time now);
+  void pause_accepting(Listener& listener, Time until);
   void find_awake_sessions();
   bool admit_publishes(Time now);
   bool take_other_requests(Time now);
@@ -55,11 +65,10 @@ class ClientServer {
   EventLoop& loop_;
   AccessPolicy policy_;
   const size_t max_clients_;
-  OwnedFile socket_file_;
-  Fd listener_;
+  std::filesystem::path socket_file_;
+  Listener listener_;
+  Listener operator_listener_;
   SocketCloser closer_;
-  bool callers_waiting_ = false;
-  std::optional<Time> accept_again_at_;
   RateLimit warnings_{1s, 10};
 
   std::vector<std::unique_ptr<Session>> sessions_;

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/limits.h"
+#include "base/operator_socket.h"
 #include "base/signals.h"
 #include "base/time.h"
 #include "base/unix_socket.h"
@@ -90,7 +91,8 @@ Result<size_t> descriptors_for_clients() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   // The threads of large values hold up to this many more, if the hard limit allows them.
   constexpr rlim_t kForLargeValues = 24;
-  const rlimit raised{std::min(kWanted + kForLargeValues, limit.rlim_max), limit.rlim_max};
+  const rlimit raised{std::min(kWanted + kForLargeValues + kOperatorPlaces, limit.rlim_max),
+                      limit.rlim_max};
   if (limit.rlim_cur < raised.rlim_cur && ::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
   if (limit.rlim_cur < kFewest) {
     return fail(

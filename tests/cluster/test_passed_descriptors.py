@@ -140,14 +140,28 @@ class PassedDescriptors(ClusterTest):
         wait_until(lambda: "State:\tS" in Path(f"/proc/{splicer.pid}/status").read_text(), "it holds the pipe")
         return ends
 
-    @known_issue("no answer from")
-    def test_closes_that_no_signal_interrupts_keep_no_new_client_out(self):
+    def pass_what_cannot_be_closed(self):
         ends = self.pipe_ends_that_cannot_be_closed(100)
         with self.paused():
             for end in ends:
                 rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [end])
                 self.enterContext(RawClient(self.node)).socket.sendmsg([b"\0"], [rights])
                 os.close(end)
+
+    def test_closes_that_no_signal_interrupts_keep_no_operator_out(self):
+        self.pass_what_cannot_be_closed()
+        operators = self.node.folder / "operator.client.sock"
+        wait_until(lambda: self.node.try_command("status").returncode == 0, "the operator is answered")
+        self.assertEqual(operators.stat().st_mode & 0o777, 0o600)
+        for _ in range(MAX_CLIENTS):
+            self.node.command("last-entry", "--source", 0)
+
+    @known_issue("no answer from")
+    def test_closes_that_no_signal_interrupts_keep_no_new_client_out(self):
+        self.pass_what_cannot_be_closed()
+        # No operator's socket is beside this link, so the command comes in as any other client does.
+        (self.dir / "link.sock").symlink_to(self.node.socket)
+        self.node.socket = self.dir / "link.sock"
         self.node.status()
 
 
