@@ -128,9 +128,16 @@ void Assembly::start(Store& store, Links& links, Time now) {
       [this](Source source, Seq seq) {
         return large_values_ ? large_values_->held_around(source, seq)
                              : log_->held_around(source, seq);
+      },
+      [this](Source source) {
+        return large_values_ ? large_values_->first_fetching(source) : std::nullopt;
+      },
+      [this](Status& status, Time at) {
+        if (large_values_) large_values_->add_to(status, at);
       });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
+  clerk_->set_retain_value_bytes(options_.blob_limits.retain_bytes, blobs::kMaxHistoryBlobs);
   clerk_->set_history_bytes(log_->least_history_bytes());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);
@@ -159,8 +166,12 @@ void Assembly::equip_controller() {
       std::make_unique<SettleWindow>(*own, *log_, *quorum_, *node_, *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
   standby::ControllerParts parts{settings_, *own, *node_, *keeper_, *quorum_, *owners_};
-  if (large_values_)
+  if (large_values_) {
     parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
+    large_values_->outbox()->gates().may_send = [this] {
+      return !clerk_->back_pressure() || clerk_->back_pressure()->may_send_value();
+    };
+  }
   standby_ = std::make_unique<standby::StandbyService>(parts);
 }
 
@@ -256,7 +267,7 @@ Status Assembly::status(Time now) const {
     kept.push_back({source, table.is_proven() && keeper_->lacking(source).empty()});
   }
   Readiness::judge_state(status, kept);
-  if (large_values_) large_values_->add_to(status);
+  if (large_values_) large_values_->add_to(status, now);
   return status;
 }
 
@@ -319,6 +330,8 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (kind == Chore::kManifest) manifests_->finish_chore(std::move(chore), now);
   if (kind == Chore::kResults) small_files()[small_file_]->finish_chore(std::move(chore));
   if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
+  if (kind == Chore::kState && large_values_)
+    large_values_->service().allocator().note_other_files();
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));
   clerk_->set_history_bytes(log_->least_history_bytes());

@@ -23,8 +23,10 @@ void LargeValues::note_entry(const Entry& entry) {
       const std::optional<BlobRef> ref = BlobRef::decode(message.blob);
       if (!ref) continue;
       const blobs::Blob::Key key{state::slot_of(message.topic, message.key), seq};
-      note_message({source, *ref}, entry.index(), seq,
+      const blobs::BlobId id{source, *ref};
+      note_message(id, entry.index(), seq,
                    newest_seq(source, key.slot) == seq ? std::optional(key) : std::nullopt);
+      set_due_time(id, entry, seq);
     }
   }
 
@@ -40,6 +42,16 @@ void LargeValues::note_entry(const Entry& entry) {
     store_.note_offers(source, {});
     newest_offers_.erase(newest);
   }
+}
+
+// A message may arrive just before the last of its bytes. The node then stays ready for as long as
+// it would have without the message. One that is catching up was not fresh, and has no such time.
+void LargeValues::set_due_time(const blobs::BlobId& id, const Entry& entry, Seq seq) {
+  blobs::Blob* blob = store_.find(id);
+  if (!quorum_ || !blob || blob->first_seq != seq || entry.index() + 1 < log_->next(id.source))
+    return;
+  if (const std::optional<Time> fresh = quorum_->fresh_as_of(id.source))
+    blob->due_at = *fresh + kMaxReadyAge;
 }
 
 void LargeValues::note_value(Source source, const state::Value& value) {
@@ -79,6 +91,11 @@ void LargeValues::adopt(Node& node) {
   if (!own_source_) return;
   outbox_.emplace(settings_, *own_source_, store_, *service_, disk_,
                   [&node](const BlobOffers& offers) { return node.offer_blobs(offers); });
+  outbox_->gates().knows_state = [this, &node](const Digest& slot) {
+    const auto& lacking = keeper_.lacking(*own_source_);
+    return !node.is_recovering() && keeper_.table(*own_source_).is_proven() &&
+           lacking.size() == lacking.count(slot);
+  };
 }
 
 void LargeValues::follow_limit() {
@@ -94,8 +111,11 @@ void LargeValues::note_fence(Source source) {
 
 Time LargeValues::step(Time now) {
   if (!outbox_ || outbox_->is_idle()) return Time::max();
-  const size_t size = quorum_->size();
-  return outbox_->step({size, quorum_->heard_since(now - kFreshFor) >= size}, now);
+  return outbox_->step({quorum_->size(), hears_quorum(now)}, now);
+}
+
+bool LargeValues::hears_quorum(Time now) const {
+  return quorum_->heard_since(now - kFreshFor) >= quorum_->size();
 }
 
 SeqRange LargeValues::held_around(Source source, Seq seq) {
@@ -105,7 +125,7 @@ SeqRange LargeValues::held_around(Source source, Seq seq) {
   Seq last = logged.last;
   for (const blobs::BlobId& id : store_.pending()) {
     const blobs::Blob& blob = *store_.find(id);
-    if (id.source != source || !blob.is_lacking()) continue;
+    if (id.source != source || !(blob.is_lacking() || blob.is_suspect)) continue;
     if (blob.last_seq < seq) {
       before = std::max(before, blob.last_seq);
     } else if (blob.first_seq > Seq()) {
@@ -125,14 +145,29 @@ std::optional<Index> LargeValues::first_lacking(Source source) const {
   return first;
 }
 
+// A controller that waited for a blob which is stalled, or has no room here, would save nothing.
+std::optional<Seq> LargeValues::first_fetching(Source source) const {
+  std::optional<Seq> first;
+  const std::set<blobs::BlobId>& pending = store_.pending();
+  for (auto id = pending.lower_bound({source}); id != pending.end() && id->source == source; ++id) {
+    const blobs::Blob& blob = store_.blobs().at(*id);
+    if (blob.is_stalled) return std::nullopt;
+    if (!blob.is_lacking() || !blob.refusal.empty()) continue;
+    for (const Seq seq : {blob.first_seq, blob.known_seq}) {
+      if (seq > Seq() && (!first || seq < *first) && !has_trimmed(source, seq)) first = seq;
+    }
+  }
+  return first;
+}
+
 // A stalled blob does not count, or a compromised controller could keep every node from being
 // ready.
-void LargeValues::add_to(Status& status) const {
+void LargeValues::add_to(Status& status, Time now) const {
   std::set<Source> missed;
   std::set<Source> stalled;
   for (const blobs::BlobId& id : store_.pending()) {
     const blobs::Blob& blob = store_.blobs().at(id);
-    if (blob.is_lacking() && !blob.was_offered && blob.refusal.empty()) missed.insert(id.source);
+    if (blob.is_lacking() && now >= blob.due_at && blob.refusal.empty()) missed.insert(id.source);
     if (blob.is_stalled) stalled.insert(id.source);
   }
   for (const Source source : missed) {

@@ -38,8 +38,10 @@ class LargeValues final : private blobs::BlobHost {
   SeqRange held_around(Source source, Seq seq);
   // The first entry that names a blob which is not here. Only the log tells a start of that blob.
   std::optional<Index> first_lacking(Source source) const;
+  // The first message of the source whose blob this node is fetching, and its log still holds.
+  std::optional<Seq> first_fetching(Source source) const;
   // A node that is fetching blobs which it has missed is catching up.
-  void add_to(Status& status) const;
+  void add_to(Status& status, Time now) const;
   // What the log is to take for the disk's free bytes, if it is to make room.
   std::optional<uint64_t> take_shrink_request() { return std::exchange(shrink_to_free_, {}); }
 
@@ -55,9 +57,11 @@ class LargeValues final : private blobs::BlobHost {
   };
 
   void follow_limit();
+  void set_due_time(const blobs::BlobId& id, const Entry& entry, Seq seq);
   bool has_trimmed(Source source, Seq seq) const override;
   Seq newest_seq(Source source, const Digest& slot) const override;
   bool has_whole_table(Source source) const override;
+  bool hears_quorum(Time now) const override;
   LogRoom log_room() const override;
   void shrink_log(uint64_t free_bytes) override { shrink_to_free_ = free_bytes; }
 

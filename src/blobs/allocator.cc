@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 // The log may be unable to shrink, as while it holds what is not settled.
 constexpr int kMaxShrinkRequests = 10s / kRetryInterval;
+// The free room is looked at this often, and whenever the state has written files.
+constexpr Duration kReviewInterval = 10s;
 
 uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(bytes, over); }
 
@@ -15,7 +17,11 @@ double in_mib(uint64_t bytes) { return static_cast<double>(bytes) / MiB; }
 
 void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
   all += bytes;
-  if (blob.phase == Blob::kStored && blob.is_history()) history += bytes;
+  if (blob.phase == Blob::kStored && blob.is_history()) {
+    history += bytes;
+    ++history_count;
+  }
+  if (blob.is_state()) state += bytes;
   if (blob.phase != Blob::kStored || !blob.is_named()) unfinished += bytes;
   if (blob.is_lacking()) repairs += bytes;
 }
@@ -53,15 +59,39 @@ std::optional<BlobId> Allocator::choose() {
   return best ? std::optional(best->second) : std::nullopt;
 }
 
+// No node deletes current state, so this is what stops a compromised controller from filling the
+// disks. The slack is for a node that still has keys whose deletion it has missed.
+bool Allocator::is_far_past_state_limit(Source source) {
+  return usage_[source].state / 2 > store_.limits().max_state_bytes;
+}
+
 Time Allocator::step(Time now) {
   now_ = now;
+  if (!is_busy_ && now >= review_at_ && !store_.blobs().empty()) {
+    is_busy_ = true;
+    disk_.measure_free([this](uint64_t free_bytes) { review(free_bytes); });
+  }
   if (waiting_.empty() || is_busy_) return Time::max();
   if (now < try_at_) return try_at_;
   try_at_ = now + kRetryInterval;
   measure();
+  if (std::ranges::any_of(usage_ | std::views::keys,
+                          [this](Source source) { return is_far_past_state_limit(source); })) {
+    store_.sweep();  // some of that state may have just been replaced
+    measure();
+  }
   const std::optional<BlobId> id = choose();
   if (!id) return try_at_;
-  if (total_.history > excess(store_.limits().retain_bytes, id->ref.size)) {
+  if (is_far_past_state_limit(id->source)) {
+    refuse(*id,
+           fmt::format("source {} keeps more than twice `max_state_value_bytes` of large state; "
+                       "delete some, or revoke it",
+                       id->source));
+    return try_at_;
+  }
+  if (!store_.find(*id)->is_state() &&
+      (total_.history > excess(store_.limits().retain_bytes, id->ref.size) ||
+       total_.history_count >= kMaxHistoryBlobs)) {
     evict();
     return try_at_;
   }
@@ -112,19 +142,30 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   }
 }
 
-// The oldest blob of the source that has the most history goes, once it is old enough.
-void Allocator::evict() {
-  const auto by_history = [](const auto& each) { return each.second.history; };
-  const Source source = std::ranges::max_element(usage_, {}, by_history)->first;
-  std::pair<Time, BlobId> oldest{Time::max(), {}};
-  for (const auto& [id, blob] : store_.blobs()) {
-    if (id.source == source && blob.phase == Blob::kStored && blob.is_history())
-      oldest = std::min(oldest, {blob.used_at, id});
+// The half that the blobs may take shrinks as the state or another writer grows.
+void Allocator::review(uint64_t free_bytes) {
+  is_busy_ = false;
+  review_at_ = now_ + kReviewInterval;
+  const BlobHost::LogRoom log = host_.log_room();
+  measure();
+  const uint64_t spare = free_bytes + excess(log.bytes, log.least_bytes);
+  const bool is_over_half = total_.all > free_bytes + log.bytes;
+  // A value may have been given all but the margin, and must not lose that to the next few writes.
+  const bool is_urgent = spare < (is_over_half ? log.margin_bytes : log.margin_bytes / 2);
+  if (total_.history == 0 || !(is_over_half || is_urgent)) return;
+  if (store_.evict_next()) {
+    review_at_ = {};
+  } else if (is_urgent) {
+    // Its readers have not had their time, so it is fetched again once there is room.
+    store_.refuse(*store_.next_to_evict(),
+                  fmt::format("the disk has no room for it: other files have left only {:.1f} MiB "
+                              "free, which the log needs",
+                              in_mib(free_bytes)));
+    review_at_ = {};
   }
-  const bool is_old = now_ >= oldest.first + kLeastRetention;
-  if (is_old) store_.drop(oldest.second);
-  try_at_ = is_old ? now_ : now_ + kRetryInterval;
 }
+
+void Allocator::evict() { try_at_ = store_.evict_next() ? now_ : now_ + kRetryInterval; }
 
 void Allocator::refuse(const BlobId& id, std::string reason) {
   cancel(id);

@@ -1,4 +1,5 @@
-// Finds room on the disk for each blob, before any of it is written.
+// Finds room on the disk for each blob before any of it is written, and gives room back when the
+// disk fills.
 #pragma once
 
 #include "blobs/blob_store.h"
@@ -23,13 +24,17 @@ class Allocator {
       return other.first.source == id.source && other.first != id;
     });
   }
+  // Other files have taken room on the disk.
+  void note_other_files() { review_at_ = {}; }
   // Returns when to call it again.
   Time step(Time now);
 
  private:
   struct Usage {
     uint64_t all = 0;
-    uint64_t history = 0;     // stored, and free to go
+    uint64_t history = 0;  // stored, and free to go
+    size_t history_count = 0;
+    uint64_t state = 0;
     uint64_t unfinished = 0;  // not both stored and named
     uint64_t repairs = 0;     // named and not stored
 
@@ -39,6 +44,8 @@ class Allocator {
   void measure();
   std::optional<BlobId> choose();
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
+  bool is_far_past_state_limit(Source source);
+  void review(uint64_t free_bytes);
   void evict();
   void refuse(const BlobId& id, std::string reason);
 
@@ -51,6 +58,7 @@ class Allocator {
   bool is_busy_ = false;
   Time now_;
   Time try_at_;
+  Time review_at_;
 };
 
 }  // namespace toruscast::blobs

@@ -5,6 +5,13 @@
 
 namespace toruscast::blobs {
 
+// A complete blob that a start has found.
+struct FoundBlob {
+  BlobId id;
+  Seq seq;         // as last given to save_seq(), or 0
+  Duration age{};  // since then, or since it was written
+};
+
 // No call waits for the disk. Each `done` is called later, on the caller's thread, and is followed
 // by a step.
 class BlobDisk {
@@ -24,7 +31,7 @@ class BlobDisk {
 
   virtual ~BlobDisk() = default;
 
-  // These five take effect in the order of the calls.
+  // These seven take effect in the order of the calls.
   // Creates the files of an unfinished blob at their full size, if that leaves `keep_free` bytes.
   virtual void allocate(const BlobId& id, uint64_t keep_free, Done<Allocation> done) = 0;
   // Gives the unfinished files of one blob to another, in place of any that it has.
@@ -34,12 +41,17 @@ class BlobDisk {
   virtual void remove(const BlobId& id) = 0;
   // Records that the blobs of the source's messages up to this seq are not to be fetched again.
   virtual void save_floor(Source source, Seq floor) = 0;
+  // Records beside a complete blob that this message names it. A power cut may undo that.
+  virtual void save_seq(const BlobId& id, Seq seq) = 0;
+  virtual void measure_free(Done<uint64_t> done) = 0;
 
   // Checks a chunk of an unfinished blob, and writes it if it is authentic.
   virtual void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) = 0;
   // Fills the files of an unfinished blob with the bytes of a complete one, and checks those.
   virtual void copy(const BlobId& from, const BlobId& to, Done<Write> done) = 0;
-  // The chunk, unchecked, or no bytes if it cannot be read.
+  // Checks all the bytes of a complete blob. If they are right, it mends the table from them.
+  virtual void verify(const BlobId& id, Done<Write> done) = 0;
+  // The chunk, or no bytes if it cannot be read or is damaged.
   virtual void read(const BlobId& id, ChunkNumber chunk, Done<Bytes> done) = 0;
 };
 

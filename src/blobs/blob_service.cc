@@ -17,9 +17,10 @@ BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& d
     : settings_(settings),
       store_(store),
       disk_(disk),
+      host_(host),
       links_(links),
       allocator_(store, disk, host),
-      server_(settings, disk, links),
+      server_(settings, store, disk, links),
       peers_(settings.shape.links()) {
   adopt();
 }
@@ -29,8 +30,8 @@ void BlobService::adopt() {
     const auto kib_per_s = static_cast<int64_t>(controller.rate.bytes_per_s / KiB);
     Origin& origin = origins_[controller.source];
     if (origin.kib_per_s == kib_per_s) continue;
-    origin = {routes_at(settings_.shape, controller.node, settings_.self), kib_per_s,
-              RateLimit::per_second(kib_per_s, kib_per_s / kRateBurstsPerS)};
+    const RateLimit rate = RateLimit::per_second(kib_per_s, kib_per_s / kRateBurstsPerS);
+    origin = {routes_at(settings_.shape, controller.node, settings_.self), kib_per_s, rate, rate};
   }
 }
 
@@ -81,6 +82,7 @@ bool BlobService::take(Port port, const BlobStatus& status) {
   Transfer& transfer = *found->second;
   Transfer::Neighbour& neighbour = transfer.neighbours[port.value];
   neighbour.holding = static_cast<BlobStatus::Holding>(status.holding);
+  neighbour.has_dropped = status.holding == BlobStatus::kGone && status.marks.empty();
   if (status.wants_answer) neighbour.tell_at = Time::min();
   if (status.holding == BlobStatus::kAll) {
     transfer.picker.set_has_all(port);
@@ -126,7 +128,7 @@ void BlobService::finish_write(Port port, const Request& request, const BlobDisk
       if (transfer->picker.is_awaited_at(each, request.chunk))
         transfer->neighbours[each.value].tell_at = now_;
     }
-    transfer->idle_polls = 0;
+    transfer->idle_polls = transfer->idle_polls_with_quorum = 0;
     server_.earn(1);
   }
 }
@@ -172,50 +174,70 @@ Transfer& BlobService::open(const BlobId& id) {
 void BlobService::open_transfers() {
   using Rank = std::tuple<Time, bool, Seq, const BlobId*>;
   std::map<Source, std::vector<Rank>> queues;
-  std::map<Source, size_t> repairs;
   for (const BlobId& id : store_.pending()) {
     const Blob& blob = *store_.find(id);
+    if (blob.is_suspect) verify(id);
     if (blob.ticket != 0) {
       open(id);
-    } else if (transfers_.contains(id)) {
-      ++repairs[id.source];
-    } else {
+    } else if (blob.is_lacking()) {
       const bool has_failed = blob.is_stalled || !blob.refusal.empty();
-      queues[id.source].emplace_back(has_failed ? blob.used_at : Time::min(), !blob.is_state,
+      queues[id.source].emplace_back(has_failed ? blob.used_at : Time::min(), !blob.is_state(),
                                      blob.first_seq, &id);
     }
   }
   has_queue_.clear();
   for (auto& [source, queue] : queues) {
-    for (size_t count = repairs[source]; count < kMaxRepairs && !queue.empty(); ++count) {
-      const auto first = std::ranges::min_element(queue);
-      open(*std::get<const BlobId*>(*first));
-      queue.erase(first);
+    std::ranges::sort(queue);
+    size_t repairs = 0;
+    for (const Rank& rank : queue) {
+      const BlobId& id = *std::get<const BlobId*>(rank);
+      if (repairs < kMaxRepairs) open(id);
+      if (!transfers_.contains(id)) {
+        has_queue_.insert(source);
+      } else if (++repairs > kMaxBegunRepairs && store_.find(id)->holds == 0) {
+        allocator_.cancel(id);
+        store_.discard(id);
+        transfers_.erase(id);
+      }
     }
-    if (!queue.empty()) has_queue_.insert(source);
   }
+}
+
+// A source has one blob read at a time, so that it cannot keep the others' waiting for long.
+void BlobService::verify(const BlobId& id) {
+  Time& verify_at = verify_at_[id.source];
+  if (now_ < verify_at) {
+    rescan_at_ = std::min(rescan_at_, verify_at);
+    return;
+  }
+  verify_at = Time::max();
+  disk_.verify(id, [this, id](const BlobDisk::Write& outcome) {
+    rescan_at_ = now_;
+    verify_at_[id.source] = outcome.error.empty() ? now_ : now_ + kRefusalPause;
+    const Blob* blob = store_.find(id);
+    if (!blob || !blob->is_suspect || !outcome.error.empty()) return;
+    outcome.is_authentic ? store_.set_suspect(id, false) : store_.discard(id);
+  });
+}
+
+RateLimit& BlobService::rate_for(const BlobId& id, const Blob& blob) {
+  Origin& origin = origins_[id.source];
+  return blob.ticket != 0 ? origin.rate : origin.repair_rate;
 }
 
 Time BlobService::step(Time now) {
   now_ = now;
   store_.step(now);
   Time wake = Time::max();
-  if (store_.has_news() && now >= scan_at_) {
+  if ((store_.has_news() || now >= rescan_at_) && now >= scan_at_) {
+    rescan_at_ = Time::max();
     store_.clear_news();
     open_transfers();
     scan_at_ = now + kScanPausePerBlob * store_.pending().size();
   }
-  std::map<Source, size_t> repairs;
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     const TransferPtr transfer = next++->second;
     Blob* blob = store_.find(transfer->id);
-    // A message turns an offer into a repair, and that must not be a way around their limit.
-    if (blob && blob->ticket == 0 && blob->holds == 0 && blob->is_lacking() &&
-        ++repairs[transfer->id.source] > kMaxRepairs + kMaxOffers) {
-      allocator_.cancel(transfer->id);
-      store_.discard(transfer->id);
-      blob = nullptr;
-    }
     if (!blob || !advance(transfer, *blob)) {
       transfers_.erase(transfer->id);
       continue;
@@ -231,7 +253,7 @@ Time BlobService::step(Time now) {
   for (size_t i = 0; i < peers_.size() && !transfers_.empty(); ++i)
     wake = std::min(wake, ask(Port((first_port_ + i) % peers_.size())));
   wake = std::min({wake, allocator_.step(now), server_.step(now)});
-  return store_.has_news() ? std::min(wake, std::max(now, scan_at_)) : wake;
+  return std::min(wake, std::max({now, scan_at_, store_.has_news() ? now : rescan_at_}));
 }
 
 // Returns false if the transfer is to end, and the blob may then be gone.
@@ -246,17 +268,16 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
   if (blob.ticket != 0 && !transfer.receipts.is_for(blob.ticket)) {
     transfer.receipts = Receipts(settings_, id, blob.ticket);
     transfer.poll_at = now_;
-    transfer.idle_polls = 0;
+    transfer.idle_polls = transfer.idle_polls_with_quorum = 0;
   }
   if (now_ >= transfer.poll_at) poll(transfer, blob);
 
-  const bool has_stalled =
-      transfer.idle_polls >= (blob.is_revoked ? kPollsUntilStalledIfRevoked : kPollsUntilStalled);
+  const bool has_stalled = transfer.idle_polls >= kPollsUntilStalled;
   if (has_stalled || transfer.picker.held_count() > 0)
     blob.is_stalled = has_stalled && blob.is_lacking();
   if (blob.is_lacking() && blob.ticket == 0 && blob.holds == 0) {
     if (should_give_up(transfer, blob)) {
-      store_.drop(id);
+      store_.give_up(id);
       return false;
     }
     const bool is_in_the_way = has_queue_.contains(id.source) || allocator_.has_rival(id);
@@ -285,8 +306,9 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
 void BlobService::announce(Transfer& transfer, const Blob& blob) {
   BlobStatus::Holding holding = BlobStatus::kSome;
   if (!blob.refusal.empty()) holding = BlobStatus::kNoRoom;
-  if (blob.phase == Blob::kStored) holding = BlobStatus::kAll;
+  if (blob.phase == Blob::kStored && !blob.is_suspect) holding = BlobStatus::kAll;
   if (holding != BlobStatus::kSome) transfer.receipts.sign(holding == BlobStatus::kAll);
+  if (should_pass_on_gone(transfer, blob)) holding = BlobStatus::kGone;
   if (transfer.released) {
     const size_t majority = std::min(settings_.shape.majority(), peers_.size());
     const ChunkNumber end = transfer.picker.held_by(majority) + kReleaseWindowChunks;
@@ -304,18 +326,31 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   const bool waits_here =
       transfer.picker.is_complete() ||
       (transfer.picker.has_supplier() &&
-       (blob.phase < Blob::kAllocated || origins_[transfer.id.source].rate.available_at() > now_));
+       (blob.phase < Blob::kAllocated || rate_for(transfer.id, blob).available_at() > now_));
   transfer.idle_polls += !waits_here;
+  transfer.idle_polls_with_quorum += !waits_here;
+  if (!host_.hears_quorum(now_)) transfer.idle_polls_with_quorum = 0;
   for (Transfer::Neighbour& neighbour : transfer.neighbours) neighbour.is_polled = true;
   transfer.tell_all(now_);
+}
+
+// A node of a plane that was off has only as many neighbours outside it as may lie, so it needs
+// the word of those inside too. Liars cannot exploit that: two adjacent nodes have at most one
+// neighbour in common, so no node hears both all the liars and another node that hears them all.
+bool BlobService::should_pass_on_gone(const Transfer& transfer, const Blob& blob) const {
+  const size_t dropped =
+      std::ranges::count(transfer.neighbours, true, &Transfer::Neighbour::has_dropped);
+  return dropped >= std::max<size_t>(settings_.fault_budget, 2) && blob.is_lacking() &&
+         blob.is_history() && !transfer.picker.is_complete() && !transfer.picker.has_supplier();
 }
 
 // Time alone is no reason, since a partition may last for any time. More neighbours than may lie
 // must say that retention has passed the message.
 bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) const {
   const bool has_stalled = blob.is_stalled && transfer.idle_polls > 0;
-  if (has_stalled && blob.is_revoked) return true;
-  if (blob.is_state || transfer.picker.is_complete()) return false;
+  if (blob.is_revoked && transfer.idle_polls_with_quorum >= kPollsUntilRevokedIsGivenUp)
+    return true;
+  if (blob.is_state() || transfer.picker.is_complete()) return false;
   const size_t gone = transfer.count(BlobStatus::kGone);
   if (has_stalled) return gone > settings_.fault_budget;
   const bool have_all_spoken = std::ranges::all_of(
@@ -333,7 +368,7 @@ bool BlobService::give_up_stalled() {
     const Blob& blob = *store_.find(id);
     const Transfer* fetch = transfer(id);
     const bool is_arriving = fetch && fetch->picker.held_count() > 0 && !blob.is_stalled;
-    if (sources.contains(id.source) && blob.is_lacking() && !is_arriving) store_.drop(id);
+    if (sources.contains(id.source) && blob.is_lacking() && !is_arriving) store_.give_up(id);
   }
   return !sources.empty();
 }
@@ -370,8 +405,9 @@ Time BlobService::ask(Port port) {
     if (next == transfers_.end()) next = transfers_.begin();
     const auto& [id, transfer] = *next;
     ++idle;
-    if (store_.find(id)->phase != Blob::kAllocated || !transfer->picker.has_supplier()) continue;
-    RateLimit& rate = origins_[id.source].rate;
+    const Blob& blob = *store_.find(id);
+    if (blob.phase != Blob::kAllocated || !transfer->picker.has_supplier()) continue;
+    RateLimit& rate = rate_for(id, blob);
     const bool is_within_rate = rate.available_at() <= now_;
     wake = std::min(wake, is_within_rate ? now_ + kParentPatience : rate.available_at());
     const auto chunk = is_within_rate ? transfer->picker.pick(port, now_) : std::nullopt;

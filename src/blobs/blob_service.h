@@ -15,7 +15,8 @@ struct Transfer {
   struct Neighbour {
     std::optional<BlobStatus::Holding> holding;  // nothing until it has spoken on this connection
     Time tell_at = Time::min();
-    bool is_polled = true;  // the next status asks for its own
+    bool is_polled = true;     // the next status asks for its own
+    bool has_dropped = false;  // it has said kGone of itself, and not of its neighbours
   };
 
   BlobId id;
@@ -27,7 +28,8 @@ struct Transfer {
   bool is_committing = false;
   // On the controller that offers it: the neighbours are shown only the chunks below this one.
   std::optional<ChunkNumber> released;
-  int idle_polls = 0;  // since the last new chunk
+  int idle_polls = 0;              // since the last new chunk
+  int idle_polls_with_quorum = 0;  // the last ones in a row at which a quorum was heard
   Time poll_at;
 
   size_t count(BlobStatus::Holding wanted) const {
@@ -80,7 +82,10 @@ class BlobService final : public Service {
   struct Origin {
     Routes routes;
     int64_t kib_per_s = 0;
-    RateLimit rate;  // in KiB
+    // In KiB. Repairs have the source's rate over again, or a node that has fallen behind a source
+    // at its full rate would never catch up.
+    RateLimit rate;
+    RateLimit repair_rate;
   };
 
   bool take(Port port, const BlobStatus& status);
@@ -94,6 +99,9 @@ class BlobService final : public Service {
   void open_transfers();
   bool advance(const TransferPtr& transfer, Blob& blob);
   void announce(Transfer& transfer, const Blob& blob);
+  void verify(const BlobId& id);
+  RateLimit& rate_for(const BlobId& id, const Blob& blob);
+  bool should_pass_on_gone(const Transfer& transfer, const Blob& blob) const;
   bool should_give_up(const Transfer& transfer, const Blob& blob) const;
   void poll(Transfer& transfer, const Blob& blob);
   Time tell(Port port, Transfer& transfer, const Blob& blob);
@@ -103,6 +111,7 @@ class BlobService final : public Service {
   const Settings& settings_;
   BlobStore& store_;
   BlobDisk& disk_;
+  BlobHost& host_;
   Links& links_;
   Allocator allocator_;
   ChunkServer server_;
@@ -110,8 +119,11 @@ class BlobService final : public Service {
   std::map<Source, Origin> origins_;
   std::map<BlobId, TransferPtr> transfers_;
   std::set<Source> has_queue_;  // the sources with lacking blobs that wait for a transfer
+  // When the next suspect blob of each source may be verified. Never, while one is being read.
+  std::map<Source, Time> verify_at_;
   Time now_;
   Time scan_at_;
+  Time rescan_at_ = Time::max();  // even if the store has no news
   uint8_t first_port_ = 0;
 };
 

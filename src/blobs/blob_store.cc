@@ -6,6 +6,12 @@ namespace {
 constexpr Duration kSweepInterval = 1s;
 // A compromised controller can name blobs far faster than that, so their number brings one too.
 constexpr size_t kNotesPerSweep = 1024;
+// Each looks through all the blobs, so a limit that has been lowered is reached over several
+// sweeps.
+constexpr int kEvictionsPerSweep = 128;
+
+// An earlier release has saved no seqs. Its files go first, in the order of their times.
+auto eviction_rank(const Blob& blob) { return std::pair(blob.known_seq, blob.used_at); }
 
 }  // namespace
 
@@ -14,10 +20,13 @@ Blob* BlobStore::find(const BlobId& id) {
   return found == blobs_.end() ? nullptr : &found->second;
 }
 
-// The times only keep the order of the files, and are all long past.
-void BlobStore::restore(const BlobId& id) {
-  const Time used_at = Time() - 1h + 1ns * blobs_.size();
-  blobs_[id] = {.phase = Blob::kStored, .is_seq_known = false, .used_at = used_at};
+// Until start(), times count from the start.
+void BlobStore::restore(const FoundBlob& found) {
+  blobs_[found.id] = {.phase = Blob::kStored,
+                      .is_seq_known = false,
+                      .known_seq = found.seq,
+                      .saved_seq = found.seq,
+                      .used_at = Time() - found.age};
 }
 
 // A start reads only the end of the log. The message of any other file may be anywhere before, so
@@ -25,6 +34,11 @@ void BlobStore::restore(const BlobId& id) {
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [id, blob] : blobs_) {
     if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id.source));
+    // The last run has ended before it could record the newest message, so that one is recent.
+    const bool is_named_anew = blob.saved_seq > Seq() && blob.known_seq > blob.saved_seq;
+    blob.used_at = is_named_anew ? now : now + blob.used_at.time_since_epoch();
+    blob.known_seq = std::min(blob.known_seq, blob.last_seq);
+    blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
   for (auto& [source, floor] : floors_) floor.seq = std::min(floor.seq, last_seq(source));
   has_started_ = true;
@@ -41,6 +55,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
     return update(found);
   }
   if (blob.first_seq == Seq() || seq < blob.first_seq) blob.first_seq = seq;
+  blob.known_seq = std::max(blob.known_seq, seq);
   if (seq > blob.last_seq) {
     blob.last_seq = seq;
     blob.is_revoked = is_revoked;
@@ -49,10 +64,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
   }
   // A saved value says nothing of later messages with the same bytes.
   blob.is_seq_known |= !has_started_ && !(key && key->is_saved);
-  if (key && std::ranges::count(blob.keys, seq, &Blob::Key::seq) == 0) {
-    blob.keys.push_back(*key);
-    blob.is_state = true;
-  }
+  if (key && std::ranges::count(blob.keys, seq, &Blob::Key::seq) == 0) blob.keys.push_back(*key);
   update(found);
   if (++notes_since_sweep_ >= kNotesPerSweep) sweep();
 }
@@ -67,11 +79,14 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
   }
   for (const BlobOffer& offer : offers) {
     const auto found = blobs_.try_emplace({source, offer.ref}).first;
-    // Room may have been made since an earlier offer was refused.
-    if (std::exchange(found->second.ticket, offer.ticket) != offer.ticket)
-      found->second.refusal.clear();
-    found->second.was_offered = has_started_;
-    found->second.is_seq_known |= offer.is_new && !has_started_;
+    Blob& blob = found->second;
+    if (std::exchange(blob.ticket, offer.ticket) != offer.ticket) {
+      // Room may have been made since an earlier offer was refused, and an old file may have
+      // rotted. Only the controller has just written its own.
+      blob.refusal.clear();
+      blob.is_suspect |= has_started_ && blob.phase == Blob::kStored && blob.holds == 0;
+    }
+    blob.is_seq_known |= offer.is_new && !has_started_;
     update(found);
   }
 }
@@ -88,7 +103,7 @@ void BlobStore::release(const BlobId& id) {
 void BlobStore::update(Blobs::iterator found) {
   const auto& [id, blob] = *found;
   has_news_ = true;
-  if (blob.ticket != 0 || blob.is_lacking()) {
+  if (blob.ticket != 0 || blob.is_lacking() || (blob.is_suspect && blob.is_named())) {
     pending_.insert(id);
     return;
   }
@@ -102,10 +117,12 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   const auto found = blobs_.find(id);
   Blob& blob = found->second;
   blob.phase = phase;
+  blob.is_suspect = false;
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
-    blob.is_stalled = blob.was_offered = false;
+    blob.is_stalled = false;
+    blob.saved_seq = {};
     ++version_;
   }
   update(found);
@@ -124,23 +141,83 @@ void BlobStore::refuse(const BlobId& id, std::string reason) {
   discard(id);
 }
 
-void BlobStore::drop(BlobId id) {
+void BlobStore::set_suspect(const BlobId& id, bool is_suspect) {
+  const auto found = blobs_.find(id);
+  if (found == blobs_.end() || found->second.phase != Blob::kStored) return;
+  found->second.is_suspect = is_suspect;
+  update(found);
+}
+
+void BlobStore::give_up(BlobId id) {
+  INVARIANT(blobs_.at(id).phase != Blob::kStored);
+  forget(id);
+}
+
+// This is the only way in which a stored blob that a message names is deleted for good.
+void BlobStore::evict(BlobId id) {
+  INVARIANT(blobs_.at(id).is_history());
+  forget(id);
+}
+
+void BlobStore::forget(BlobId id) {
   const auto found = blobs_.find(id);
   Blob& blob = found->second;
   Floor& floor = floors_[id.source];
-  floor.seq = std::max(floor.seq, blob.last_seq);
+  floor.seq = std::max(floor.seq, blob.known_seq > Seq() ? blob.known_seq : blob.last_seq);
   // Otherwise a start would find the message without its file, and wait for it in vain.
   if (blob.phase == Blob::kStored) save_floor(id.source);
-  blob.first_seq = blob.last_seq = {};
+  blob.first_seq = blob.last_seq = blob.known_seq = {};
   blob.keys.clear();
-  blob.is_state = false;
   ++version_;
   update(found);
 }
 
+bool BlobStore::is_young(const Blob& blob) const {
+  return blob.phase == Blob::kStored && now_ < blob.used_at + kLeastRetention;
+}
+
+std::optional<BlobId> BlobStore::next_to_evict() const {
+  struct History {
+    uint64_t bytes = 0;
+    const Blobs::value_type* oldest = nullptr;
+  };
+  std::map<Source, History> sources;
+  for (const Blobs::value_type& each : blobs_) {
+    const auto& [id, blob] = each;
+    if (blob.phase != Blob::kStored || !blob.is_history()) continue;
+    auto& [bytes, oldest] = sources[id.source];
+    bytes += id.ref.size;
+    if (!oldest || eviction_rank(blob) < eviction_rank(oldest->second)) oldest = &each;
+  }
+  if (sources.empty()) return std::nullopt;
+  return std::ranges::max(sources | std::views::values, {}, &History::bytes).oldest->first;
+}
+
+bool BlobStore::evict_next() {
+  const std::optional<BlobId> id = next_to_evict();
+  if (!id || is_young(blobs_.at(*id))) return false;
+  evict(*id);
+  return true;
+}
+
+// A start fetches nothing up to the saved floor, so that stays below every blob that is lacking.
 void BlobStore::save_floor(Source source) {
   Floor& floor = floors_[source];
-  if (std::exchange(floor.saved, floor.seq) != floor.seq) disk_.save_floor(source, floor.seq);
+  Seq seq = floor.seq;
+  for (auto id = pending_.lower_bound({source}); id != pending_.end() && id->source == source;
+       ++id) {
+    const Blob& blob = blobs_.at(*id);
+    if (blob.is_lacking() && blob.known_seq > Seq()) seq = std::min(seq, blob.known_seq - 1);
+  }
+  if (std::exchange(floor.saved, seq) != seq) disk_.save_floor(source, seq);
+}
+
+void BlobStore::save_seqs() {
+  for (auto& [id, blob] : blobs_) {
+    if (blob.phase != Blob::kStored || blob.saved_seq == blob.known_seq) continue;
+    blob.saved_seq = blob.known_seq;
+    disk_.save_seq(id, blob.known_seq);
+  }
 }
 
 bool BlobStore::is_gone(Source source, Seq seq) const {
@@ -154,6 +231,7 @@ void BlobStore::step(Time now) {
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;
     sweep();
+    save_seqs();
     for (const auto& [source, floor] : floors_) save_floor(source);
   }
 }
@@ -168,18 +246,12 @@ void BlobStore::forget_replaced_keys(Source source, Blob& blob) const {
 
 void BlobStore::sweep() {
   notes_since_sweep_ = 0;
-  std::map<Source, uint64_t> state_bytes;
   for (auto next = blobs_.begin(); next != blobs_.end();) {
     auto& [id, blob] = *next++;
     forget_replaced_keys(id.source, blob);
-    // Only a compromised controller goes past its limit. What lies beyond is kept as history.
-    blob.is_state =
-        !blob.keys.empty() && (state_bytes[id.source] += id.ref.size) <= limits_.max_state_bytes;
     if (!has_started_ || !blob.is_history()) continue;
-    const bool is_old = blob.phase != Blob::kStored || now_ >= blob.used_at + kLeastRetention;
-    if (!blob.is_named() ||
-        (is_old && blob.keys.empty() && host_.has_trimmed(id.source, blob.last_seq))) {
-      drop(id);
+    if (!blob.is_named() || (!is_young(blob) && host_.has_trimmed(id.source, blob.last_seq))) {
+      evict(id);
     }
   }
   trim_history();
@@ -189,14 +261,15 @@ void BlobStore::sweep() {
 void BlobStore::trim_history() {
   std::map<Source, std::vector<Blobs::iterator>> history;
   for (auto blob = blobs_.begin(); blob != blobs_.end(); ++blob) {
-    if (blob->second.is_history() && blob->second.is_named())
+    // While the log is being opened, a file may yet turn out to be state.
+    const bool may_go = has_started_ || blob->second.phase != Blob::kStored;
+    if (may_go && blob->second.is_history() && blob->second.is_named())
       history[blob->first.source].push_back(blob);
   }
   size_t count = 0;
   for (auto& [source, newest_first] : history) {
-    std::ranges::sort(newest_first, std::greater(), [](Blobs::iterator blob) {
-      return std::tuple(blob->second.is_seq_known, blob->second.last_seq, blob->second.used_at);
-    });
+    std::ranges::sort(newest_first, std::greater(),
+                      [](Blobs::iterator blob) { return eviction_rank(blob->second); });
     // A blob that the source's later ones would displace is not worth fetching.
     uint64_t later_bytes = 0;
     std::erase_if(newest_first, [&](Blobs::iterator blob) {
@@ -204,7 +277,7 @@ void BlobStore::trim_history() {
       later_bytes += blob->first.ref.size;
       const bool is_surplus =
           !is_newest && later_bytes > limits_.retain_bytes && blob->second.phase == Blob::kAbsent;
-      if (is_surplus) drop(blob->first);
+      if (is_surplus) give_up(blob->first);
       return is_surplus;
     });
     count += newest_first.size();
@@ -212,9 +285,28 @@ void BlobStore::trim_history() {
   for (; count > kMaxHistoryBlobs; --count) {
     const auto by_count = [](const auto& each) { return each.second.size(); };
     auto& newest_first = std::ranges::max_element(history, {}, by_count)->second;
-    drop(newest_first.back()->first);
+    // The Allocator makes new values wait at the limit, so only a flood goes far beyond it.
+    if (is_young(newest_first.back()->second) && count <= kMaxHistoryBlobs + kNotesPerSweep) break;
+    evict(newest_first.back()->first);
     newest_first.pop_back();
   }
+
+  // Values that were under way together, and state that has been replaced, may pass the limit.
+  for (int evicted = 0; has_started_ && evicted < kEvictionsPerSweep; ++evicted) {
+    if (!is_over_retain_bytes() || !evict_next()) break;
+  }
+}
+
+// One value is always kept, however large.
+bool BlobStore::is_over_retain_bytes() const {
+  uint64_t bytes = 0;
+  size_t count = 0;
+  for (const auto& [id, blob] : blobs_) {
+    if (blob.phase != Blob::kStored || !blob.is_history()) continue;
+    bytes += id.ref.size;
+    ++count;
+  }
+  return count > 1 && bytes > limits_.retain_bytes;
 }
 
 }  // namespace toruscast::blobs

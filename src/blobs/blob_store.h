@@ -24,6 +24,8 @@ class BlobHost {
   // The seq of the newest message for this key, or 0 if the table has none.
   virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
   virtual bool has_whole_table(Source source) const = 0;
+  // Whether a quorum of the sentinels has lately been heard, so that this node is not cut off.
+  virtual bool hears_quorum(Time now) const = 0;
 
   struct LogRoom {
     uint64_t bytes = 0;         // that the log has on the disk
@@ -46,25 +48,30 @@ struct Blob {
   };
 
   Phase phase = kAbsent;
-  bool is_state = false;     // it has keys, and is within its controller's limit
-  bool was_offered = false;  // so this node is fetching it along with all others, and is not behind
   bool is_revoked = false;   // its last message is from before its controller's fence
   bool is_stalled = false;   // no neighbour has supplied any of it for a while
   bool is_seq_known = true;  // if not, `last_seq` is only an upper bound
+  bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   uint32_t holds = 0;        // by publishes on this node
   uint64_t ticket = 0;       // of its offer, until a message names it
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;
   Index first_index;  // of the entry with `first_seq`
+  // The last message that is known to name it, or 0. A source's blobs are evicted in this order.
+  Seq known_seq;
+  Seq saved_seq;  // what the disk has of `known_seq`
   std::vector<Key> keys;
+  // A node that still lacks it at this time is behind.
+  Time due_at = Time::min();
   Time used_at;  // when it was last named, stored, or tried in vain
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
 
   bool is_named() const { return last_seq > Seq(); }
   bool is_lacking() const { return is_named() && phase != kStored; }
-  bool is_history() const { return !is_state && ticket == 0 && holds == 0; }
+  bool is_state() const { return !keys.empty(); }
+  bool is_history() const { return !is_state() && ticket == 0 && holds == 0; }
 };
 
 // It does no I/O itself. A blob is wanted while it is offered, while the log holds a message that
@@ -77,8 +84,8 @@ class BlobStore {
   BlobStore(BlobLimits limits, BlobDisk& disk, BlobHost& host)
       : limits_(limits), disk_(disk), host_(host) {}
 
-  // Before all else: a complete blob that the disk has, oldest first, and a floor that was saved.
-  void restore(const BlobId& id);
+  // Before all else: a complete blob that the disk has, and a floor that was saved.
+  void restore(const FoundBlob& found);
   void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
   // Once the log is open. It gives the last seq of the source that the log holds, even staged.
   void start(const std::function<Seq(Source)>& last_seq, Time now);
@@ -95,8 +102,16 @@ class BlobStore {
   void discard(const BlobId& id);
   // The same, because the disk cannot take it.
   void refuse(const BlobId& id, std::string reason);
-  // Deletes the blob for good. Its readers see a gap.
-  void drop(BlobId id);
+  // Has no effect unless the blob is stored.
+  void set_suspect(const BlobId& id, bool is_suspect);
+  // Stops wanting a blob that is lacking. Its readers see a gap.
+  void give_up(BlobId id);
+
+  // The stored blob that is the first to give way: of the source with the most bytes of history,
+  // the one with the lowest seq.
+  std::optional<BlobId> next_to_evict() const;
+  // Deletes that blob for good. False if there is none, or if its readers have not had their time.
+  bool evict_next();
 
   // Call it at least once a second.
   void step(Time now);
@@ -107,7 +122,7 @@ class BlobStore {
   const BlobLimits& limits() const { return limits_; }
   const Blobs& blobs() const { return blobs_; }
   Blob* find(const BlobId& id);
-  // Those that are offered, or named and not stored.
+  // Those that are offered, lacking or suspect.
   const std::set<BlobId>& pending() const { return pending_; }
   // Whether a blob of that message which is not here never will be.
   bool is_gone(Source source, Seq seq) const;
@@ -125,8 +140,13 @@ class BlobStore {
 
   void update(Blobs::iterator blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
+  bool is_young(const Blob& blob) const;
+  void evict(BlobId id);
+  void forget(BlobId id);
   void trim_history();
+  bool is_over_retain_bytes() const;
   void save_floor(Source source);
+  void save_seqs();
 
   BlobLimits limits_;
   BlobDisk& disk_;

@@ -2,8 +2,9 @@
 
 namespace toruscast::blobs {
 
-ChunkServer::ChunkServer(const Settings& settings, BlobDisk& disk, Links& links)
-    : disk_(disk),
+ChunkServer::ChunkServer(const Settings& settings, BlobStore& store, BlobDisk& disk, Links& links)
+    : store_(store),
+      disk_(disk),
       links_(links),
       peers_(settings.shape.links(),
              {.allowance = RateLimit::per_second(
@@ -42,8 +43,9 @@ Time ChunkServer::step(Time now) {
       }
       answer->is_asked = true;
       ++peer.reads;
-      disk_.read(answer->request.id, answer->request.chunk, [&peer, answer](Bytes bytes) {
+      disk_.read(answer->request.id, answer->request.chunk, [this, &peer, answer](Bytes bytes) {
         --peer.reads;
+        if (bytes.empty()) store_.set_suspect(answer->request.id, true);
         answer->bytes = std::move(bytes);
       });
     }

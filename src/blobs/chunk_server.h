@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/rate_limit.h"
-#include "blobs/blob_disk.h"
+#include "blobs/blob_store.h"
 #include "blobs/frames.h"
 #include "broadcast/settings.h"
 #include "ports/links.h"
@@ -14,7 +14,7 @@ namespace toruscast::blobs {
 class ChunkServer {
  public:
   // The disk and the links must outlive it.
-  ChunkServer(const Settings& settings, BlobDisk& disk, Links& links);
+  ChunkServer(const Settings& settings, BlobStore& store, BlobDisk& disk, Links& links);
 
   // False if the neighbour has more requests open than it may.
   bool take(Port port, const ChunkRequest& request);
@@ -36,6 +36,7 @@ class ChunkServer {
     RateLimit allowance;  // in chunks
   };
 
+  BlobStore& store_;
   BlobDisk& disk_;
   Links& links_;
   std::vector<Peer> peers_;  // by port

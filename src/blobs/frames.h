@@ -17,7 +17,9 @@ struct BlobStatus {
     kSome,    // what the marks say, which may be nothing
     kAll,     // and it is synced
     kNoRoom,  // its disk cannot take the blob
-    kGone,    // its retention has passed the message, so it never will have the blob
+    // Its retention has passed the message, so it never will have the blob. With marks, it only
+    // passes on that as many of its neighbours as may lie have said so without marks.
+    kGone,
   };
   BlobId id;
   uint8_t holding = kSome;

@@ -30,30 +30,61 @@ Outbox::Outbox(const Settings& settings, Source source, BlobStore& store, BlobSe
       propose_(std::move(propose)),
       serial_(settings.nonce >> 1) {}
 
-// Every blob that is under way counts, since it may be about to become state.
-Result<> Outbox::check_state_limit(uint64_t size, const Digest& slot) {
+// Fails the publish if it would make the state grow past the limit. Keys with the same bytes share
+// one blob, so until its bytes are known it is taken to be any other blob of its size.
+void Outbox::check_state_limit(Outgoing& outgoing) {
   store_.sweep();
-  uint64_t bytes = size;
-  for (const auto& [id, blob] : store_.blobs()) {
-    const bool stays =
-        blob.keys.size() > size_t(std::ranges::count(blob.keys, slot, &Blob::Key::slot));
-    if (id.source == source_ && blob.holds == 0 && (stays || blob.ticket != 0))
-      bytes += id.ref.size;
+  std::erase_if(unlogged_state_, [this](const auto& each) {
+    const Blob* blob = store_.find(each.first);
+    return !blob || blob->ticket != each.second;
+  });
+  std::map<BlobId, uint64_t> under_way = unlogged_state_;
+  for (const Outgoing& other : outgoing_) {
+    if (other.slot && other.phase >= Outgoing::kRenaming && other.phase != Outgoing::kFailed)
+      under_way.try_emplace(other.id);
   }
-  for (const Outgoing& other : outgoing_) bytes += other.id.ref.size;
-  if (bytes <= settings_.max_state_value_bytes) return {};
-  return fail(
-      "the large values of this controller's state would come to {} bytes, and "
-      "`max_state_value_bytes` is {}; delete or shorten some, or raise that limit in the manifest",
-      bytes, settings_.max_state_value_bytes);
+
+  const uint64_t size = outgoing.id.ref.size;
+  uint64_t before = 0;
+  uint64_t after = 0;
+  bool is_shared = false;
+  for (const auto& [id, blob] : store_.blobs()) {
+    const bool is_under_way = under_way.contains(id);
+    if (id.source != source_ || !(blob.is_state() || is_under_way)) continue;
+    before += id.ref.size;
+    const size_t replaced = std::ranges::count(blob.keys, *outgoing.slot, &Blob::Key::slot);
+    if (!is_under_way && replaced == blob.keys.size()) continue;
+    after += id.ref.size;
+    is_shared |= outgoing.ref ? id.ref == *outgoing.ref : id.ref.size == size;
+  }
+  if (!is_shared) after += size;
+  const uint64_t limit =
+      outgoing.is_copy ? store_.limits().max_state_bytes : settings_.max_state_value_bytes;
+  if (after <= std::max(limit, before)) return;
+  outgoing.is_over_limit = true;
+  give_up(outgoing,
+          fmt::format("the large values of this controller's state would come to {} bytes, and "
+                      "`max_state_value_bytes` is {}; delete or shorten some, or raise that limit "
+                      "in the manifest",
+                      after, settings_.max_state_value_bytes));
 }
 
 std::shared_ptr<Outgoing> Outbox::begin(uint64_t size, std::optional<Digest> slot, bool must_settle,
                                         Time now) {
-  const Result<> allowed = slot ? check_state_limit(size, *slot) : Result<>();
-  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{{source_, {size}}, must_settle});
+  return enqueue({.id = {source_, {size}}, .must_settle = must_settle, .slot = slot}, now);
+}
+
+std::shared_ptr<Outgoing> Outbox::begin_copy(const BlobRef& ref, const Digest& slot, Time now) {
+  return enqueue(
+      {.id = {source_, {ref.size}}, .must_settle = true, .slot = slot, .ref = ref, .is_copy = true},
+      now);
+}
+
+// The check here only spares a useless upload. The one in pass_gates() decides.
+std::shared_ptr<Outgoing> Outbox::enqueue(Outgoing request, Time now) {
+  Outgoing& outgoing = outgoing_.emplace_back(std::move(request));
   copy_bytes(FixedBuffer<sizeof serial_>(++serial_).bytes(), outgoing.id.ref.sha256.data());
-  if (!allowed) give_up(outgoing, allowed.error());
+  if (outgoing.slot && gates_.knows_state(*outgoing.slot)) check_state_limit(outgoing);
   admit(now);
   return {&outgoing, [this](Outgoing* ended) { end(*ended); }};
 }
@@ -70,17 +101,44 @@ void Outbox::admit(Time now) {
   }
 }
 
-// The new files replace any that this node has of the same blob, which may have rotted.
 void Outbox::finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref) {
-  const BlobId id{source_, ref};
-  outgoing->phase = Outgoing::kRenaming;
-  disk_.rename(outgoing->id, id, [this, weak = std::weak_ptr(outgoing)](const Result<>& outcome) {
+  outgoing->phase = Outgoing::kUploaded;
+  outgoing->ref = ref;
+  outgoing->self = outgoing;
+  pass_gates(*outgoing);
+}
+
+// A controller that has lost its disk knows nothing of its state at first, so any value would seem
+// to fit.
+void Outbox::pass_gates(Outgoing& outgoing) {
+  outgoing.waits_for_state = outgoing.slot && !gates_.knows_state(*outgoing.slot);
+  if (outgoing.waits_for_state || !gates_.may_send()) return;
+  if (outgoing.slot) check_state_limit(outgoing);
+  if (outgoing.phase != Outgoing::kFailed) rename(outgoing);
+}
+
+// Back-pressure may hold a value for any time, as it does any other message.
+void Outbox::wait_at_gates(Outgoing& outgoing, Time now) {
+  pass_gates(outgoing);
+  if (outgoing.progress_at == Time() || !outgoing.waits_for_state) outgoing.progress_at = now;
+  if (now < outgoing.progress_at + kPublishPatience) return;
+  give_up(outgoing,
+          "this controller is recovering or lacks part of its state, so it cannot tell whether the "
+          "value fits; see its status");
+}
+
+// The new files replace any that this node has of the same blob, which may have rotted.
+void Outbox::rename(Outgoing& outgoing) {
+  const BlobId id{source_, *outgoing.ref};
+  outgoing.phase = Outgoing::kRenaming;
+  disk_.rename(outgoing.id, id, [this, weak = outgoing.self](const Result<>& outcome) {
     if (const auto renamed = weak.lock())
       outcome ? offer(*renamed) : give_up(*renamed, outcome.error());
   });
   store_.hold(id);
+  store_.set_suspect(id, false);
   if (store_.find(id)->phase != Blob::kStored) store_.set_phase(id, Blob::kAllocated);
-  store_.release(std::exchange(outgoing->id, id));
+  store_.release(std::exchange(outgoing.id, id));
 }
 
 void Outbox::offer(Outgoing& outgoing) {
@@ -96,6 +154,8 @@ void Outbox::offer(Outgoing& outgoing) {
 // A message ends the offer of its blob by itself, so only a failure needs an entry at once.
 void Outbox::end(Outgoing& outgoing) {
   if (outgoing.ticket != 0 && outgoing.phase != Outgoing::kSafe) propose_at_ = Time::min();
+  if (outgoing.slot && outgoing.phase == Outgoing::kSafe)
+    unlogged_state_[outgoing.id] = outgoing.ticket;
   if (outgoing.is_held) store_.release(outgoing.id);
   outgoing_.remove_if([&](const Outgoing& each) { return &each == &outgoing; });
 }
@@ -104,6 +164,10 @@ Time Outbox::step(QuorumView quorum, Time now) {
   admit(now);
   Time wake = Time::max();
   for (Outgoing& outgoing : outgoing_) {
+    if (outgoing.phase == Outgoing::kUploaded) {
+      wait_at_gates(outgoing, now);
+      wake = std::min(wake, now + kProposeRetry);
+    }
     if (outgoing.phase != Outgoing::kAllocating && outgoing.phase != Outgoing::kOffered) continue;
     const Blob& blob = *store_.find(outgoing.id);
     if (!blob.refusal.empty()) {

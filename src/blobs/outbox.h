@@ -13,6 +13,7 @@ struct Outgoing {
     kQueued,      // behind other publishes
     kAllocating,  // waits for room on the disk
     kUploading,   // the caller is to fill the files of `id`, and then call finish_upload()
+    kUploaded,    // waits until the controller knows its state, and the nodes have caught up
     kRenaming,
     kOffered,
     kSafe,  // enough nodes have synced it, so its message may be proposed
@@ -23,9 +24,15 @@ struct Outgoing {
   bool must_settle = false;
   Phase phase = kQueued;
   std::string error;
-  uint64_t sent_bytes = 0;  // that a majority of the neighbours have
+  bool is_over_limit = false;  // that on state is why it has failed
+  uint64_t sent_bytes = 0;     // that a majority of the neighbours have
 
   // The rest is for the Outbox alone.
+  std::optional<Digest> slot;
+  std::optional<BlobRef> ref;  // once the bytes are known
+  bool is_copy = false;
+  std::weak_ptr<Outgoing> self;
+  bool waits_for_state = false;
   bool is_held = false;  // in the store
   uint64_t ticket = 0;
   size_t confirmations = 0;  // by neighbours and sentinels
@@ -46,14 +53,25 @@ class Outbox {
     bool is_heard;
   };
 
+  // What a value waits for before it is offered.
+  struct Gates {
+    // Whether the store knows every value of this controller's state, apart from that key's.
+    std::function<bool(const Digest& slot)> knows_state = [](const Digest&) { return true; };
+    // Whether back-pressure lets another value go.
+    std::function<bool()> may_send = [] { return true; };
+  };
+
   // All of these must outlive it.
   Outbox(const Settings& settings, Source source, BlobStore& store, BlobService& service,
          BlobDisk& disk, Propose propose);
+  Gates& gates() { return gates_; }
 
   // Drop the result to end the publish, and before the Outbox. `slot` is the key's, on a state
   // topic.
   std::shared_ptr<Outgoing> begin(uint64_t size, std::optional<Digest> slot, bool must_settle,
                                   Time now);
+  // The same for state that is taken over, which a limit that was lowered since does not bind.
+  std::shared_ptr<Outgoing> begin_copy(const BlobRef& ref, const Digest& slot, Time now);
   void finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref);
 
   bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
@@ -71,7 +89,11 @@ class Outbox {
     std::set<NodeId> full_nodes;
   };
 
-  Result<> check_state_limit(uint64_t size, const Digest& slot);
+  std::shared_ptr<Outgoing> enqueue(Outgoing request, Time now);
+  void check_state_limit(Outgoing& outgoing);
+  void pass_gates(Outgoing& outgoing);
+  void wait_at_gates(Outgoing& outgoing, Time now);
+  void rename(Outgoing& outgoing);
   void admit(Time now);
   void offer(Outgoing& outgoing);
   void end(Outgoing& outgoing);
@@ -86,7 +108,10 @@ class Outbox {
   BlobDisk& disk_;
   const Propose propose_;
   std::list<Outgoing> outgoing_;  // oldest first
-  uint64_t serial_;               // of the last stand-in or ticket
+  Gates gates_;
+  // The tickets of state whose publishes have ended, and whose messages may be on their way.
+  std::map<BlobId, uint64_t> unlogged_state_;
+  uint64_t serial_;  // of the last stand-in or ticket
   Time propose_at_ = Time::max();
 };
 

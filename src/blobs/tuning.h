@@ -12,8 +12,10 @@ constexpr size_t kChunkBytes = 64 * KiB;
 constexpr size_t kChunksPerLink = 6;
 // Of those, the ones that the neighbour reads from its disk ahead of sending them.
 constexpr size_t kReadsPerLink = 4;
-// Blobs of one source that a node fetches at a time, besides those that are offered.
+// Blobs of one source that a node sets out to fetch at a time, besides those that are offered.
 constexpr size_t kMaxRepairs = 4;
+// A message turns an unfinished offer into a repair, which keeps its pieces up to this number.
+constexpr size_t kMaxBegunRepairs = 32;
 // A controller shows its neighbours only so many chunks beyond what most of them hold. Otherwise
 // each would be done with its own stripe at once, and go on to take the others from it too.
 constexpr uint32_t kReleaseWindowChunks = 256;
@@ -29,9 +31,10 @@ constexpr Duration kPollInterval = 500ms;
 // It has stalled after so many polls without a new chunk. Counting polls, and not time, keeps a
 // pause of this node from looking like a stall.
 constexpr int kPollsUntilStalled = 20;
-// The same for a message of a controller that has been revoked, which may name a blob that never
-// existed.
-constexpr int kPollsUntilStalledIfRevoked = 4;
+// A revoked controller may have named a blob that never existed. That is given up after so many
+// such polls, if a quorum was heard at each. They outlast the time for which a node that has been
+// cut off still counts the quorum as heard.
+constexpr int kPollsUntilRevokedIsGivenUp = 8;
 
 // The room on disk for blobs of one source that are not both complete and named by a message. A
 // value of the largest size leaves room for smaller ones beside it.

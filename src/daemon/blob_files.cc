@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 
 #include <map>
+#include <set>
 
 #include "base/parse_number.h"
 
@@ -137,33 +138,55 @@ Result<> BlobFiles::sync_folder() const {
 }
 
 Result<BlobFiles::Inventory> BlobFiles::scan() const {
-  std::map<BlobId, std::filesystem::file_time_type> found;
+  std::set<BlobId> found;
   std::map<Source, Seq> floors;
   std::error_code error;
   for (std::filesystem::directory_iterator file(folder_, error), end; !error && file != end;
        file.increment(error)) {
     const std::string name = file->path().filename();
-    if (const std::optional<BlobId> id = parse_name(name)) found.try_emplace(*id);
+    if (const std::optional<BlobId> id = parse_name(name)) found.insert(*id);
     if (const auto floor = parse_floor(name))
       floors[floor->first] = std::max(floors[floor->first], floor->second);
   }
   if (error) return fail("cannot list {}: {}", folder_.native(), error.message());
 
   Inventory inventory{.floors = {floors.begin(), floors.end()}};
-  for (auto& [id, written_at] : found) {
+  for (const BlobId& id : found) {
     ::unlink(path(id, kUnfinished).c_str());
-    written_at = std::filesystem::last_write_time(path(id), error);
-    if (error == std::errc::no_such_file_or_directory) {
+    if (::access(path(id).c_str(), F_OK) != 0 && errno == ENOENT) {
       remove(id);
     } else {
-      inventory.complete.push_back(id);
+      inventory.complete.push_back(describe(id));
     }
   }
-  std::ranges::sort(inventory.complete, {}, [&](const BlobId& id) { return found.at(id); });
   // The last run may have been killed before it synced their names.
   if (!found.empty()) TRY(sync_folder());
   return inventory;
 }
+
+blobs::FoundBlob BlobFiles::describe(const BlobId& id) const {
+  constexpr std::chrono::seconds kOldest = 24h * 365;
+  blobs::FoundBlob found{.id = id, .age = kOldest};
+  const Fd table = open_file(path(id, kTable), O_RDONLY);
+  if (struct stat about{}; ::fstat(table.get(), &about) == 0)
+    found.age = std::clamp(std::chrono::seconds(::time(nullptr) - about.st_mtime), 0s, kOldest);
+  if (Bytes record(2 * sizeof(uint64_t));
+      read_at(table, Layout(id.ref.size).table_bytes(), record)) {
+    uint64_t seq = 0, inverse = 0;
+    Reader{record}(seq, inverse);
+    if (seq == ~inverse) found.seq = Seq(seq);
+  }
+  return found;
+}
+
+// The seq follows the last page of the table, and its inverse follows that, so that damage shows.
+void BlobFiles::save_seq(const BlobId& id, Seq seq) const {
+  Bytes record;
+  Writer{record}(seq.value, ~seq.value);
+  write_at(open_file(path(id, kTable), O_WRONLY), Layout(id.ref.size).table_bytes(), record);
+}
+
+uint64_t BlobFiles::measure_free() const { return free_bytes(folder_); }
 
 blobs::BlobDisk::Allocation BlobFiles::allocate(const BlobId& id, uint64_t keep_free) const {
   const uint64_t size = id.ref.size;
@@ -237,7 +260,11 @@ Bytes BlobFiles::read(const BlobId& id, blobs::ChunkNumber chunk) const {
   Fd file = open_file(path(id, is_data ? kUnfinished : kTable), O_RDONLY);
   if (!file && is_data) file = open_file(path(id), O_RDONLY);
   Bytes bytes(file ? extent.size : 0);
-  if (!read_at(file, extent.offset, bytes)) bytes.clear();
+  const Fd table = open_file(path(id, kTable), O_RDONLY);
+  const bool is_good =
+      file && read_at(file, extent.offset, bytes) &&
+      blobs::is_authentic(id.ref, chunk, bytes, std::bind_front(read_at, std::cref(table)));
+  if (!is_good) bytes.clear();
   return bytes;
 }
 
@@ -275,6 +302,39 @@ blobs::BlobDisk::Write BlobFiles::copy(const BlobId& from, const BlobId& to) con
   });
   if (is_readable && !filled.ref) return {.error = filled.ref.error()};
   return {.is_authentic = is_readable && *filled.ref == from.ref};
+}
+
+blobs::BlobDisk::Write BlobFiles::verify(const BlobId& id) const {
+  const Fd file = open_file(path(id), O_RDONLY);
+  if (!file && errno != ENOENT) return {.error = describe_errno("open")};
+  struct stat about {};
+  if (::fstat(file.get(), &about) != 0 || uint64_t(about.st_size) != id.ref.size) return {};
+
+  Bytes table(Layout(id.ref.size).table_bytes());
+  blobs::TableBuilder builder(
+      id.ref.size,
+      [&](uint64_t offset, std::span<uint8_t> into) {
+        copy_bytes(ByteSpan(table).subspan(offset, into.size()), into.data());
+        return true;
+      },
+      [&](uint64_t offset, ByteSpan bytes) {
+        copy_bytes(bytes, &table[offset]);
+        return true;
+      });
+  Bytes chunk;
+  for (uint64_t offset = 0; offset < id.ref.size; offset += chunk.size()) {
+    chunk.resize(std::min(kChunkBytes, id.ref.size - offset));
+    if (!read_at(file, offset, chunk)) return {};
+    builder.add(chunk);
+  }
+  if (builder.finish() != id.ref) return {};
+
+  const Fd table_file = open_file(path(id, kTable), O_RDWR | O_CREAT);
+  Bytes stored(table.size());
+  const bool is_intact = read_at(table_file, 0, stored) && stored == table;
+  if (!is_intact && !(write_at(table_file, 0, table) && ::fdatasync(table_file.get()) == 0))
+    return {.error = describe_errno("write")};
+  return {.is_authentic = true};
 }
 
 BlobFiles::Opened BlobFiles::open_verified(const BlobId& id) const {

@@ -12,7 +12,7 @@ namespace toruscast {
 class BlobFiles {
  public:
   struct Inventory {
-    std::vector<blobs::BlobId> complete;  // oldest first
+    std::vector<blobs::FoundBlob> complete;
     std::vector<std::pair<Source, Seq>> floors;
   };
   struct Opened {
@@ -38,6 +38,9 @@ class BlobFiles {
   Result<> commit(const blobs::BlobId& id) const;
   void remove(const blobs::BlobId& id) const;
   void save_floor(Source source, Seq earlier, Seq floor) const;
+  void save_seq(const blobs::BlobId& id, Seq seq) const;
+  uint64_t measure_free() const;
+  blobs::BlobDisk::Write verify(const blobs::BlobId& id) const;
   blobs::BlobDisk::Write write(const blobs::BlobId& id, blobs::ChunkNumber chunk,
                                ByteSpan bytes) const;
   blobs::BlobDisk::Write copy(const blobs::BlobId& from, const blobs::BlobId& to) const;
@@ -51,6 +54,7 @@ class BlobFiles {
  private:
   std::string path(const blobs::BlobId& id, std::string_view suffix = "") const;
   Result<> sync_folder() const;
+  blobs::FoundBlob describe(const blobs::BlobId& id) const;
 
   const std::filesystem::path folder_;
 };

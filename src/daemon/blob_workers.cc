@@ -124,6 +124,7 @@ struct BlobWorkers::ReaderLane {
 BlobWorkers::BlobWorkers(std::filesystem::path folder, EventLoop& loop)
     : loop_(loop),
       shared_(std::make_shared<Shared>(std::move(folder))),
+      checks_(std::make_shared<Queue>(1)),
       chunks_(std::make_shared<Queue>(1)),
       folder_(std::make_shared<Queue>(1)),
       uploads_(std::make_shared<Queue>(kMaxOffers)),
@@ -189,6 +190,19 @@ void BlobWorkers::save_floor(Source source, Seq floor) {
   folder_->push([shared = shared_, source, earlier = std::exchange(floors_[source], floor), floor] {
     shared->files.save_floor(source, earlier, floor);
   });
+}
+
+void BlobWorkers::save_seq(const BlobId& id, Seq seq) {
+  folder_->push([shared = shared_, id, seq] { shared->files.save_seq(id, seq); });
+}
+
+void BlobWorkers::measure_free(Done<uint64_t> done) {
+  run<uint64_t>(*folder_, &BlobFiles::measure_free, std::move(done));
+}
+
+void BlobWorkers::verify(const BlobId& id, Done<Write> done) {
+  run<Write>(
+      *checks_, [=](const BlobFiles& files) { return files.verify(id); }, std::move(done));
 }
 
 void BlobWorkers::write(const BlobId& id, blobs::ChunkNumber chunk, Bytes bytes, Done<Write> done) {

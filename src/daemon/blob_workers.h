@@ -24,6 +24,9 @@ class BlobWorkers final : public blobs::BlobDisk {
   void commit(const blobs::BlobId& id, Done<Result<>> done) override;
   void remove(const blobs::BlobId& id) override;
   void save_floor(Source source, Seq floor) override;
+  void save_seq(const blobs::BlobId& id, Seq seq) override;
+  void measure_free(Done<uint64_t> done) override;
+  void verify(const blobs::BlobId& id, Done<Write> done) override;
   void write(const blobs::BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
              Done<Write> done) override;
   void copy(const blobs::BlobId& from, const blobs::BlobId& to, Done<Write> done) override;
@@ -50,6 +53,7 @@ class BlobWorkers final : public blobs::BlobDisk {
 
   EventLoop& loop_;
   std::shared_ptr<Shared> shared_;  // with the threads
+  std::shared_ptr<Queue> checks_;
   std::shared_ptr<Queue> chunks_;
   std::shared_ptr<Queue> folder_;  // whatever changes the folder, in order
   std::shared_ptr<Queue> uploads_;

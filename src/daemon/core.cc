@@ -105,7 +105,7 @@ Result<> Core::open_trace() {
 Result<> Core::find_blobs() {
   const Result<BlobFiles::Inventory> found = blob_workers_.scan();
   TRY(found);
-  for (const blobs::BlobId& id : found->complete) large_values().store().restore(id);
+  for (const blobs::FoundBlob& blob : found->complete) large_values().store().restore(blob);
   for (const auto& [source, seq] : found->floors) large_values().store().restore_floor(source, seq);
   return {};
 }

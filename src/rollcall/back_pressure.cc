@@ -26,6 +26,8 @@ constexpr size_t kSilentMinority = 3;
 constexpr Duration kAwayAfter = 3s;
 // The backstop waits longer for a node that answers, or that was lagging when it last did.
 constexpr Duration kGoneAfter = 10s;
+// No node fetches more of a source's large values at a time.
+constexpr uint64_t kMostFetchedBytes = 2304 * MiB;
 // A node falls past its backstop while the capacity is measured. One that is past it by another
 // share and this much of the stream is losing ground even at half the rate, so it is a fault.
 constexpr Duration kMeasuringSlack = 2s;
@@ -53,6 +55,11 @@ float seconds(Duration time) { return std::chrono::duration<float>(time).count()
 
 uint64_t excess(uint64_t of, uint64_t over) { return of - std::min(of, over); }
 
+ValueBackstop::Rates rates_of(const BackPressure::Options& options) {
+  return {double(options.guaranteed_bytes_per_s), double(options.site_bytes_per_s),
+          options.own_part};
+}
+
 }  // namespace
 
 // The rate is a mean over the latest reports. It covers twice the lag where it can, since that is
@@ -75,6 +82,7 @@ BackPressure::BackPressure(const Options& options)
       guarantee_(double(options.guaranteed_bytes_per_s)),
       site_rate_(double(options.site_bytes_per_s), options.own_part),
       half_capacity_(0, options.own_part),
+      values_(options.nodes, rates_of(options)),
       round_time_(options.usual_round) {
   update_backstops();
 }
@@ -88,11 +96,12 @@ void BackPressure::set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_byte
   site_rate_.set_own_part(own_part);
   site_rate_.set_rate(double(site_bytes_per_s));
   half_capacity_.set_own_part(own_part);
+  values_.set_rates(rates_of(options_));
 }
 
 size_t BackPressure::most_bytes(size_t nodes) {
   return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes +
-         HistoryWindow::kMostBytes;
+         HistoryWindow::kMostBytes + ValueBackstop::most_bytes(nodes);
 }
 
 // It calls again when half of what the last reports allow is used, so that the answer is in time.
@@ -104,6 +113,18 @@ bool BackPressure::may_admit() {
   const bool has_room = admitted_.end() < limit();
   has_refused_ |= !has_room;
   return has_room;
+}
+
+bool BackPressure::may_send_value() {
+  const bool has_room = values_.may_send(slow_minority());
+  has_refused_value_ |= !has_room;
+  wants_round_ |= !has_room;
+  return has_room;
+}
+
+void BackPressure::note_value(Seq seq, uint64_t bytes) {
+  values_.note_value(seq, bytes);
+  wants_round_ = true;
 }
 
 // This is the one rule for slow nodes: a minority of them can deny only the surplus.
@@ -133,6 +154,7 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, boo
   history_.note_logged(stored_bytes + padding, admitted_.end());
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);
+  values_.note_entries(bytes);
   half_capacity_.charge_own(bytes);
 }
 
@@ -141,13 +163,15 @@ void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
   history_.note_logged(stored_bytes + kMostEntryPaddingBytes / 3, admitted_.end());
   other_streams_bytes_ += bytes;
   site_rate_.charge_other(bytes);
+  values_.note_entries(bytes);
   half_capacity_.charge_other(bytes);
 }
 
 Time BackPressure::step(Time now, Seq committed) {
   const Duration passed = now - std::exchange(now_, now);
   const uint64_t committed_before = std::exchange(committed_, admitted_.after(committed));
-  if (is_blocked_) held_back_for_ += passed;
+  if (is_blocked_ || has_refused_value_) held_back_for_ += passed;
+  if (std::exchange(has_refused_value_, false)) value_held_back_at_ = now;
   is_blocked_ |= std::exchange(has_refused_, false);
   if (is_blocked_) held_back_at_ = now;
   if (is_blocked_ && (is_cluster_lagging() || admitted_.end() >= minority_limit()))
@@ -155,7 +179,7 @@ Time BackPressure::step(Time now, Seq committed) {
   step_meter(now);
 
   guarantee_.refill(passed);
-  site_rate_.refill(passed);
+  site_rate_.refill(passed, values_.pay(passed));
   half_capacity_.refill(passed);
   cluster_limit_ = limit_of(pace_setter_, now);
   step_trial(now, committed_ > committed_before);
@@ -360,6 +384,8 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   for (size_t id = 0; id < followers_.size(); ++id) {
     Follower& node = followers_[id];
     node.waited_s += waited_s;
+    const bool was_gone = node.is_gone;
+    const Seq had = node.decided;
     const std::optional<Position>& position = positions[id];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
@@ -373,6 +399,11 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     }
     node.is_away |= node.waited_s >= seconds(kAwayAfter);
     node.is_gone |= node.waited_s >= patience_s(node);
+    if (node.is_gone) {
+      values_.note_gone(NodeId(id));
+    } else {
+      values_.note_position(NodeId(id), node.decided, was_gone || node.decided < had);
+    }
   }
   // When more than a minority are silent, the reports may be stuck in queues. But a plane that is
   // off can hide half of a small torus too, and then the nodes that answer are up to date.
@@ -434,12 +465,13 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
 }
 
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
-// than the site's rate.
+// than the site's rate. Nor does its position move while it fetches large values side by side.
 float BackPressure::patience_s(const Follower& node) const {
   const Round* answered = find_round(node.round);
   if (!answered || rounds_.back().begun - answered->begun >= kGoneAfter) return seconds(kGoneAfter);
   const auto rate = float(std::max<uint64_t>(options_.site_bytes_per_s, kMaxDataBytes));
-  return std::max(seconds(kGoneAfter), float(kLogBacklogBytes) / rate);
+  return std::max(seconds(kGoneAfter), float(kLogBacklogBytes) / rate) +
+         float(std::min(values_.bytes_after(node.decided), kMostFetchedBytes)) / rate;
 }
 
 size_t BackPressure::slow_minority() const {
@@ -493,6 +525,10 @@ BackPressure::Status BackPressure::status() const {
   // A node that merely lags is not named beside one that the backstop waits for.
   if (status.held_back_by.empty()) status.held_back_by = std::move(lagging);
   std::ranges::stable_sort(status.held_back_by, {}, binding);
+  if (now_ < value_held_back_at_ + kHeldBackLingers) {
+    status.is_held_back = true;
+    if (status.held_back_by.empty()) status.held_back_by = values_.laggards();
+  }
   return status;
 }
 

@@ -13,6 +13,7 @@
 #include "rollcall/history_window.h"
 #include "rollcall/report.h"
 #include "rollcall/shared_rate.h"
+#include "rollcall/value_backstop.h"
 
 namespace toruscast::rollcall {
 
@@ -64,6 +65,12 @@ class BackPressure final : public AdmissionControl {
   // Call for each entry of another controller that this node decides.
   void note_other_stream(size_t bytes, size_t stored_bytes);
 
+  // Whether another large value may be offered. If not, ask again after the next step.
+  bool may_send_value();
+  // Call for each large value in an entry that this node decides, of its own stream or another.
+  void note_value(Seq seq, uint64_t bytes);
+  void note_other_value(uint64_t bytes) { values_.note_other_value(bytes); }
+
   // Call in every step, with the last seq that the controller has committed. Returns when to call
   // it again.
   Time step(Time now, Seq committed);
@@ -72,6 +79,8 @@ class BackPressure final : public AdmissionControl {
   void set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s, double own_part);
   // Changes these two options, as when the disk has less room than it had.
   void set_share(uint64_t most_window_bytes, bool has_backstop);
+  // How much of this controller's large values a node may lack.
+  void set_value_share(ValueBackstop::Share share) { values_.set_share(share); }
   // Messages are recent until so much has been logged after them.
   void set_history_window(uint64_t bytes) { history_.set_size(bytes); }
   // Says that a round may take this long, so that no round has to show it first.
@@ -172,6 +181,9 @@ class BackPressure final : public AdmissionControl {
   SharedRate site_rate_;
   SharedRate half_capacity_;  // it counts only until the meter's measurement expires
   CapacityMeter meter_;
+  ValueBackstop values_;
+  bool has_refused_value_ = false;  // since the last step
+  Time value_held_back_at_ = Time::min();
 
   uint64_t cluster_limit_ = 0;  // the pace-setter's limit or a trial's, within backstops_.cluster
   Backstops backstops_;

@@ -74,16 +74,30 @@ void Clerk::begin_calling(double own_part) {
 // again.
 void Clerk::set_history_bytes(uint64_t bytes) {
   if (!back_pressure_) return;
-  const uint64_t share =
-      bytes / 2 / std::ranges::count_if(settings_.controllers, &Controller::is_running);
+  const size_t sources = std::ranges::count_if(settings_.controllers, &Controller::is_running);
+  const uint64_t share = bytes / 2 / sources;
+  // Each source is sure of an equal part of the room for values. And while a node fetches what it
+  // lacks of those, its log may take as many bytes again.
+  back_pressure_->set_value_share({std::min(kept_values_.bytes / 2 / sources,
+                                            std::clamp(share, kLeastShareBytes, kMostWindowBytes)),
+                                   kept_values_.count / 2 / sources});
   back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
                             bytes >= kLeastHistoryBytes);
   back_pressure_->set_history_window(std::min(bytes / 2, kMostWindowBytes));
 }
 
 void Clerk::note_entry(const Entry& entry) {
-  if (own_ && entry.source() != own_->source)
-    back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
+  if (!own_) return;
+  const bool is_own = entry.source() == own_->source;
+  if (!is_own) back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
+  if (!entry.names_blobs()) return;
+  Seq next = entry.header().first_seq;
+  for (const StoredMessage& message : entry.messages()) {
+    const Seq seq = std::exchange(next, next + 1);
+    if (const std::optional<BlobRef> ref = BlobRef::decode(message.blob))
+      is_own ? back_pressure_->note_value(seq, ref->size)
+             : back_pressure_->note_other_value(ref->size);
+  }
 }
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
@@ -167,7 +181,7 @@ void Clerk::step_calls(Calls& calls, Time now) {
       Bytes encoded;
       if (calls.question == kPositionQuestion) {
         append_report(encoded,
-                      PositionReport::of(round, reporter_.decided(calls.controller->source)));
+                      PositionReport::of(round, reporter_.position(calls.controller->source)));
       } else {
         Report report = reporter_.make_report(*calls.controller, seq, now);
         report.round = round;

@@ -20,6 +20,8 @@ class Reporter {
   virtual Report make_report(const Controller& caller, Seq seq, Time now) = 0;
   // The last seq of the source that this node has decided, whether it is on disk yet or not.
   virtual Seq decided(Source source) const = 0;
+  // The same, but before any message whose large value this node is still fetching.
+  virtual Seq position(Source source) const { return decided(source); }
   // The last seq of the source that retention has taken from this node's log, or 0.
   virtual Seq trimmed(Source source) const = 0;
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
@@ -48,6 +50,8 @@ class Clerk final : public Service {
   // How much history the logs are sure to have. Until this is called, they are taken to keep it
   // all.
   void set_history_bytes(uint64_t bytes);
+  // How many bytes of large values the nodes keep, and how many values. Call it before the above.
+  void set_retain_value_bytes(uint64_t bytes, size_t count) { kept_values_ = {bytes, count}; }
 
   Reporter& reporter() { return reporter_; }
 
@@ -122,6 +126,7 @@ class Clerk final : public Service {
   bool wants_health_ = false;
   Rounds health_;
   Rounds positions_;
+  ValueBackstop::Share kept_values_;
   std::optional<BackPressure> back_pressure_;
 };
 

@@ -5,7 +5,9 @@
 namespace toruscast::rollcall {
 
 Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
-  Report report = report_health(node_.status(now), self_, caller.node);
+  Status status = node_.status(now);
+  add_to_status_(status, now);
+  Report report = report_health(status, self_, caller.node);
   report.troubles |= troubles_(now);
   const SeqRange range = held_around_(caller.source, seq);
   report.delivered = range.last;
@@ -22,6 +24,11 @@ Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
 Seq NodeReporter::decided(Source source) const {
   const EntryPtr newest = store_.newest(source);
   return newest ? newest->header().next_seq() - 1 : Seq();
+}
+
+Seq NodeReporter::position(Source source) const {
+  const std::optional<Seq> fetching = first_fetching_(source);
+  return fetching ? std::min(decided(source), *fetching - 1) : decided(source);
 }
 
 // While a hole is being filled, the last range does not show where the log begins.

@@ -10,17 +10,24 @@ class NodeReporter final : public Reporter {
  public:
   // As Store::held_around(), but only the messages that a reader could be given whole.
   using HeldAround = std::function<SeqRange(Source, Seq)>;
+  // The first message of a source whose large value this node is still fetching.
+  using FirstFetching = std::function<std::optional<Seq>(Source)>;
+  // Adds what the Node does not know to its status.
+  using AddToStatus = std::function<void(Status&, Time)>;
 
   NodeReporter(NodeId self, const Node& node, Store& store, std::function<uint8_t(Time)> troubles,
-               HeldAround held_around)
+               HeldAround held_around, FirstFetching first_fetching, AddToStatus add_to_status)
       : self_(self),
         node_(node),
         store_(store),
         troubles_(std::move(troubles)),
-        held_around_(std::move(held_around)) {}
+        held_around_(std::move(held_around)),
+        first_fetching_(std::move(first_fetching)),
+        add_to_status_(std::move(add_to_status)) {}
 
   Report make_report(const Controller& caller, Seq seq, Time now) override;
   Seq decided(Source source) const override;
+  Seq position(Source source) const override;
   Seq trimmed(Source source) const override;
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 
@@ -30,6 +37,8 @@ class NodeReporter final : public Reporter {
   Store& store_;
   const std::function<uint8_t(Time)> troubles_;  // Report::Trouble bits
   const HeldAround held_around_;
+  const FirstFetching first_fetching_;
+  const AddToStatus add_to_status_;
 };
 
 }  // namespace toruscast::rollcall

@@ -37,6 +37,12 @@ class TokenBucket {
 // rate. It may also send its own part of the rate, so that no other stream can starve it.
 class SharedRate {
  public:
+  // A time for the rate of all controllers, and one for this controller's own part.
+  struct Times {
+    Duration all;
+    Duration own;
+  };
+
   SharedRate(double bytes_per_s, double own_part)
       : own_part_(own_part), all_(bytes_per_s), own_(bytes_per_s * own_part) {}
 
@@ -45,9 +51,10 @@ class SharedRate {
     all_.set_rate(bytes_per_s);
     own_.set_rate(bytes_per_s * own_part_);
   }
-  void refill(Duration passed) {
-    all_.refill(passed);
-    own_.refill(passed);
+  // `used` is how much of the time has gone to other things than this rate is charged for.
+  void refill(Duration passed, Times used = {}) {
+    all_.refill(passed - used.all);
+    own_.refill(passed - used.own);
   }
   void set_own_rate(double bytes_per_s) { own_.set_rate(bytes_per_s); }  // after set_rate()
   void charge_own(size_t bytes) {

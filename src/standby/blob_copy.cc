@@ -28,8 +28,7 @@ Result<bool> BlobCopy::try_to_advance(Time now) {
       return fail("this node lacks a large value of source {}; see `toruscast check`",
                   original_.source);
     }
-    outgoing_ = parts_.outbox->begin(original_.ref.size, slot_, /*must_settle=*/true, now);
-    is_over_limit_ = outgoing_->phase == Outgoing::kFailed;
+    outgoing_ = parts_.outbox->begin_copy(original_.ref, slot_, now);
   }
   if (outgoing_->phase == Outgoing::kUploading && !written_) {
     written_ = std::make_shared<std::optional<blobs::BlobDisk::Write>>();
@@ -46,6 +45,7 @@ Result<bool> BlobCopy::try_to_advance(Time now) {
     }
     parts_.outbox->finish_upload(outgoing_, original_.ref);
   }
+  is_over_limit_ = outgoing_->is_over_limit;
   if (outgoing_->phase == Outgoing::kFailed) return tl::unexpected(outgoing_->error);
   return outgoing_->phase == Outgoing::kSafe;
 }

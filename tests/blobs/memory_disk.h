@@ -11,6 +11,7 @@ struct Files {
   Bytes table;
   Bytes data;
   bool is_committed = false;
+  Seq seq;
 
   Bytes& part(Part which) { return which == Part::kTable ? table : data; }
   TableReader reader() const {
@@ -82,6 +83,18 @@ class MemoryDisk final : public BlobDisk {
     jobs.emplace_back([=, this] { files.erase(id); });
   }
   void save_floor(Source source, Seq floor) override { floors[source] = floor; }
+  void save_seq(const BlobId& id, Seq seq) override {
+    jobs.emplace_back([=, this] {
+      if (files.contains(id)) files.at(id).seq = seq;
+    });
+  }
+  void measure_free(Done<uint64_t> done) override {
+    jobs.emplace_back([=, this] { done(capacity - std::min(capacity, used())); });
+  }
+  void verify(const BlobId& id, Done<Write> done) override {
+    jobs.emplace_back(
+        [=, this] { done({files.contains(id) && sha256(files.at(id).data) == id.ref.sha256}); });
+  }
   void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) override {
     jobs.emplace_back([=, this] {
       if (!files.contains(id)) return done({.error = "no such file"});
@@ -122,10 +135,12 @@ struct FakeHost final : BlobHost {
     return rows.contains({source, slot}) ? rows.at({source, slot}) : Seq();
   }
   bool has_whole_table(Source /*source*/) const override { return true; }
+  bool hears_quorum(Time /*now*/) const override { return is_quorum_heard; }
   LogRoom log_room() const override { return room; }
   void shrink_log(uint64_t /*free_bytes*/) override { ++shrink_requests; }
 
   Seq trimmed;
+  bool is_quorum_heard = true;
   std::map<std::pair<Source, Digest>, Seq> rows;
   LogRoom room;
   int shrink_requests = 0;

@@ -89,7 +89,7 @@ class Torus {
     Member& member = members[id];
     std::erase_if(member.disk.files, [](const auto& each) { return !each.second.is_committed; });
     BlobStore& store = member.store.emplace(limits_, member.disk, member.host);
-    for (const auto& [blob, files] : member.disk.files) store.restore(blob);
+    for (const auto& [blob, files] : member.disk.files) store.restore({blob, files.seq, 1h});
     for (const auto& [source, floor] : member.disk.floors) store.restore_floor(source, floor);
     for (size_t index = 0; index < member.logged; ++index) entries_[index](member);
     store.start([this](Source source) { return seqs_[source]; }, now);

@@ -1,0 +1,88 @@
+#include "rollcall/value_backstop.h"
+
+#include <utility>
+
+namespace toruscast::rollcall {
+namespace {
+
+// After a storm of other controllers' values, this one has only its own part for so many seconds.
+constexpr double kMostOthersDebtS = 20;
+
+// Takes what it can of the debt out of the budget, up to `most`, and returns that.
+double repay(double& debt, double& budget, double most) {
+  const double paid = std::min({debt, budget, most});
+  debt -= paid;
+  budget -= paid;
+  return paid;
+}
+
+}  // namespace
+
+void ValueBackstop::set_rates(Rates rates) {
+  rates_ = rates;
+  guarantee_.set_rate(rates.guaranteed_bytes_per_s);
+}
+
+// The debt is at most a second and this one value, so a quiet sender does not pay for a storm.
+void ValueBackstop::note_value(Seq seq, uint64_t bytes) {
+  positions_.resize(nodes_);
+  // Without this mark, the bytes would be spread over the small messages since the last value.
+  if (std::exchange(last_sent_, seq) + 1 < seq) sent_.add(seq - 1, 0);
+  sent_.add(seq, std::max(bytes, share_.bytes / std::max<size_t>(share_.count, 1)));
+  guarantee_.charge(bytes);
+  own_debt_ = std::min(own_debt_, rates_.site_bytes_per_s) + double(bytes);
+}
+
+void ValueBackstop::note_other_value(uint64_t bytes) {
+  others_debt_ = std::min(others_debt_, kMostOthersDebtS * rates_.site_bytes_per_s) + double(bytes);
+}
+
+void ValueBackstop::note_entries(size_t bytes) {
+  entries_debt_ = std::min(entries_debt_, rates_.site_bytes_per_s) + double(bytes);
+}
+
+// Entries and values are each sure of half, and either may use what the other leaves.
+SharedRate::Times ValueBackstop::pay(Duration passed) {
+  guarantee_.refill(passed);
+  const double whole = rates_.site_bytes_per_s * double(passed / 1.0s);
+  double budget = whole;
+  repay(entries_debt_, budget, whole / 2);
+  double own = repay(own_debt_, budget, budget * rates_.own_part);
+  const double others = repay(others_debt_, budget, whole);
+  own += repay(own_debt_, budget, whole);
+  repay(entries_debt_, budget, whole);
+
+  const auto time_for = [&](double paid, double of) {
+    return paid > 0 ? std::chrono::floor<Duration>(passed * std::min(paid / of, 0.5)) : Duration();
+  };
+  return {.all = time_for(own + others, whole), .own = time_for(own, whole * rates_.own_part)};
+}
+
+void ValueBackstop::note_position(NodeId node, Seq position, bool is_back) {
+  if (positions_.empty()) return;
+  Node& known = positions_[node.value];
+  known.position = sent_.after(position);
+  const uint64_t lag_with_slack = bytes_after(position) + share_.bytes / 2;
+  known.allowed_lag = is_back ? lag_with_slack : std::min(known.allowed_lag, lag_with_slack);
+}
+
+void ValueBackstop::note_gone(NodeId node) {
+  if (!positions_.empty()) positions_[node.value].allowed_lag = UINT64_MAX;
+}
+
+std::vector<NodeId> ValueBackstop::laggards() const {
+  std::vector<NodeId> nodes;
+  for (NodeId id; id.value < positions_.size(); ++id) {
+    const Node& node = positions_[id.value];
+    if (sent_.end() - node.position > std::max(share_.bytes, node.allowed_lag)) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+bool ValueBackstop::may_send(size_t slow_minority) const {
+  if (guarantee_.has_tokens()) return true;
+  const bool is_paid = own_debt_ <= rates_.site_bytes_per_s * rates_.own_part;
+  return laggards().size() <= (is_paid ? slow_minority : 0);
+}
+
+}  // namespace toruscast::rollcall

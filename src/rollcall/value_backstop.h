@@ -1,0 +1,74 @@
+// The part of back-pressure that holds large values back. See docs/design/back-pressure.md.
+#pragma once
+
+#include "rollcall/byte_offsets.h"
+#include "rollcall/shared_rate.h"
+
+namespace toruscast::rollcall {
+
+// A node may lack a share of the values that the others keep. Past that the next value waits: for
+// a slow minority only until the site's declared rate has paid for the earlier ones, and for more
+// nodes until the guaranteed rate has.
+//
+// Values are counted apart from the entries, because one may be worth many seconds of the declared
+// rate. A liar could otherwise stop all messages for that long.
+class ValueBackstop {
+ public:
+  struct Share {
+    uint64_t bytes = UINT64_MAX;
+    size_t count = SIZE_MAX;
+  };
+  struct Rates {
+    double guaranteed_bytes_per_s = 0;
+    double site_bytes_per_s = 0;
+    double own_part = 1;  // of the site's rate
+  };
+
+  ValueBackstop(size_t nodes, Rates rates)
+      : nodes_(nodes), rates_(rates), guarantee_(rates.guaranteed_bytes_per_s) {}
+  static size_t most_bytes(size_t nodes) { return nodes * sizeof(Node) + ByteOffsets::kMostBytes; }
+
+  void set_rates(Rates rates);
+  void set_share(Share share) { share_ = share; }
+
+  // A message of this controller names a value of so many bytes.
+  void note_value(Seq seq, uint64_t bytes);
+  void note_other_value(uint64_t bytes);
+  // The entries of all controllers use the site's rate too.
+  void note_entries(size_t bytes);
+  // Lets the site's rate pay for what has been sent. Returns how much of the time has gone to
+  // values, and so is not left for entries. That is at most half.
+  SharedRate::Times pay(Duration passed);
+
+  // The node has every value up to this seq. If it is back from an outage, it holds nothing back
+  // unless it loses yet more ground.
+  void note_position(NodeId node, Seq position, bool is_back);
+  void note_gone(NodeId node);
+  // The bytes of the values after this seq, where a small one counts for its place in the share.
+  uint64_t bytes_after(Seq position) const { return sent_.end() - sent_.after(position); }
+
+  bool may_send(size_t slow_minority) const;
+  // The nodes that lack all that they may.
+  std::vector<NodeId> laggards() const;
+
+ private:
+  // Both are offsets in `sent_`.
+  struct Node {
+    uint64_t position = 0;
+    uint64_t allowed_lag = 0;  // if that is more than the share
+  };
+
+  const size_t nodes_;
+  Rates rates_;
+  Share share_;
+  ByteOffsets sent_;
+  Seq last_sent_;
+  std::vector<Node> positions_;  // by node; empty until the first value
+  TokenBucket guarantee_;
+  // The bytes that the site's rate has yet to pay for.
+  double own_debt_ = 0;
+  double others_debt_ = 0;
+  double entries_debt_ = 0;
+};
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include "tests/blobs/torus.h"
+
+namespace toruscast::blobs {
+namespace {
+
+using testing::HasSubstr;
+
+BlobId id_of(const Value& value, uint32_t source = 0) { return {Source(source), value.ref}; }
+
+void restart(Torus& torus, uint32_t node) {
+  torus.kill(node);
+  torus.start(node);
+}
+
+TEST(Eviction, TakesNoCurrentStateEvenIfThatIsPastItsLimit) {
+  Torus torus("3x3", {.retain_bytes = MiB, .max_state_bytes = 2 * MiB});
+  torus[0].settings.max_state_value_bytes = UINT64_MAX;
+  for (const uint8_t key : {1, 2, 3}) ASSERT_EQ(torus.publish(0, Value(MiB, key), key), "");
+  torus.run(1min);
+  for (const uint32_t seed : {4, 5}) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
+  torus[4].disk.files.clear();
+  restart(torus, 4);
+  torus.run(1min);
+  for (const uint8_t key : {1, 2, 3}) EXPECT_TRUE(torus.all_hold(id_of(Value(MiB, key))));
+}
+
+TEST(Eviction, AControllerThatIgnoresItsLimitOnStateIsSoonGivenNoMoreRoom) {
+  Torus torus("3x3", {.retain_bytes = MiB, .max_state_bytes = 2 * MiB});
+  torus[1].settings.max_state_value_bytes = UINT64_MAX;
+  torus[1].store->set_max_state_bytes(UINT64_MAX);
+  for (uint8_t key = 1; key <= 5; ++key) ASSERT_EQ(torus.publish(1, Value(MiB, key), key), "");
+  EXPECT_THAT(torus.publish(1, Value(MiB, 6), /*key=*/6), HasSubstr("no room"));
+  EXPECT_EQ(torus[4].disk.most_used, 5 * MiB);
+  EXPECT_EQ(torus.publish(0, Value(MiB, 7)), "");
+}
+
+TEST(Eviction, GoesBySeqAfterARestart) {
+  for (const uint32_t again : {1, 2}) {
+    Torus torus("3x3", {.retain_bytes = 2 * MiB});
+    for (const uint32_t seed : {1U, 2U, again}) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
+    torus.run(1min);
+    restart(torus, 4);
+    ASSERT_EQ(torus.publish(0, Value(MiB, 3)), "");
+    torus.run(1s);
+    EXPECT_TRUE(torus.all_hold(id_of(Value(MiB, again))));
+  }
+}
+
+TEST(Eviction, DoesNotMakeANodeForgetAnOlderValueThatItHadNoRoomFor) {
+  Torus torus("3x3");
+  const Value large(4 * MiB, 1);
+  torus[4].disk.capacity = 3 * MiB;
+  ASSERT_EQ(torus.publish(0, large), "");
+  for (const uint32_t seed : {2, 3}) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
+  ASSERT_TRUE(torus.run(1min, [&] { return torus[4].holds(id_of(Value(MiB, 3))); }));
+  torus.run(2s);
+  torus[4].disk.capacity = 100 * MiB;
+  restart(torus, 4);
+  EXPECT_TRUE(torus.run(10s, [&] { return torus[4].holds(id_of(large)); }));
+}
+
+TEST(Eviction, BringsValuesThatCameTogetherBackWithinTheLimit) {
+  Torus torus("3x3", {.retain_bytes = 3 * MiB});
+  std::vector<std::shared_ptr<Outgoing>> all;
+  for (uint32_t seed = 0; seed < 8; ++seed)
+    all.push_back(torus[seed % 2].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now));
+  torus.run(1s);
+  for (uint32_t seed = 0; seed < 8; ++seed) {
+    const Value value(MiB, seed);
+    torus[seed % 2].disk.files.at(all[seed]->id) = value.files;
+    torus[seed % 2].outbox->finish_upload(all[seed], value.ref);
+  }
+  torus.run(1s);
+  for (const auto& outgoing : all) torus.log_message(outgoing->id);
+  torus.tick();
+  all.clear();
+  torus.run(kLeastRetention / 2);
+  EXPECT_EQ(torus[4].disk.used(), 8 * MiB);
+  torus.run(kLeastRetention);
+  EXPECT_EQ(torus[4].disk.used(), 3 * MiB);
+}
+
+TEST(Eviction, GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf) {
+  Torus torus("3x3");
+  const Value order(2 * MiB, 1), state(MiB, 2);
+  ASSERT_EQ(torus.publish(0, order), "");
+  ASSERT_EQ(torus.publish(0, state, /*key=*/1), "");
+  torus[4].disk.capacity = 3 * MiB;
+  torus.run(1min);
+  EXPECT_FALSE(torus[4].holds(id_of(order)));
+  EXPECT_TRUE(torus[4].holds(id_of(state)));
+}
+
+TEST(StateLimit, KeysWithTheSameBytesCountOnce) {
+  Torus torus("3x3", {.max_state_bytes = MiB});
+  for (const uint8_t key : {1, 2}) EXPECT_EQ(torus.publish(0, Value(MiB, 1), key), "");
+  for (const uint8_t key : {2, 3})
+    EXPECT_THAT(torus.publish(0, Value(MiB, 2), key), HasSubstr("max_state_value_bytes"));
+}
+
+TEST(StateLimit, WhatDoesNotGrowFitsALimitThatHasBeenLowered) {
+  Torus torus("3x3");
+  for (const uint8_t key : {1, 2}) ASSERT_EQ(torus.publish(0, Value(MiB, key), key), "");
+  torus[0].settings.max_state_value_bytes = MiB;
+  EXPECT_EQ(torus.publish(0, Value(MiB, 3), /*key=*/1), "");
+  EXPECT_THAT(torus.publish(0, Value(MiB + 1, 4), /*key=*/1), HasSubstr("max_state_value_bytes"));
+}
+
+TEST(CatchingUp, ANodeThatWasPausedDrawsLevelWithASourceAtItsFullRate) {
+  Torus torus("3x3", {}, {.bytes_per_s = MiB});
+  std::deque<std::shared_ptr<Outgoing>> under_way;
+  for (uint32_t seed = 0; seed < 50; ++seed) {
+    torus[4].is_paused = seed >= 5 && seed < 17;
+    under_way.push_back(torus.upload(0, Value(MiB, seed)));
+    if (under_way.size() < 2) continue;
+    ASSERT_TRUE(torus.run(1min, [&] { return under_way.front()->phase == Outgoing::kSafe; }));
+    torus.log_message(under_way.front()->id);
+    torus.tick();
+    under_way.pop_front();
+  }
+  EXPECT_LE(torus[4].store->pending().size(), 2);
+}
+
+TEST(CatchingUp, APlaneGivesUpWhatTheRestHasEvicted) {
+  Torus torus("3x3x3", {.retain_bytes = MiB});
+  const Value evicted(MiB, 1), kept(MiB, 2);
+  for (uint32_t node = 18; node < 27; ++node) torus.kill(node);
+  ASSERT_EQ(torus.publish(0, evicted), "");
+  ASSERT_EQ(torus.publish(1, kept), "");
+  torus.run(2s);
+  for (uint32_t node = 18; node < 27; ++node) torus.start(node);
+  torus.run(5s);
+  for (const Member& member : torus.members) EXPECT_TRUE(member.store->pending().empty());
+  EXPECT_TRUE(torus.all_hold(id_of(kept, 1)));
+}
+
+// Up to symmetry, these are all the places of a second liar.
+TEST(CatchingUp, TwoLiarsCannotMakeNodesThatAreCutOffGiveAValueUp) {
+  for (const uint32_t second : {1, 4, 13}) {
+    Torus torus("3x3x3");
+    for (const uint32_t liar : {0U, second}) {
+      torus[liar].lie = [](const Bytes& frame) {
+        auto status = decode_as<BlobStatus>(frame);
+        if (status) *status = {.id = status->id, .holding = BlobStatus::kGone};
+        return std::vector<Bytes>{status ? encode_as_frame(*status) : frame};
+      };
+    }
+    torus.log_message(id_of(Value(MiB, 1)));
+    torus.run(1min);
+    for (const Member& member : torus.members) EXPECT_EQ(member.store->pending().size(), 1);
+  }
+}
+
+TEST(CatchingUp, ANodeThatIsCutOffWaitsForARevokedControllersValue) {
+  Torus torus("3x3");
+  const Value value(MiB, 1);
+  for (Member& member : torus.members) member.is_paused = member.settings.self != NodeId(4);
+  torus[4].host.is_quorum_heard = false;
+  torus.log_message(id_of(value), /*key=*/{}, /*is_revoked=*/true);
+  torus.run(1min);
+  EXPECT_EQ(torus[4].store->pending(), std::set{id_of(value)});
+}
+
+}  // namespace
+}  // namespace toruscast::blobs

@@ -1,0 +1,60 @@
+#include "rollcall/value_backstop.h"
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+constexpr size_t kNodes = 10;
+constexpr size_t kFew = 2;
+constexpr uint64_t kValueBytes = 10 * MiB;
+
+class Values : public testing::Test {
+ protected:
+  Values() { backstop_.set_share({3 * kValueBytes, 100}); }
+
+  // Offers a value every 100 ms for 100 s, and returns how many went. The first `stuck` nodes say
+  // that they have none.
+  uint64_t send(size_t stuck, size_t entry_bytes = 0) {
+    const Seq before = sent_;
+    for (int tick = 0; tick < 1000; ++tick) {
+      backstop_.note_entries(entry_bytes);
+      most_taken_ = std::max(most_taken_, backstop_.pay(100ms).own);
+      if (backstop_.may_send(kFew)) backstop_.note_value(++sent_, kValueBytes);
+      for (NodeId node; node.value < kNodes; ++node)
+        backstop_.note_position(node, node.value < stuck ? Seq() : sent_, /*is_back=*/false);
+    }
+    return sent_ - before;
+  }
+
+  ValueBackstop backstop_{kNodes, {.guaranteed_bytes_per_s = MiB / 4.0, .site_bytes_per_s = MiB}};
+  Seq sent_;
+  Duration most_taken_{};
+};
+
+TEST_F(Values, GoAtAnyRateWhileAllNodesKeepUp) { EXPECT_EQ(send(0), 1000); }
+
+TEST_F(Values, AFewNodesHoldThemToTheDeclaredRateAndLeaveHalfOfItToEntries) {
+  send(kFew);
+  EXPECT_EQ(send(kFew), 10);
+  EXPECT_EQ(backstop_.laggards(), (std::vector{NodeId(0), NodeId(1)}));
+  EXPECT_EQ(send(kFew, /*entry_bytes=*/MiB), 5);
+  EXPECT_EQ(most_taken_, 50ms);
+}
+
+TEST_F(Values, MoreNodesHoldThemToTheGuaranteedRate) {
+  send(kFew + 1);
+  EXPECT_EQ(send(kFew + 1) + send(kFew + 1), 5);
+}
+
+TEST_F(Values, NodesThatAreBackFromAnOutageMayGoOnLackingWhatTheyMissed) {
+  send(kFew + 1);
+  for (NodeId node; node.value <= kFew; ++node)
+    backstop_.note_position(node, Seq(), /*is_back=*/true);
+  EXPECT_TRUE(backstop_.may_send(kFew));
+}
+
+}  // namespace
+}  // namespace toruscast::rollcall
