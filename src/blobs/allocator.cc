@@ -129,7 +129,9 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   const uint64_t most = room_without(total_.history);
   if (from_log > 0 && room_without(0) >= size) {
     ++shrinks;
-    host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes()));
+    // The log counts its bytes only roughly, and would otherwise stop just short of the margin.
+    const uint64_t slack = log.margin_bytes / 8;
+    host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (total_.history > 0 && most >= size) {
     evict();
