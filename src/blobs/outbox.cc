@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/fits.h"
+
 namespace toruscast::blobs {
 namespace {
 
@@ -60,7 +62,7 @@ void Outbox::check_state_limit(Outgoing& outgoing) {
   if (!is_shared) after += size;
   const uint64_t limit =
       outgoing.is_copy ? store_.limits().max_state_bytes : settings_.max_state_value_bytes;
-  if (after <= std::max(limit, before)) return;
+  if (fits(before, after, limit)) return;
   outgoing.is_over_limit = true;
   give_up(outgoing,
           fmt::format("the large values of this controller's state would come to {} bytes, and "

@@ -101,7 +101,7 @@ void BackPressure::set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_byte
 
 size_t BackPressure::most_bytes(size_t nodes) {
   return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes +
-         HistoryWindow::kMostBytes + ValueBackstop::most_bytes(nodes);
+         HistoryWindow::kMostBytes;
 }
 
 // It calls again when half of what the last reports allow is used, so that the answer is in time.

@@ -26,7 +26,6 @@ class ValueBackstop {
 
   ValueBackstop(size_t nodes, Rates rates)
       : nodes_(nodes), rates_(rates), guarantee_(rates.guaranteed_bytes_per_s) {}
-  static size_t most_bytes(size_t nodes) { return nodes * sizeof(Node) + ByteOffsets::kMostBytes; }
 
   void set_rates(Rates rates);
   void set_share(Share share) { share_ = share; }
