@@ -21,6 +21,10 @@ Receiving the descriptors and closing them elsewhere would not do: the kernel dr
 A `splice` to a full socket keeps its pipe locked, and no signal ends a close that waits for that lock. With 64 such descriptors the reader holds every closing thread. Its further
 connections then wait to be closed, until they have taken all the places for clients. It ends when the reader's process does. `test_closes_that_no_signal_interrupts_keep_no_new_client_out` shows it, and is expected to fail.
 
-These ways out were considered, and none was built. A caller's user is known only once it has been accepted, and by then the connection may hold descriptors. So each connection of such a reader costs either a descriptor, for as long as it stays
+**It no longer keeps the operator out.** Once the places are taken, the daemon also listens at `operator.client.sock`, which only root and its own user may open, with eight places of its own.
+The operator's commands, such as `config push` and `status`, try that socket first. It does not exist until then, so a healthy node has one socket and one queue of callers. An operator who has only a grant must use `sudo` meanwhile.
+`test_closes_that_no_signal_interrupts_keep_no_operator_out` shows that.
+
+For all other clients, these ways out were considered, and none was built. A caller's user is known only once it has been accepted, and by then the connection may hold descriptors. So each connection of such a reader costs either a descriptor, for as long as it stays
 open, or a thread. More threads only raise the reader's price, and could leave none for the log. Parking the connections in a socket of the daemon's own meets the kernel's limit on descriptors in flight.
 Sending them back fails once the reader has hung up. What works is the kernel's refusal from 6.16 on, or `socket_mode` and the socket's group, which decide who may connect at all.
