@@ -85,10 +85,13 @@ void follow_topics(Controller& controller, const ControllerRecord& record, Manif
 void drop_from_groups(const Controller& dropped, Settings& settings) {
   for (auto& [topic, group] : settings.standby_groups) {
     if (!group.members.contains(dropped.source)) continue;
-    const ManifestVersion left_at = dropped.right(topic) != TopicRight::kFrozen
-                                        ? settings.manifest
-                                        : dropped.topic_changes.at(topic).back().version;
-    group.members[dropped.source].dropped_for = left_at;
+    ManifestVersion& left_at = group.members[dropped.source].dropped_for;
+    if (dropped.right(topic) != TopicRight::kFrozen) {
+      left_at = settings.manifest;
+    } else if (dropped.topic_changes.contains(topic)) {
+      // There is no such change if it has only been given the number of an earlier member.
+      left_at = dropped.topic_changes.at(topic).back().version;
+    }
   }
 }
 

@@ -70,7 +70,9 @@ LogOptions make_log_options(const Config& config, const Settings& settings) {
     if (config.shape.port_to(config.node, controller.node)) {
       options.staging_for.push_back(controller.source);
     }
-    if (controller.node == config.node) options.own_source = controller.source;
+    // A node may have removed controllers beside its present one, in any order.
+    if (controller.node == config.node && !(controller.is_removed() && options.own_source))
+      options.own_source = controller.source;
     options.earlier_epoch_ends[controller.source] = controller.earlier_epoch_end;
     options.earlier_epoch_generations[controller.source] = controller.earlier_epoch_generation;
   }

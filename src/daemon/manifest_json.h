@@ -17,6 +17,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
   return {{"version", core.manifest().version.value},
           {"digest", to_hex(core.manifest().digest)},
           {"level", core.settings().level.value},
+          {"first_epoch", core.assembly().manifests().store().history().first()->topology.epoch},
           {"installed", service.store().installed_version().value},
           {"certified", certified.value},
           {"refused_certificates", service.sync().refused_certificates()},

@@ -16,6 +16,14 @@ const ManifestChange* ManifestHistory::change_to(ManifestVersion version) const 
   return changes_[version - kFirstManifest - 1].get();
 }
 
+ManifestHistory ManifestHistory::up_to(ManifestVersion last) const {
+  INVARIANT(at(last) != nullptr);
+  ManifestHistory part = *this;
+  part.changes_.resize(last - kFirstManifest);
+  part.versions_.resize(part.changes_.size() + 1);
+  return part;
+}
+
 Result<> ManifestHistory::append(ManifestChange change) {
   const Result<ManifestPtr> next = apply_change(*versions_.back(), change);
   TRY(next);

@@ -17,6 +17,9 @@ class ManifestHistory {
   // Null for a version that is not here. What they point to lasts as long as the history.
   ManifestPtr at(ManifestVersion version) const;
   const ManifestChange* change_to(ManifestVersion version) const;
+  std::span<const ManifestPtr> versions() const { return versions_; }
+  // A copy without the versions after `last`, which must be here.
+  ManifestHistory up_to(ManifestVersion last) const;
 
   // Applies the change to the newest version. One that is refused changes nothing.
   Result<> append(ManifestChange change);

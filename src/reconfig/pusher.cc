@@ -1,6 +1,7 @@
 #include "reconfig/pusher.h"
 
 #include "manifest/encoding.h"
+#include "manifest/retired_sources.h"
 #include "reconfig/candidates.h"
 #include "reconfig/tuning.h"
 
@@ -31,6 +32,8 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
         next.error());
   }
   TRY(check_pushable(change));
+  for (const ControllerPolicy& policy : change.controllers)
+    TRY(check_not_retired(history.versions(), policy.source));
   if (history.version() > settings_.manifest)
     return ChangeProgress{kValid, "this node has yet to save the version before it"};
   const ControllerRecord* own = history.newest()->running_on(settings_.self);

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "manifest/retired_sources.h"
+
 namespace toruscast {
 namespace {
 
@@ -190,6 +192,8 @@ class Drafter {
 
 Result<ManifestDraft> make_draft(const Inventory& inventory, std::span<const KeyRecord> records,
                                  std::span<const ManifestPtr> earlier) {
+  for (const ListedController& listed : inventory.controllers)
+    TRY(check_not_retired(earlier, listed.policy.source));
   if (!earlier.empty()) TRY(check_numbering(*earlier.back(), inventory));
   return Drafter(inventory, records, earlier).make();
 }
