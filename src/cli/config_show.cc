@@ -8,6 +8,7 @@
 #include "config/files.h"
 #include "log/level_mark.h"
 #include "manifest/encoding.h"
+#include "reconfig/installed_history.h"
 #include "reconfig/saved_history.h"
 
 namespace toruscast::cli {
@@ -38,10 +39,10 @@ Result<NodesHistory> read_files(const std::string& config_file) {
   const auto disk = open_directory(config->data_dir, Access::kReadOnly);
   TRY(disk);
   TRY(check_level_mark(**disk));
-  const ManifestHistory agreed = reconfig::uncontradicted_part(*config->installed, **disk);
-  if (agreed.version() < config->installed->version())
-    warn("the manifest file contradicts the data folder, whose versions these are");
-  const reconfig::ManifestStore store(agreed, **disk);
+  const auto [installed, contradicted] =
+      reconfig::read_installed_history(*config->installed, **disk);
+  if (contradicted) warn("the manifest file contradicts the data folder, whose versions these are");
+  const reconfig::ManifestStore store(installed, **disk);
   return NodesHistory{store.history(), reconfig::saved_history_text(store)};
 }
 

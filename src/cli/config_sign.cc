@@ -2,7 +2,6 @@
 #include "cli/output.h"
 #include "cli/planned_change.h"
 #include "config/files.h"
-#include "manifest/encoding.h"
 #include "site/racks.h"
 
 namespace toruscast::cli {
@@ -27,8 +26,7 @@ Result<> check_replaceable(const fs::path& file) {
 Result<> write_change(const ManifestChange& change, const ManifestArchive& archive,
                       const std::string& file) {
   const Result<ManifestPtr> complete = apply_change(archive.parent_of(change), change);
-  TRY(replace_durably(file, complete ? change_to_text(change) : archive.to_draft_text(change),
-                      0644));
+  TRY(replace_durably(file, archive.to_text(change), 0644));
   if (!complete) {
     print_line(fmt::format("{}. The next holder runs: toruscast config cosign {} --key KEY",
                            complete.error(), file));
@@ -92,7 +90,7 @@ Result<> config_sign(const ConfigSignOptions& options) {
     return fail("{}. With every daemon stopped, use `toruscast init --stopped`", pushable.error());
   if (options.dry_run) return {};
 
-  TRY(site->save_new_keys(plan->draft));
+  TRY(site->update_keys(plan->draft));
   TRY(sign(plan->change, parent, options.signing, site->site_key_files()));
   TRY(plan->archive.append(plan->change));
   TRY(site->save(plan->archive));

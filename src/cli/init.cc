@@ -7,7 +7,14 @@
 namespace toruscast::cli {
 namespace {
 
-Result<> make_first_manifest(Site& site) {
+Result<> make_first_manifest(Site& site, const InitOptions& options) {
+  const SigningOptions& signing = options.signing;
+  if (!options.signed_change.empty() || !signing.base.empty() || signing.after ||
+      !signing.revocation.hosts.empty() || !signing.revocation.state_of.empty()) {
+    return fail(
+        "nothing was written, since this folder has no manifest to change. Use the inventory in "
+        "the site's folder, or copy any host's file `manifest` to manifests/installed");
+  }
   const Result<std::vector<ManifestDraft::NewKey>> made = site.make_first_manifest();
   TRY(made);
   const Inventory& inventory = site.inventory();
@@ -21,17 +28,38 @@ Result<> make_first_manifest(Site& site) {
   return {};
 }
 
+// `config sign` has left its draft in the folder. That is made again, and must be the same, unless
+// an earlier run has installed it.
+Result<PlannedChange> plan_signed_change(const Site& site, InitOptions& options) {
+  const Result<ManifestChange> given = load_change(options.signed_change);
+  TRY(given);
+  const Result<ManifestArchive> archive = site.load_archive(options.signing.base);
+  TRY(archive);
+  const ManifestChange* draft = archive->last_change();
+  if (draft && draft->id() == given->id() && draft->version == archive->in_force().version() + 1)
+    options.signing.after = archive->in_force().version().value;
+  options.stopped = true;
+  Result<PlannedChange> plan = plan_change(site, options.signing);
+  TRY(plan);
+  const ManifestChange* installed = archive->in_force().change_to(given->version);
+  if (installed && installed->id() == given->id() && plan->change.changes_nothing()) return plan;
+  if (given->id() != plan->change.id()) {
+    const bool lacks_options =
+        given->revoked != plan->change.revoked || given->good_state != plan->change.good_state;
+    return fail("nothing was written, since {} is not the change that the inventory asks for{}",
+                options.signed_change,
+                lacks_options ? ". Repeat the options with which it was signed, such as --revoke, "
+                                "and give a revocation its --fence"
+                              : "");
+  }
+  plan->change = *given;
+  return plan;
+}
+
 Result<> add_signatures(PlannedChange& plan, const Site& site, const InitOptions& options) {
   const Manifest& parent = plan.archive.newest();
-  if (options.signed_change.empty()) {
+  if (options.signed_change.empty())
     TRY(sign(plan.change, parent, options.signing, site.site_key_files()));
-  } else {
-    const Result<ManifestChange> given = load_change(options.signed_change);
-    TRY(given);
-    if (given->id() != plan.change.id())
-      return fail("{} is not the change that the inventory asks for", options.signed_change);
-    plan.change = *given;
-  }
   const Result<ManifestPtr> next = apply_change(parent, plan.change);
   if (next) return {};
   return fail(
@@ -43,23 +71,18 @@ Result<> add_signatures(PlannedChange& plan, const Site& site, const InitOptions
 // The hosts take their manifest file on trust, so it must not get a version that the running
 // cluster has never had, or a rival of one that it has.
 Result<> install_change(Site& site, InitOptions options) {
-  if (!options.signed_change.empty()) {
-    // `config sign` has left its draft in the folder. That is made again, and must be the same.
-    const Result<ManifestChange> given = load_change(options.signed_change);
-    TRY(given);
-    const Result<ManifestArchive> archive = site.load_archive(options.signing.base);
-    TRY(archive);
-    const ManifestChange* draft = archive->last_change();
-    if (draft && draft->id() == given->id() && draft->version == archive->in_force().version() + 1)
-      options.signing.after = archive->in_force().version().value;
-    options.stopped = true;
-  }
-  Result<PlannedChange> plan = plan_change(site, options.signing);
+  Result<PlannedChange> plan = options.signed_change.empty() ? plan_change(site, options.signing)
+                                                             : plan_signed_change(site, options);
   TRY(plan);
+  TRY(check_fences_of_base(site, options.signing));
   ManifestArchive& archive = plan->archive;
   const Manifest& in_force = *archive.in_force().newest();
   if (!options.stopped && site.installed().topology.epoch == site.inventory().common.epoch) {
-    if (plan->change.changes_nothing()) return {};
+    if (plan->change.changes_nothing()) {
+      if (!options.signing.revocation.hosts.empty())
+        return fail("nothing was written, since `init` revokes only with --stopped");
+      return site.update_keys(plan->draft);
+    }
     return fail(
         "nothing was written, since the inventory changes the manifest. For a cluster that runs, "
         "use `toruscast config sign` and `config push`. If no daemon runs, add --stopped. It "
@@ -77,12 +100,14 @@ Result<> install_change(Site& site, InitOptions options) {
   if (!plan->change.changes_nothing()) {
     if (plan->fences.size() < plan->change.revoked.size())
       return fail("no sentinel runs to choose the fence, so give --fence; see revocation.md");
-    TRY(site.save_new_keys(plan->draft));
+    TRY(site.update_keys(plan->draft));
     TRY(add_signatures(*plan, site, options));
     warn("every host needs its files before any daemon starts. They have " +
          describe(plan->change, archive.newest()));
     TRY(archive.append(plan->change));
     TRY(archive.put_in_force(plan->fences));
+  } else {
+    TRY(site.update_keys(plan->draft));
   }
   TRY(site.install(archive.in_force()));
   return site.save(archive);
@@ -93,7 +118,7 @@ Result<> install_change(Site& site, InitOptions options) {
 Result<> init(const InitOptions& options) {
   Result<Site> site = Site::open(options.inventory);
   TRY(site);
-  TRY(site->has_manifest() ? install_change(*site, options) : make_first_manifest(*site));
+  TRY(site->has_manifest() ? install_change(*site, options) : make_first_manifest(*site, options));
   const Inventory& inventory = site->inventory();
   const Result<std::vector<NodeId>> changed = site->write_hosts();
   TRY(changed);

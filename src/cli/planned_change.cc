@@ -8,14 +8,17 @@
 
 namespace toruscast::cli {
 
+Result<> check_fences_of_base(const Site& site, const SigningOptions& options) {
+  if (options.base.empty()) return {};
+  const Result<std::string> saved = read_small_file(options.base, kMaxManifestFileBytes);
+  TRY(saved);
+  return about_file(options.base, reconfig::check_saved_fences(*saved, site.installed().version));
+}
+
 Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options) {
   Result<ManifestArchive> archive = site.load_archive(options.base);
   TRY(archive);
-  if (!options.base.empty()) {
-    const Result<std::string> saved = read_small_file(options.base, kMaxManifestFileBytes);
-    TRY(saved);
-    TRY(about_file(options.base, reconfig::check_saved_fences(*saved, site.installed().version)));
-  }
+  if (!options.revocation.state_of.empty()) TRY(check_fences_of_base(site, options));
   if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
   if (const Result<> known = check_level_is_known(archive->newest().site.level); !known) {
     return fail(
@@ -30,6 +33,12 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
   TRY(revocation);
   ManifestChange change = diff(archive->newest(), draft->manifest, revocation->revoked);
   change.good_state = revocation->good_state;
+  if (!revocation->repeated_host.empty() && !change.changes_nothing()) {
+    return fail(
+        "version {} has revoked {} already, and this is another change. To revoke its successor, "
+        "add --again; if that version was never pushed, add --after {}",
+        change.version - 2, revocation->repeated_host, change.version - 3);
+  }
   TRY(preview_change(archive->newest(), change));
   return PlannedChange{*std::move(archive), *std::move(draft), std::move(change), revocation->ends};
 }

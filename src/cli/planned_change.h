@@ -16,6 +16,10 @@ struct PlannedChange {
 // Writes nothing.
 Result<PlannedChange> plan_change(const Site& site, const SigningOptions& options);
 
+// Call it before relying on where the file of --base puts the fences. A change that is only signed
+// does not, since no digest covers that.
+Result<> check_fences_of_base(const Site& site, const SigningOptions& options);
+
 Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,
               const std::vector<std::filesystem::path>& default_keys);
 

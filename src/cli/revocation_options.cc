@@ -129,12 +129,18 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     }
     // A command that is repeated must give the same change, and not revoke the successor.
     const std::optional<EntryId>& fence = (*record)->fences.back().last;
-    if (last != plan.revoked.back() ||
+    const bool has_successor = !old.signing_key.empty();
+    if (last != plan.revoked.back() || (has_successor && !options.successor) ||
         (!plan.ends.empty() && fence && fence != plan.ends[0].last)) {
       return fail(
           "version {} has revoked {} with other options. To revoke its successor, add --again; if "
           "that version was never pushed, add --after {}",
           parent.version - 1, host, parent.version - 2);
+    }
+    if (has_successor) {
+      plan.repeated_host = host;
+    } else {
+      TRY(check_successor(options, host, old, parent, wanted));
     }
     plan.revoked.pop_back();
     plan.ends.clear();

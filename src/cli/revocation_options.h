@@ -11,6 +11,9 @@ struct PlannedRevocation {
   std::vector<Revocation> revoked;
   std::vector<StreamEnd> ends;  // only if the operator has given the fence
   std::vector<GoodState> good_state;
+  // A host that the newest version has revoked and given a successor, and that is not revoked
+  // again. That is right only if the whole command is a repetition, and so changes nothing.
+  std::string repeated_host{};
 };
 
 // `wanted` is the manifest that the inventory asks for.

@@ -9,7 +9,7 @@
 #include "daemon/memory_bounds.h"
 #include "daemon/process.h"
 #include "log/level_mark.h"
-#include "reconfig/saved_history.h"
+#include "reconfig/installed_history.h"
 #include "wire/client_frames.h"
 
 namespace toruscast {
@@ -32,16 +32,20 @@ Result<> mark_and_check_level(const reconfig::ManifestStore& store, Disk& disk) 
 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
   TRY(check_level_mark(disk));
-  if (const ManifestVersion agreed =
-          reconfig::uncontradicted_part(*config.installed, disk).version();
-      agreed < config.installed->version()) {
+  auto [installed, contradicted] = reconfig::read_installed_history(*config.installed, disk);
+  if (contradicted) {
     return fail(
         "the manifest file would replace version {}, which has been in force, with another. It was "
         "made in a site folder that did not know of that version; see \"If a daemon refuses the "
         "file\" in signing.md",
-        agreed + 1);
+        *contradicted);
   }
-  reconfig::ManifestStore manifests(*config.installed, disk);
+  if (installed.version() > config.installed->version()) {
+    spdlog::warn(
+        "the manifest file ends at version {}, so this node keeps version {}, which it had",
+        config.installed->version(), installed.version());
+  }
+  reconfig::ManifestStore manifests(std::move(installed), disk);
   TRY(mark_and_check_level(manifests, disk));
   Result<HostKeys> keys = HostKeys::load(config);
   TRY(keys);
@@ -72,6 +76,9 @@ Result<> Core::open() {
   TRY(open_trace());
   TRY(find_blobs());
   TRY(open_log());
+  // Not before: a node whose log refuses a renumbering may go back to its old files.
+  TRY(reconfig::record_installed_history(manifests_.history().up_to(manifests_.installed_version()),
+                                         disk_));
 
   MeshOptions mesh_options = make_mesh_options(config_, manifest(), keys());
   mesh_options.manifests = &assembly_.manifests();

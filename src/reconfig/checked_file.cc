@@ -1,6 +1,5 @@
 #include "reconfig/checked_file.h"
 
-#include "base/limits.h"
 #include "log/block_buffer.h"
 #include "wire/codec.h"
 #include "wire/hash.h"
@@ -9,7 +8,6 @@ namespace toruscast::reconfig {
 namespace {
 
 constexpr uint32_t kFormat = 1;
-constexpr uint64_t kMaxFileBytes = 2 * kMaxFrameBytes;
 constexpr char kDraftName[] = "draft-of-manifest";
 
 }  // namespace
@@ -31,10 +29,10 @@ Result<> write_checked_file(Disk& disk, const std::string& name, ByteSpan conten
   return disk.rename(kDraftName, name);
 }
 
-std::optional<Bytes> read_checked_file(Disk& disk, const std::string& name) {
+std::optional<Bytes> read_checked_file(Disk& disk, const std::string& name, uint64_t max_bytes) {
   const auto file = disk.open(name);
   if (!file) return std::nullopt;
-  Bytes bytes(std::min((*file)->size().value_or(0), kMaxFileBytes));
+  Bytes bytes(std::min((*file)->size().value_or(0), max_bytes));
   bytes.resize((*file)->read(0, bytes).value_or(0));
   uint32_t format = 0;
   Digest checksum{};

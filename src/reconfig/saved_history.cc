@@ -1,21 +1,11 @@
 #include "reconfig/saved_history.h"
 
 #include "manifest/encoding.h"
-#include "reconfig/checked_file.h"
 
 namespace toruscast::reconfig {
 namespace {
 
 std::string label_of(ManifestVersion version) { return fmt::format("toruscast-votes-{}", version); }
-
-// Root may move a fence, so another fence step is no rival.
-bool has_rival(Disk& disk, const ManifestChange& change) {
-  const auto bytes = read_checked_file(disk, ManifestStore::file_name(change.version));
-  const auto frame = bytes ? decode_as<CertifiedChange>(*bytes) : std::nullopt;
-  if (!frame || change.is_fence_step()) return false;
-  const Result<ManifestChange> saved = decode_change(frame->change);
-  return saved && saved->parent == change.parent && saved->id() != change.id();
-}
 
 }  // namespace
 
@@ -42,20 +32,13 @@ Result<> check_saved_fences(std::string_view text, ManifestVersion installed) {
     if (VoteChecker(*history->at(version - 1), verifiers)
             .check_certificate(certified.votes, step.id()))
       continue;
-    return fail("the sentinels have not certified its fence in version {}; save it on another node",
-                version);
+    return fail(
+        "the sentinels have not certified its fence in version {}. A fence that was set in a stop "
+        "has no certificate: save the versions on more than {} nodes, and if those files are "
+        "equal, copy one to manifests/installed",
+        version, history->newest()->topology.fault_budget);
   }
   return {};
-}
-
-ManifestHistory uncontradicted_part(const ManifestHistory& installed, Disk& disk) {
-  for (ManifestVersion last = kFirstManifest; last < installed.version(); ++last) {
-    if (!has_rival(disk, *installed.change_to(last + 1))) continue;
-    ManifestHistory part(installed.first());
-    while (part.version() < last && part.append(*installed.change_to(part.version() + 1))) continue;
-    return part;
-  }
-  return installed;
 }
 
 }  // namespace toruscast::reconfig

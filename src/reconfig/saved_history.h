@@ -12,8 +12,4 @@ std::string saved_history_text(const ManifestStore& store);
 // unless the sentinels have certified each fence after the version that root has installed.
 Result<> check_saved_fences(std::string_view text, ManifestVersion installed);
 
-// The installed versions before the first of which the data folder has another. That one was in
-// force, so whoever installed its rival did not know of it, and may have undone a revocation.
-ManifestHistory uncontradicted_part(const ManifestHistory& installed, Disk& disk);
-
 }  // namespace toruscast::reconfig

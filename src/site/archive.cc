@@ -59,12 +59,18 @@ Result<ManifestArchive> ManifestArchive::load(const fs::path& folder,
 }
 
 Result<> ManifestArchive::save(const fs::path& folder) const {
-  std::map<ManifestVersion, const ManifestChange*> missing;
+  struct File {
+    Digest id;
+    std::string text;
+  };
+  std::map<ManifestVersion, File> missing;
   for (const ManifestPtr& manifest : versions_) {
     const ManifestChange* change = in_force_.change_to(manifest->version);
-    if (change && !change->is_fence_step()) missing[change->version] = change;
+    if (change && !change->is_fence_step())
+      missing[change->version] = {change->id(), change_to_text(*change)};
   }
-  for (const ManifestChange& change : later_) missing[change.version] = &change;
+  for (const ManifestChange& change : later_)
+    missing[change.version] = {change.id(), to_text(change)};
 
   // The newest go first, so that a run which is cut short leaves a chain.
   std::map<ManifestVersion, fs::path, std::greater<>> present;
@@ -76,17 +82,17 @@ Result<> ManifestArchive::save(const fs::path& folder) const {
   for (const auto& [version, file] : present) {
     const ManifestChange saved = load_change(file).value_or(ManifestChange());
     const auto wanted = missing.find(version);
-    if (wanted == missing.end() || wanted->second->id() != saved.id()) {
+    if (wanted == missing.end() || wanted->second.id != saved.id()) {
       const Digest id = saved.id();
       fs::create_directories(folder / "discarded");
       fs::rename(file, folder / fmt::format("discarded/{}-{:02x}.change", version,
                                             fmt::join(std::span(id).first(4), "")));
-    } else if (*wanted->second == saved) {
+    } else if (read_small_file(file, kMaxManifestFileBytes) == wanted->second.text) {
       missing.erase(wanted);
     }
   }
-  for (const auto& [version, change] : missing)
-    TRY(replace_durably(change_file(folder, version), change_to_text(*change), 0644));
+  for (const auto& [version, file] : missing)
+    TRY(replace_durably(change_file(folder, version), file.text, 0644));
   return sync_path(folder);
 }
 
@@ -149,7 +155,8 @@ Result<> ManifestArchive::move_fences(const std::vector<StreamEnd>& fences) {
   return {};
 }
 
-std::string ManifestArchive::to_draft_text(const ManifestChange& change) const {
+std::string ManifestArchive::to_text(const ManifestChange& change) const {
+  if (apply_change(parent_of(change), change)) return change_to_text(change);
   std::string text = change_to_text(change) + history_to_text(in_force_);
   for (const ManifestChange& earlier : later_) {
     if (earlier.version < change.version) text += change_to_text(earlier);
@@ -162,7 +169,11 @@ std::string ManifestArchive::to_draft_text(const ManifestChange& change) const {
 Result<ManifestArchive> ManifestArchive::from_draft_text(std::string_view text) {
   std::vector<std::string_view> blocks = split_blocks(text);
   TRY(change_from_text(blocks.empty() ? text : blocks.front()));
-  if (blocks.size() < 2) return fail("it is not a draft that waits for signatures; push it");
+  if (blocks.size() < 2) {
+    return fail(
+        "it is not a draft that waits for signatures; push it. If an earlier release has left it "
+        "in manifests/ with too few, run `toruscast config sign` there again, which mends it");
+  }
   Result<ManifestHistory> history = history_from_text(blocks[1]);
   TRY(history);
   ManifestArchive archive(*std::move(history));

@@ -41,8 +41,9 @@ class ManifestArchive {
   // The newest version is a fence step, and is in force. Its digest stays the same.
   Result<> move_fences(const std::vector<StreamEnd>& fences);
 
-  // A change with the versions before it, from which another holder's tool shows what it does.
-  std::string to_draft_text(const ManifestChange& change) const;
+  // The file of one of the later changes. While that lacks signatures it is a draft, which also has
+  // the versions before it, so that another holder's tool can show what it does.
+  std::string to_text(const ManifestChange& change) const;
   static Result<ManifestArchive> from_draft_text(std::string_view text);
 
  private:

@@ -32,6 +32,15 @@ static std::vector<Grant> grants_for(NodeId node, const Inventory& inventory) {
   return grants;
 }
 
+// In a folder from a backup, keys/ may be older than the manifest.
+static KeyRecord updated(KeyRecord record, NodeId node, const Manifest& manifest) {
+  if (manifest.node_keys[node] != kNoNodeKey) record.node = manifest.node_keys[node];
+  const ControllerRecord* controller = manifest.running_on(node);
+  if (controller && !controller->policy.signing_key.empty())
+    record.signing = controller->policy.signing_key;
+  return record;
+}
+
 Result<Site> Site::open(const fs::path& inventory_file) {
   Site site;
   TRY(load_inventory(inventory_file).map([&](Inventory read) {
@@ -83,14 +92,17 @@ Result<std::vector<KeyRecord>> Site::load_key_records() const {
 // A host that has made a new key has its only copy. If hosts/HOST kept the file with the old one,
 // giving the host its files would overwrite that copy. The old secret is kept, since the record may
 // be a mistake.
-Result<> Site::set_replaced_secrets_aside() const {
+Result<> Site::set_replaced_secrets_aside(const ManifestDraft& draft) const {
   const Result<std::vector<KeyRecord>> records = load_key_records();
   TRY(records);
+  std::set<std::pair<NodeId, bool>> made_here;
+  for (const auto& key : draft.new_keys) made_here.emplace(key.node, key.is_signing_key);
   for (NodeId node; node.value < records->size(); ++node) {
-    const KeyRecord& record = (*records)[node.value];
+    const KeyRecord record = updated((*records)[node.value], node, draft.manifest);
     const auto is_named = [&](const std::string& secret) { return is_secret_of(record, secret); };
     for (const bool is_signing_key : {false, true}) {
       if (is_signing_key ? record.signing.empty() : !record.node) continue;
+      if (made_here.contains({node, is_signing_key})) continue;
       const fs::path file = secret_file({.node = node, .is_signing_key = is_signing_key});
       const Result<std::vector<std::string>> secrets = read_secret_keys(file);
       if (!secrets || std::ranges::any_of(*secrets, is_named)) continue;
@@ -123,7 +135,7 @@ Result<std::vector<ManifestDraft::NewKey>> Site::make_first_manifest() {
     TRY(default_site_key().map([&](const NodeKeyBytes& key) { keys = {key}; }));
   const Result<ManifestPtr> first = first_manifest(draft->manifest);
   TRY(first);
-  TRY(save_new_keys(*draft));
+  TRY(update_keys(*draft));
   TRY(install(ManifestHistory(*first)));
   return std::move(draft->new_keys);
 }
@@ -145,8 +157,8 @@ Result<ManifestDraft> Site::draft(const ManifestArchive& archive) const {
 }
 
 // A record is taken to mean that the host has the secret, so the secrets are synced first.
-Result<> Site::save_new_keys(const ManifestDraft& draft) const {
-  TRY(set_replaced_secrets_aside());
+Result<> Site::update_keys(const ManifestDraft& draft) const {
+  TRY(set_replaced_secrets_aside(draft));
   if (draft.new_keys.empty()) return {};
   for (const ManifestDraft::NewKey& key : draft.new_keys)
     TRY(add_secret_key(secret_file(key), key.secret));
@@ -187,7 +199,6 @@ std::vector<NodeId> Site::hosts_with_other_grants() const {
 }
 
 Result<std::vector<NodeId>> Site::write_hosts() const {
-  TRY(set_replaced_secrets_aside());
   const std::string manifest = history_to_text(installed_.value());
   std::vector<fs::path> stale_manifests;
   fs::path good_manifest;  // its links need not be read

@@ -32,8 +32,10 @@ class Site {
   // `base` may be empty. See ManifestArchive::load().
   Result<ManifestArchive> load_archive(const std::filesystem::path& base) const;
   Result<ManifestDraft> draft(const ManifestArchive& archive) const;
-  // Call this before signing. The next draft then has the same keys, and so is the same change.
-  Result<> save_new_keys(const ManifestDraft& draft) const;
+  // Saves the draft's new keys, and takes the secrets of replaced keys out of hosts/. Call it
+  // before write_hosts(), and before signing: the next draft then has the same keys, and so is the
+  // same.
+  Result<> update_keys(const ManifestDraft& draft) const;
   Result<> save(const ManifestArchive& archive) const { return archive.save(manifests()); }
   // Makes these versions the hosts' manifest file, from the next write_hosts() on.
   Result<> install(const ManifestHistory& history);
@@ -51,7 +53,7 @@ class Site {
   std::filesystem::path home(NodeId node) const;
   std::filesystem::path record_file(NodeId node) const;
   Result<std::vector<KeyRecord>> load_key_records() const;
-  Result<> set_replaced_secrets_aside() const;
+  Result<> set_replaced_secrets_aside(const ManifestDraft& draft) const;
   Result<NodeKeyBytes> default_site_key() const;
   Config config_for(NodeId node) const;
 
