@@ -2,6 +2,8 @@
 
 #include "manifest/encoding.h"
 
+#include "reconfig/ballot_marks.h"
+
 namespace toruscast::lab {
 
 bool ManifestAudit::note_published(ByteSpan message) {
@@ -63,7 +65,7 @@ std::string ManifestAudit::check_step(const Settings& settings, const quorum::Qu
   if (own == settings.sentinels.end()) return {};
   const auto sentinel = static_cast<quorum::SentinelId>(own - settings.sentinels.begin());
   const quorum::Ballot ballot = quorum.ballots()[sentinel].ballot;
-  if (ballot.vote.empty()) return {};
+  if (!reconfig::has_vote(ballot)) return {};
   votes_[*ballot.choice][sentinel] = ballot.vote;
 
   // The liars could complete this certificate, whether or not they have.

@@ -2,6 +2,7 @@
 
 #include "manifest/encoding.h"
 #include "manifest/retired_sources.h"
+#include "reconfig/ballot_marks.h"
 #include "reconfig/candidates.h"
 #include "reconfig/tuning.h"
 
@@ -63,15 +64,18 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
 
 // A draft that would only split the vote is kept from the sentinels. Liars alone cannot cause that.
 Result<size_t> Pusher::count_supporters(const ManifestChange& change, Time now) const {
-  std::map<Digest, size_t> supporters;
+  std::map<Digest, size_t> supporters, aside;
   for (const quorum::HeardBallot& heard : quorum_.ballots()) {
-    if (heard.ballot.choice && heard.as_of >= now - kFreshFor) ++supporters[*heard.ballot.choice];
+    if (!heard.ballot.choice || heard.as_of < now - kFreshFor) continue;
+    ++supporters[*heard.ballot.choice];
+    aside[*heard.ballot.choice] += has_mark(heard.ballot, kStandsAside);
   }
   const Digest id = change.id();
   const bool is_published = pending_.id == id && pending_.published_at > Time::min();
   if (supporters[id] > 0 || is_published) return supporters[id];
   for (const auto& [rival, count] : supporters) {
-    if (count <= settings_.fault_budget) continue;
+    // A rise that has lapsed makes way.
+    if (count <= settings_.fault_budget || aside[rival] > settings_.fault_budget) continue;
     return fail(
         "it is a second draft of version {}, and {} sentinels have chosen another. Push that one "
         "first, and sign this change again after it",

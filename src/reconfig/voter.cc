@@ -1,6 +1,7 @@
 #include "reconfig/voter.h"
 
 #include "manifest/encoding.h"
+#include "reconfig/ballot_marks.h"
 #include "reconfig/checked_file.h"
 #include "reconfig/tuning.h"
 
@@ -20,7 +21,8 @@ Voter::Voter(const Settings& settings, ManifestStore& store, Disk& disk, bool ha
   if (has_lost_disk || !load(disk)) doubt_ = Doubt();
 }
 
-// The file holds the node's id, the change and the vote, if any. False if it cannot be trusted.
+// The file holds the node's id, the change and the vote, if any. One more byte follows a rise
+// that was chosen in doubt. False if the file cannot be trusted.
 bool Voter::load(Disk& disk) {
   const auto names = disk.list();
   // planted: a-restart-forgets-the-choice
@@ -31,6 +33,8 @@ bool Voter::load(Disk& disk) {
   NodeId owner;
   Reader in(*bytes);
   in(owner, encoded, vote);
+  bool was_in_doubt = false;
+  if (!in.rest().empty()) in(was_in_doubt);
   if (!in.done()) return false;
   if (encoded.empty()) return true;
   Result<ManifestChange> change = decode_change(encoded);
@@ -38,7 +42,8 @@ bool Voter::load(Disk& disk) {
   // Root's word ends a vote. A renumbering is such a word, and may also have changed the id.
   if (change->version <= store_.installed_version()) return true;
   if (owner != settings_.self) return false;  // The directory is a copy of another sentinel's.
-  saved_ = {*change, change->id(), Bytes(vote.begin(), vote.end())};
+  saved_ = {*change, change->id(), Bytes(vote.begin(), vote.end()),
+            was_in_doubt || !is_rise(*change)};
   return true;
 }
 
@@ -47,6 +52,7 @@ std::optional<Bytes> Voter::unsaved_file() const {
   const Bytes change = unsaved_->choice ? encode_change(*unsaved_->choice) : Bytes();
   Bytes bytes;
   Writer{bytes}(settings_.self, ByteSpan(change), ByteSpan(unsaved_->vote));
+  if (unsaved_->may_have_voted && is_rise(*unsaved_->choice)) Writer{bytes}(true);
   return bytes;
 }
 
@@ -60,13 +66,22 @@ void Voter::note_saved() {
 quorum::Ballot Voter::ballot() const {
   if (doubt_ || (saved_.choice && saved_.choice->version > version_ + 1)) return {.in_doubt = true};
   if (!saved_.choice) return {};
+  if (aside_since_) return {.choice = saved_.id, .vote = {kStandsAside}};
+  if (do_others_stand_aside_ && has_never_voted() && !is_rise(*saved_.choice))
+    return {.choice = saved_.id, .vote = {kHasNotVoted}};
   return {.choice = saved_.id, .vote = saved_.vote};
+}
+
+bool Voter::has_never_voted() const {
+  return !doubt_ && saved_.vote.empty() && !saved_.may_have_voted &&
+         (!unsaved_ || unsaved_->vote.empty());
 }
 
 Time Voter::step(QuorumService& quorum, Time now) {
   if (std::exchange(version_, settings_.manifest) != settings_.manifest) {
     votes_.clear();
     checked_.reset();
+    do_others_stand_aside_ = false;
     if (doubt_ && doubt_->ends_with_version) doubt_.reset();
   }
   if (saved_.choice && saved_.choice->version <= version_) saved_ = {};
@@ -76,6 +91,11 @@ Time Voter::step(QuorumService& quorum, Time now) {
   const bool has_work = doubt_ || saved_.choice || !candidates_.is_empty();
   const bool is_level = store_.history().version() == version_;
   const Time wake = has_work && is_level ? act(quorum, now) : Time::max();
+  // While its next choice is being saved, it must not go back to the rise.
+  const bool is_turning = aside_since_ && unsaved_;
+  const bool stands_aside =
+      saved_.choice && has_never_voted() && (is_turning || !may_support(saved_.id, now));
+  aside_since_ = stands_aside ? std::optional(aside_since_.value_or(now)) : std::nullopt;
   return quorum.state_ballot(ballot()) ? now : wake;
 }
 
@@ -96,6 +116,7 @@ Time Voter::act(QuorumService& quorum, Time now) {
   for (const auto& [id, change] : candidates_.valid()) {
     if (certify(ballots, id)) return now;
   }
+  review_rises(ballots, now);
   if (unsaved_) return wake;
   if (doubt_) return std::min(wake, end_doubt(quorum, ballots, now));
   if (candidates_.valid().empty()) return wake;
@@ -107,10 +128,44 @@ Time Voter::act(QuorumService& quorum, Time now) {
   return wake;
 }
 
-void Voter::choose(const Digest& id) { unsaved_ = {candidates_.valid().at(id), id}; }
+void Voter::choose(const Digest& id) {
+  unsaved_ = {candidates_.valid().at(id), id, Bytes(), /*may_have_voted=*/is_in_doubt()};
+}
+
+// Votes cannot be taken back. So a rise that has more of them than liars could give does not lapse,
+// or it could be neither finished nor given up.
+void Voter::review_rises(Ballots ballots, Time now) {
+  const auto exceeds_liars = [&](auto test) {
+    return size_t(std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
+             return heard.as_of >= now - kFreshFor && test(heard.ballot);
+           })) > settings_.fault_budget;
+  };
+  do_others_stand_aside_ =
+      exceeds_liars([](const auto& each) { return has_mark(each, kStandsAside); });
+  for (const auto& candidate : candidates_.valid()) {
+    const Digest& id = candidate.first;
+    if (is_rise(candidate.second) &&
+        exceeds_liars([&](const auto& each) { return each.choice == id && has_vote(each); }))
+      confirmed_rise_ = id;
+  }
+}
+
+// Every vote that rests on this sentinel's choice was given before that choice expired. If a quorum
+// had not voted by then, those votes are too few for a certificate.
+bool Voter::may_give_up_rise(Ballots ballots) const {
+  if (!aside_since_) return false;
+  const size_t witnesses = std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
+    const quorum::Ballot& ballot = heard.ballot;
+    return heard.version == version_ && heard.as_of >= *aside_since_ + quorum::kWordOutlastsDisk &&
+           !ballot.in_doubt &&
+           (!ballot.choice || has_mark(ballot, kStandsAside) || has_mark(ballot, kHasNotVoted));
+  });
+  return witnesses >= settings_.sentinel_quorum;
+}
 
 size_t Voter::supporters(Ballots ballots, const Digest& id, Time now) const {
   return std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
+    if (has_mark(heard.ballot, kStandsAside)) return false;
     // planted: expired-choices-count
     return heard.as_of >= now - kFreshFor && heard.ballot.choice == id;
   });
@@ -122,7 +177,7 @@ bool Voter::may_support(const Digest& id, Time now) const {
   const ManifestChange& change = id == saved_.id ? *saved_.choice : candidates_.valid().at(id);
   if (!is_rise(change)) return true;
   return check_level_is_known(change.site->level) &&
-         now < candidates_.published_since(id) + kRiseIsGoodFor;
+         (id == confirmed_rise_ || now < candidates_.published_since(id) + kRiseIsGoodFor);
 }
 
 // Of equals it takes the lowest id, so that an even split has one winner.
@@ -143,13 +198,15 @@ void Voter::vote_or_withdraw(const QuorumService& quorum, Ballots ballots, Time 
   // planted: a-choice-is-a-vote
   if (supporters(ballots, saved_.id, now) >= settings_.sentinel_quorum) {
     // The first publication may have waited for long in a controller that was paused or cut off.
-    const bool is_confirmed = now < candidates_.confirmed_since(saved_.id) + kRiseIsGoodFor;
+    const bool is_confirmed = saved_.id == confirmed_rise_ ||
+                              now < candidates_.confirmed_since(saved_.id) + kRiseIsGoodFor;
     if (has_lapsed || (is_rise(*saved_.choice) && !is_confirmed)) return;
     const Bytes text = vote_text(*store_.history().newest(), self_, saved_.id);
     unsaved_ = {saved_.choice, saved_.id, settings_.node_signer->sign(text)};
     return;
   }
   const std::optional<Digest> rival = favourite(ballots, now);
+  if (has_lapsed && rival && may_give_up_rise(ballots)) return choose(*rival);
   const size_t against = std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
     const auto& [in_doubt, choice, vote] = heard.ballot;
     return heard.as_of >= now - kFreshFor &&
@@ -191,7 +248,7 @@ Time Voter::end_doubt(QuorumService& quorum, Ballots ballots, Time now) {
 bool Voter::certify(Ballots ballots, const Digest& id) {
   for (SentinelId sentinel = 0; sentinel < ballots.size(); ++sentinel) {
     const quorum::Ballot& ballot = ballots[sentinel].ballot;
-    if (checked_[sentinel] || ballot.choice != id || ballot.vote.empty()) continue;
+    if (checked_[sentinel] || ballot.choice != id || !has_vote(ballot)) continue;
     checked_.set(sentinel);
     const Vote vote{sentinel, std::string(as_text(ballot.vote))};
     if (store_.checker().is_valid(vote, id)) votes_[sentinel] = {id, vote};

@@ -15,6 +15,9 @@ namespace toruscast::reconfig {
 // A vote is good for ever, and a statement for only kFreshFor. So a sentinel that has lost its disk
 // can wait until its old choice has expired, and then learn from the others whether any change may
 // have had a quorum. It could never learn whether a liar holds one of its old votes.
+//
+// A rise of the level lapses if its push is cut short. Its choosers then stand aside, and turn to
+// another change once a quorum have shown that they never voted for it.
 class Voter {
  public:
   static constexpr char kFileName[] = "manifest-ballot";
@@ -38,6 +41,8 @@ class Voter {
     std::optional<ManifestChange> choice;
     Digest id{};  // of the choice
     Bytes vote;
+    // It took this choice over when it was in doubt, so it cannot swear that it has never voted.
+    bool may_have_voted = false;
   };
   struct Doubt {
     bool ends_with_version = false;  // It has withdrawn a choice, and has forgotten nothing.
@@ -51,6 +56,9 @@ class Voter {
   void date_streams(const quorum::QuorumService& quorum, Time now);
   Time act(quorum::QuorumService& quorum, Time now);
   void choose(const Digest& id);
+  bool has_never_voted() const;
+  void review_rises(Ballots ballots, Time now);
+  bool may_give_up_rise(Ballots ballots) const;
   Time end_doubt(quorum::QuorumService& quorum, Ballots ballots, Time now);
   void vote_or_withdraw(const quorum::QuorumService& quorum, Ballots ballots, Time now);
   bool certify(Ballots ballots, const Digest& id);
@@ -70,6 +78,9 @@ class Voter {
   Record saved_;
   std::optional<Record> unsaved_;  // Nothing more is decided until this is on the disk.
   std::optional<Doubt> doubt_;
+  std::optional<Time> aside_since_;  // set while its ballot has the mark kStandsAside
+  bool do_others_stand_aside_ = false;
+  std::optional<Digest> confirmed_rise_;  // one for which an honest sentinel has voted
 
   ManifestVersion version_;  // that the next two members are for
   std::map<quorum::SentinelId, std::pair<Digest, Vote>> votes_;

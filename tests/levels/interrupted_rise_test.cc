@@ -1,4 +1,6 @@
-// A rise of the level whose push is cut short. This program's release has two levels.
+// A rise of the level whose push is cut short. This program's release has one more level.
+#include "manifest/encoding.h"
+#include "reconfig/checked_file.h"
 #include "tests/cluster/next_release/release.cc"  // NOLINT(bugprone-suspicious-include)
 #include "tests/reconfig/fixture.h"
 
@@ -34,17 +36,21 @@ class InterruptedRise : public ManifestWorld {
     world.run_for(8s);
   }
 
+  void wipe(std::span<Machine*> machines) {
+    for (Machine* machine : machines) {
+      machine->lose_power();
+      machine->wipe_disk();
+      machine->start();
+    }
+    world.run_for(8s);
+  }
+
   const ManifestChange rise = make_rise();
 };
 
 TEST_F(InterruptedRise, OneThatAllHaveChosenWaitsForAnotherPush) {
   push_in_vain(16);
-  for (Machine* machine : some(0, 3)) {
-    machine->lose_power();
-    machine->wipe_disk();
-    machine->start();
-  }
-  world.run_for(8s);
+  wipe(some(0, 3));
   EXPECT_TRUE(audit().votes_for(rise.id()).empty());
   ASSERT_TRUE(driver.bring_into_force(rise, kSource, 3s));
   EXPECT_EQ(controller().settings().level, supported_levels().newest);
@@ -70,11 +76,50 @@ TEST_F(InterruptedRise, OneThatHalfHaveChosenMakesWayForAnotherChange) {
   EXPECT_EQ(controller().settings().level, kFirstLevel);
 }
 
-// A known issue. It passes only as long as the other change is held up.
-TEST_F(InterruptedRise, KnownIssueOneThatMoreThanHalfHaveChosenDoesNot) {
+TEST_F(InterruptedRise, SoDoesOneThatMoreThanHalfHaveChosen) {
   push_in_vain(9);
-  EXPECT_FALSE(driver.bring_into_force(driver.draft(), kSource, 3s));
+  EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
+  EXPECT_EQ(controller().settings().level, kFirstLevel);
+}
+
+TEST_F(InterruptedRise, SoDoesOneThatAllHaveChosenBesideThreeWipedSentinelsAndTwoDeadOnes) {
+  push_in_vain(16);
+  wipe(some(0, 3));
+  for (Machine* machine : some(3, 5)) machine->lose_power();
+  EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 15s));
+  EXPECT_EQ(controller().settings().level, kFirstLevel);
+}
+
+// A liar may hold the votes that they have forgotten.
+TEST_F(InterruptedRise, WipedSentinelsNeverSwearThatTheyHaveNotVoted) {
+  push_in_vain(16);
+  wipe(some(0, 3));
+  wipe(some(3, 6));
+  for (Machine* machine : some(0, 6)) {
+    machine->lose_power();
+    machine->start();
+  }
+  world.run_for(8s);
+  EXPECT_FALSE(driver.bring_into_force(driver.draft(), kSource, 8s));
+  world.run_for(2s);
   EXPECT_TRUE(driver.bring_into_force(rise, kSource, 3s));
+}
+
+TEST_F(InterruptedRise, OneWithTooManyVotesToBeGivenUpFinishesByItself) {
+  const Manifest& parent = driver.newest();
+  for (quorum::SentinelId id = 0; id < 16; ++id) {
+    Machine& machine = *sentinels[15 - id];
+    const Bytes vote =
+        id < 7 ? machine.settings().node_signer->sign(reconfig::vote_text(parent, id, rise.id()))
+               : Bytes();
+    machine.lose_power();
+    Bytes ballot;
+    Writer{ballot}(machine.id(), ByteSpan(encode_change(rise)), ByteSpan(vote));
+    ASSERT_TRUE(reconfig::write_checked_file(machine.disk(), reconfig::Voter::kFileName, ballot));
+    machine.start();
+  }
+  world.run_for(8s);
+  EXPECT_EQ(controller().settings().level, supported_levels().newest);
 }
 
 TEST_F(InterruptedRise, OneThatHasBeenGivenUpCanBePushedAgain) {

@@ -37,9 +37,7 @@ TEST_F(LackedLevel, NobodyVotesForWhatItChoseBeforeItWasRolledBack) {
     machine->start();
   }
   world.run_for(3s);
-  const auto pushed = driver.push(driver.draft(), kSource);
-  ASSERT_FALSE(pushed);
-  EXPECT_THAT(pushed.error(), testing::HasSubstr("16 sentinels have chosen another"));
+  EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
   EXPECT_TRUE(audit().votes_for(rise.id()).empty());
 }
 
