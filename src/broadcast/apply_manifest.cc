@@ -188,7 +188,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   follow_sentinels(settings, parent, manifest, make_verifier);
   follow_standby_groups(settings.standby_groups, parent, manifest);
 
-  // Only a renumbering drops a controller, and no node runs then.
+  // Only a renumbering at level 1 drops a controller, and no node runs then.
   for (const Controller& each : settings.controllers) {
     if (!manifest.controller(each.source)) drop_from_groups(each, settings);
   }

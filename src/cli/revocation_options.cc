@@ -1,18 +1,21 @@
 #include "cli/revocation_options.h"
 
 #include "base/parse_number.h"
+#include "manifest/retired_sources.h"
 #include "wire/good_state.h"
 
 namespace toruscast::cli {
 namespace {
 
-// A host may have had several controllers, of which all but the last have been removed.
+// A host may have had several controllers, of which all but the last have been removed. A
+// retired source only has its root there.
 Result<const ControllerRecord*> controller_on(const std::string& host, const Inventory& inventory,
-                                              const Manifest& manifest) {
+                                              const ManifestArchive& archive) {
   const size_t node = std::ranges::find(inventory.hosts, host) - inventory.hosts.begin();
   const ControllerRecord* found = nullptr;
-  for (const auto& record : manifest.controllers) {
-    if (record->policy.node.value != node) continue;
+  for (const auto& record : archive.newest().controllers) {
+    if (record->policy.node.value != node || is_retired(archive.versions(), record->policy.source))
+      continue;
     if (!found || found->state == ControllerState::kRemoved) found = record.get();
   }
   if (!found) return fail("{} is not a controller", host);
@@ -97,7 +100,7 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     if (options.state_of.empty() != options.good_state_until.empty())
       return fail("--good-state-until goes with --revoke or with --state-of, which needs it");
     if (options.state_of.empty()) return PlannedRevocation();
-    return controller_on(options.state_of, inventory, parent).and_then([&](const auto* record) {
+    return controller_on(options.state_of, inventory, archive).and_then([&](const auto* record) {
       return plan_good_state(options, *record);
     });
   }
@@ -108,7 +111,7 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
 
   PlannedRevocation plan;
   for (const std::string& host : options.hosts) {
-    const Result<const ControllerRecord*> record = controller_on(host, inventory, parent);
+    const Result<const ControllerRecord*> record = controller_on(host, inventory, archive);
     TRY(record);
     const ControllerPolicy& old = (*record)->policy;
     TRY(add_revocation(plan, old.source, options));

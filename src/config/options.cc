@@ -73,6 +73,8 @@ LogOptions make_log_options(const Config& config, const Settings& settings) {
     // A node may have removed controllers beside its present one, in any order.
     if (controller.node == config.node && !(controller.is_removed() && options.own_source))
       options.own_source = controller.source;
+    // A removed controller has not ended the epoch, and its stream never goes on in the next.
+    if (controller.is_removed() && controller.earlier_epoch_end == Seq()) continue;
     options.earlier_epoch_ends[controller.source] = controller.earlier_epoch_end;
     options.earlier_epoch_generations[controller.source] = controller.earlier_epoch_generation;
   }

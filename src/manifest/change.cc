@@ -120,7 +120,22 @@ Result<> revoke_controller(Manifest& next, const Revocation& revocation) {
   return {};
 }
 
-Result<> set_topology(Manifest& next, const Topology& topology) {
+void move_removed_controllers(Manifest& next, std::optional<NodeId> root) {
+  const auto is_removed = [](const auto& each) { return each->state == ControllerState::kRemoved; };
+  if (!root) std::erase_if(next.controllers, is_removed);
+  for (auto& listed : next.controllers) {
+    if (!is_removed(listed)) continue;
+    ControllerRecord record = *listed;
+    ControllerPolicy& policy = record.policy;
+    policy.node = *root;
+    // A receipt holds only in the epoch after its own, but the stream is still at least that long.
+    policy.resume_after =
+        std::max(policy.resume_after, std::exchange(policy.earlier_epoch_end, {}));
+    listed = std::make_shared<const ControllerRecord>(std::move(record));
+  }
+}
+
+Result<> set_topology(Manifest& next, const Topology& topology, std::optional<NodeId> root) {
   const bool renumbers = topology.epoch != next.topology.epoch;
   if (next.awaits_fence()) return fail("revoke a controller in a change of its own");
   if (topology.epoch < next.topology.epoch) {
@@ -131,9 +146,7 @@ Result<> set_topology(Manifest& next, const Topology& topology) {
     next.node_keys = NodeKeys(topology.shape.nodes());
   }
   next.topology = topology;
-  std::erase_if(next.controllers, [&](const auto& record) {
-    return renumbers && record->state == ControllerState::kRemoved;
-  });
+  if (renumbers) move_removed_controllers(next, root);
   return {};
 }
 
@@ -184,13 +197,22 @@ Result<> set_good_state(Manifest& next, const GoodState& good) {
 }
 
 // A rise comes alone, so that it holds nothing which an older release cannot read. That release can
-// then verify that it has been left behind.
+// then verify that it has been left behind. Only a renumbering that needs the rise may bring it
+// along, since no node runs then.
 Result<> check_level(const Manifest& parent, ManifestChange change) {
+  if (change.root_of_removed && change.site.value_or(parent.site).level < kLevelOfKeptStreams) {
+    return fail(
+        "at level {} a renumbering would drop the streams of removed controllers, which nodes may "
+        "still lack. Put `level = {}` at the top of the inventory, and install this release on "
+        "every host before it starts",
+        parent.site.level, kLevelOfKeptStreams);
+  }
   if (!change.site || change.site->level == parent.site.level) return {};
   if (change.site->level < parent.site.level) {
     return fail("the level cannot fall from {} to {}, since nodes may have written its formats",
                 parent.site.level, change.site->level);
   }
+  if (change.root_of_removed) return {};
   change.site->level = parent.site.level;
   if (change.site == parent.site) change.site.reset();
   if (!change.changes_nothing()) return fail("raise the level in a change of its own");
@@ -201,13 +223,14 @@ Result<> edit(Manifest& next, const ManifestChange& change) {
   if (next.awaits_fence()) return fail("the sentinels have yet to fence a revoked controller");
   TRY(check_level(next, change));
   const bool renumbers = change.topology && change.topology->epoch != next.topology.epoch;
+  if (change.root_of_removed && !renumbers) return fail("only a renumbering can move a stream");
   if (change.revoked.size() > kMaxRevocationsPerChange) {
     return fail("one change can revoke at most {} controllers", kMaxRevocationsPerChange);
   }
   // These come first, so that the same change can give out the places and keys that they free.
   for (const Revocation& revocation : change.revoked) TRY(revoke_controller(next, revocation));
   for (const Source source : change.removed) TRY(remove_controller(next, source));
-  if (change.topology) TRY(set_topology(next, *change.topology));
+  if (change.topology) TRY(set_topology(next, *change.topology, change.root_of_removed));
   if (change.site) next.site = *change.site;
   for (const auto& [node, key] : change.node_keys) TRY(set_node_key(next, node, key));
   for (const ControllerPolicy& policy : change.controllers) {
@@ -250,7 +273,7 @@ Digest ManifestChange::id() const {
 
 bool ManifestChange::changes_nothing() const {
   return !topology && !site && node_keys.empty() && controllers.empty() && removed.empty() &&
-         revoked.empty() && good_state.empty();
+         revoked.empty() && good_state.empty() && !root_of_removed;
 }
 
 ManifestChange change_after(const Manifest& parent) {

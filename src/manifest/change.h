@@ -6,6 +6,9 @@
 
 namespace toruscast {
 
+// From this level on, a renumbering keeps the controllers that have been removed.
+constexpr Level kLevelOfKeptStreams{2};
+
 struct SiteSignature {
   NodeKeyBytes site_key{};
   std::array<uint8_t, 64> signature{};
@@ -50,6 +53,10 @@ struct ManifestChange {
   // may be certified, but they all have the same `ends`, and so make the same manifest.
   uint64_t fence_round = 0;
   std::vector<StreamEnd> ends;  // by rising source; empty in a signing tool that has not been told
+
+  // In a renumbering: the removed controllers stay listed, and the trees of their streams begin at
+  // this node, since their own hosts may have left. Without it, as at level 1, they are dropped.
+  std::optional<NodeId> root_of_removed{};
 
   bool is_fence_step() const { return fence_round > 0; }
   // Covers all but the signatures. Site keys sign it, and sentinels vote for it.

@@ -119,6 +119,18 @@ void describe(Description& out, const Revocation& revocation) {
   }
 }
 
+// A renumbering gives a running controller's neighbours logs with every stream, and the trees that
+// begin at its node start from them.
+std::optional<NodeId> choose_root_of_removed(const Manifest& parent, const Manifest& wanted) {
+  const auto is_removed = [](const auto& each) { return each->state == ControllerState::kRemoved; };
+  const auto running = std::ranges::find_if(wanted.controllers, &ControllerRecord::is_running);
+  if (wanted.topology.epoch == parent.topology.epoch || running == wanted.controllers.end() ||
+      std::ranges::none_of(parent.controllers, is_removed)) {
+    return std::nullopt;
+  }
+  return (*running)->policy.node;
+}
+
 }  // namespace
 
 ManifestChange diff(const Manifest& parent, const Manifest& wanted,
@@ -156,6 +168,7 @@ ManifestChange diff(const Manifest& parent, const Manifest& wanted,
       change.removed.push_back(record->policy.source);
     }
   }
+  change.root_of_removed = choose_root_of_removed(base, wanted);
   return change;
 }
 
@@ -169,6 +182,7 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
   };
   if (change.topology) describe(out, parent.topology, *change.topology);
   if (change.site) describe(out, parent.site, *change.site);
+  if (change.root_of_removed) out.say("keep the streams of the removed controllers");
   for (const auto& [node, key] : change.node_keys) {
     if (key == kNoNodeKey) {
       out.say("{}: take away its key, and so its links", out.name_of(node));

@@ -106,6 +106,7 @@ static void tagged_fields(auto& io, ManifestChange& change) {
   io(11, change.signatures);
   io(12, change.fence_round);
   io(13, change.ends);
+  io(14, change.root_of_removed);
 }
 
 namespace {

@@ -279,10 +279,9 @@ class DroppedOwner(WithApply, RenumberingTest):
         first = self.nodes[0]
         change_manifest(self, without_controller("cn26"))
         self.renumber_without_it()
-        self.assert_fails(first.try_command("get", TOPIC, "k"), "source 26 was revoked or removed")
-        self.assert_fails(first.try_command("take-over", TOPIC), "--accept-risk")
-        first.command("take-over", TOPIC, "--accept-risk")
-        self.assertEqual(first.command("get", TOPIC, "k"), b"old")
+        self.assertEqual(first.command("get", TOPIC, "k"), b"new")
+        first.command("take-over", TOPIC)
+        self.assertEqual(first.command("get", TOPIC, "k"), b"new")
 
 
 class Clients:

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "manifest/retired_sources.h"
 #include "tests/manifest/example.h"
 #include "torus/sentinels.h"
 #include "wire/good_state.h"
@@ -106,7 +107,7 @@ TEST_F(ChangeTest, SignaturesDoNotMakeABadManifestGood) {
   EXPECT_THAT(refusal([](auto& p) { p.source = Source(9); }), HasSubstr("listed twice"));
 }
 
-TEST_F(ChangeTest, ARemovedControllerStaysListedUntilTheEpochEnds) {
+TEST_F(ChangeTest, ARemovedControllerStaysListedAndItsSourceRetiresWithTheEpoch) {
   wanted.controllers.pop_back();
   ASSERT_EQ(push(signed_by(change())), "ok");
   EXPECT_EQ(newest().controller(Source(5))->state, ControllerState::kRemoved);
@@ -118,8 +119,25 @@ TEST_F(ChangeTest, ARemovedControllerStaysListedUntilTheEpochEnds) {
   wanted.topology.epoch = 2;
   edit(wanted, 0, [](auto& record) { record.policy.node = NodeId(9); });
   EXPECT_THAT(check_pushable(change()).error(), HasSubstr("stopped"));
+  EXPECT_THAT(push(signed_by(change())), HasSubstr("`level = 2`"));
+  EXPECT_FALSE(is_retired(history.versions(), Source(5)));
+  wanted.site.level = kLevelOfKeptStreams;
   ASSERT_EQ(push(signed_by(change())), "ok");
+  EXPECT_EQ(newest().controller(Source(5))->state, ControllerState::kRemoved);
+  EXPECT_EQ(newest().controller(Source(5))->policy.node, NodeId(9));
+  EXPECT_TRUE(is_retired(history.versions(), Source(5)));
+  EXPECT_TRUE(change().changes_nothing());
+}
+
+TEST_F(ChangeTest, ARenumberingThatWasSignedAtLevelOneStillDropsIt) {
+  wanted.controllers.pop_back();
+  ASSERT_EQ(push(signed_by(change())), "ok");
+  wanted.topology.epoch = 2;
+  ManifestChange renumbering = change();
+  renumbering.root_of_removed.reset();
+  ASSERT_EQ(push(signed_by(renumbering)), "ok");
   EXPECT_EQ(newest().controller(Source(5)), nullptr);
+  EXPECT_TRUE(is_retired(history.versions(), Source(5)));
   EXPECT_TRUE(change().changes_nothing());
 }
 

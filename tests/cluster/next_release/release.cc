@@ -4,6 +4,6 @@ namespace toruscast {
 
 std::string_view release() { return "0.3.0"; }
 
-LevelRange supported_levels() { return {Level(1), Level(2)}; }
+LevelRange supported_levels() { return {Level(1), Level(3)}; }
 
 }  // namespace toruscast

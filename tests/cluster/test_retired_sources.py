@@ -1,0 +1,103 @@
+"""What a renumbering does with a controller that has been removed, which here is cn26."""
+
+import base64
+import signal
+import unittest
+
+from faults import start, stop, wipe
+from harness import json_lines, run, succeed
+from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
+from test_renumbering import INVENTORY, RenumberingTest, with_other_neighbours
+
+ORDERS = [b"first", b"second", b"third"]
+
+
+class RetiredSourceTest(RenumberingTest):
+    def remove(self, nodes):
+        change_manifest(self, without_controller("cn26"), nodes=nodes)
+
+    def stop_for_renumbering(self, nodes, new_id, sources=(0,)):
+        self.end_epoch("--wait", ",".join(node.folder.name for node in nodes), sources=sources)
+        (self.dir / "saved").unlink(missing_ok=True)
+        succeed("toruscast", "config", "show", "--save", self.dir / "saved", "--socket", self.nodes[0].socket)
+        stop(nodes, signal.SIGTERM)
+        edit_inventory(self.inventory.parent, self.renumbering(new_id))
+
+    def init(self):
+        return run("toruscast", "init", self.inventory, "--base", self.dir / "saved")
+
+    def start_next_epoch(self, nodes):
+        done = self.init()
+        self.assertEqual(done.returncode, 0, done)
+        for node in nodes:
+            self.push(node)
+        start(nodes)
+        for node in nodes:
+            node.wait_ready()
+
+    def publish_orders(self):
+        for order in ORDERS:
+            self.nodes[26].publish(order, "--wait", "settled")
+
+    def assert_has_the_orders(self, node):
+        self.assertIn(26, [each["source"] for each in node.status()["sources"]])
+        lines = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--topic", "launch", "--count", 3))
+        self.assertEqual([base64.b64decode(line["data"]) for line in lines], ORDERS)
+
+
+class NewCluster(RetiredSourceTest):
+    def test_a_node_that_was_down_through_two_renumberings_gets_its_orders(self):
+        away = self.nodes[5]
+        rest = self.others([away])
+        away.stop()
+        self.publish_orders()
+        self.stop_for_renumbering(rest, list(range(27)), sources=(0, 26))
+        self.start_next_epoch(rest)
+        self.remove(rest)
+        self.stop_for_renumbering(rest, with_other_neighbours())
+        self.start_next_epoch(self.nodes)
+        self.assert_has_the_orders(away)
+
+        # The stream's trees now begin at cn0, and cn4 lies beside it.
+        for node in self.at(0, 4):
+            node.stop()
+            wipe(node)
+            node.start()
+            node.wait_ready()
+            self.assert_has_the_orders(node)
+        self.nodes[0].publish(b"last", "--wait", "all")
+
+    def test_its_number_is_never_used_again_and_its_keys_stay_dropped(self):
+        host, reader = self.at(26, 5)
+        host.publish(b"old", "--wait", "all", topic="routes")
+        self.remove(self.nodes)
+        self.stop_for_renumbering(self.nodes, list(range(27)))
+        self.start_next_epoch(self.nodes)
+        edit_inventory(self.inventory.parent, controller_setting("cn26", topics=["routes"], state_topics=["routes"]))
+        self.assert_fails(run("toruscast", "config", "sign", self.inventory, "--dry-run"), "`source = 27`")
+        key = succeed("toruscast", "key", "make", "signing", host.folder / "signing.key")
+        (self.dir / "site/keys/cn26.toml").write_bytes(key)
+        change_manifest(self, controller_setting("cn26", source=27))
+        host.wait_ready()
+        host.publish(b"new", "--wait", "all", topic="routes", key="other")
+        self.assertEqual(reader.try_command("get", "routes", "k").stdout, b"")
+
+
+class ClusterAtLevelOne(RetiredSourceTest):
+    INVENTORY = "level = 1\n" + INVENTORY
+
+    def test_the_renumbering_must_raise_the_level(self):
+        away = self.nodes[5]
+        rest = self.others([away])
+        away.stop()
+        self.publish_orders()
+        self.remove(rest)
+        self.stop_for_renumbering(rest, list(range(27)))
+        self.assert_fails(self.init(), "`level = 2`")
+        edit_inventory(self.inventory.parent, setting(level=2))
+        self.start_next_epoch(self.nodes)
+        self.assert_has_the_orders(away)
+
+
+if __name__ == "__main__":
+    unittest.main()
