@@ -22,9 +22,13 @@ std::optional<uint32_t> to_number(std::string_view digits) {
   return parse_number(digits, number) ? std::optional(number) : std::nullopt;
 }
 
+using CharacterTest = bool (*)(unsigned char);
+
 bool is_name_character(unsigned char c) {
   return std::isalnum(c) || c == '-' || c == '.' || c == '_';
 }
+
+bool is_address_character(unsigned char c) { return is_name_character(c) || c == ':'; }
 
 std::string_view trim(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
@@ -71,7 +75,7 @@ struct Piece {
   bool is_bracket = false;
 };
 
-Result<std::vector<Piece>> read_pieces(std::string_view item) {
+Result<std::vector<Piece>> read_pieces(std::string_view item, CharacterTest is_allowed) {
   std::vector<Piece> pieces;
   size_t names = 1;
   size_t longest = 0;
@@ -85,7 +89,7 @@ Result<std::vector<Piece>> read_pieces(std::string_view item) {
       pieces.push_back({std::move(*numbers), true});
     } else {
       const std::string_view text = rest.substr(0, taken);
-      if (const auto* odd = std::ranges::find_if_not(text, is_name_character); odd != text.end()) {
+      if (const auto* odd = std::ranges::find_if_not(text, is_allowed); odd != text.end()) {
         return fail("\"{}\" has {}, which no host name has", item,
                     std::isprint(uint8_t(*odd)) ? fmt::format("the character '{}'", *odd)
                                                 : "a character outside printable ASCII");
@@ -120,9 +124,10 @@ bool is_bare_range(std::string_view item) {
 }
 
 // With `has_range_like_names`, an item such as "2-5" is one name, and a range needs brackets.
-Result<Names> expand_item(std::string_view item, Order order, bool has_range_like_names) {
+Result<Names> expand_item(std::string_view item, Order order, CharacterTest is_allowed,
+                          bool has_range_like_names) {
   if (looks_like_range(item) && !has_range_like_names) return expand_ranges(item);
-  const Result<std::vector<Piece>> pieces = read_pieces(item);
+  const Result<std::vector<Piece>> pieces = read_pieces(item, is_allowed);
   TRY(pieces);
   const std::vector<size_t> brackets = brackets_by_speed(*pieces, order);
   std::vector<size_t> chosen(pieces->size());
@@ -144,7 +149,8 @@ Result<Names> expand_item(std::string_view item, Order order, bool has_range_lik
   return names;
 }
 
-Result<Names> expand(std::string_view hostlist, Order order, bool has_range_like_names = false) {
+Result<Names> expand(std::string_view hostlist, Order order, CharacterTest is_allowed,
+                     bool has_range_like_names = false) {
   if (trim(hostlist).empty()) return fail("it is empty");
   Names names;
   for (const std::string_view between_commas : split(hostlist, ",")) {
@@ -152,7 +158,7 @@ Result<Names> expand(std::string_view hostlist, Order order, bool has_range_like
     if (between_commas.empty()) return fail("a comma has no name before or after it");
     for (const std::string_view item : split(between_commas, kSpaces)) {
       if (item.empty()) continue;
-      const Result<Names> more = expand_item(item, order, has_range_like_names);
+      const Result<Names> more = expand_item(item, order, is_allowed, has_range_like_names);
       TRY(more);
       if (names.size() + more->size() > kMaxNodes) return fail("it names too many hosts");
       names.insert(names.end(), more->begin(), more->end());
@@ -163,12 +169,18 @@ Result<Names> expand(std::string_view hostlist, Order order, bool has_range_like
 
 }  // namespace
 
-Result<Names> expand_hostlist(std::string_view hostlist) { return expand(hostlist, Order::kSlurm); }
+Result<Names> expand_hostlist(std::string_view hostlist) {
+  return expand(hostlist, Order::kSlurm, is_name_character);
+}
+
+Result<Names> expand_addresses(std::string_view list) {
+  return expand(list, Order::kSlurm, is_address_character);
+}
 
 std::optional<BothOrders> both_orders(std::string_view hostlist) {
   if (std::ranges::count(hostlist, '[') < 3) return {};
-  const Result<Names> slurm = expand(hostlist, Order::kSlurm);
-  const Result<Names> ascending = expand(hostlist, Order::kAscending);
+  const Result<Names> slurm = expand(hostlist, Order::kSlurm, is_address_character);
+  const Result<Names> ascending = expand(hostlist, Order::kAscending, is_address_character);
   if (!slurm || slurm == ascending) return {};
   return BothOrders{fold_hostlist(*slurm), fold_hostlist(*ascending)};
 }
@@ -195,7 +207,7 @@ Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
   // The first test spares most requests a look at every name.
   const bool is_ambiguous = std::ranges::any_of(split(hostlist, ", \t\r\n"), is_bare_range) &&
                             std::ranges::any_of(names_, is_bare_range);
-  const Result<Names> names = expand(hostlist, Order::kSlurm, is_ambiguous);
+  const Result<Names> names = expand(hostlist, Order::kSlurm, is_name_character, is_ambiguous);
   if (!names) return fail("cannot read the hostlist: {}", names.error());
   // Some options take a bare number for a count. One from `wc -l` must not become a node's id.
   if (const std::string_view bare = trim(hostlist); bare != hostlist && to_number(bare)) {

@@ -14,6 +14,8 @@ namespace toruscast {
 // In Slurm's order: the last bracket runs fastest, then the first, then the second, and so on.
 // Commas or white space separate the items. At most kMaxNodes names.
 Result<std::vector<std::string>> expand_hostlist(std::string_view hostlist);
+// The same, but the items may also have the colons of IPv6 addresses.
+Result<std::vector<std::string>> expand_addresses(std::string_view list);
 // Keeps the order, so expanding it gives `names` again. No item has more than two brackets.
 std::string fold_hostlist(const std::vector<std::string>& names);
 

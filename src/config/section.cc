@@ -68,6 +68,15 @@ bool Section::contains(std::string_view key) const { return table_->values.conta
 
 bool Section::is_text(std::string_view key) { return has(key) && table_->find(key)->is_string(); }
 
+bool Section::is_empty_list(std::string_view key) {
+  return has(key) && table_->find(key)->is_array() && table_->find(key)->as_array()->empty();
+}
+
+bool Section::is_octal(std::string_view key) {
+  return has(key) && table_->find(key)->is_integer() &&
+         table_->find(key)->as_integer()->flags() == toml::value_flags::format_as_octal;
+}
+
 std::string Section::text(std::string_view key) {
   const toml::node* node = table_->find(key);
   const std::string text = node && node->is_string() ? node->as_string()->get() : "";

@@ -34,6 +34,8 @@ class Section {
     return has(key) ? tables(key) : std::vector<Section>();
   }
   bool is_text(std::string_view key);
+  bool is_empty_list(std::string_view key);
+  bool is_octal(std::string_view key);  // whether it is a number that begins with 0o
 
   // `complaint` goes on from the key's name: "must be even".
   void reject(std::string_view key, std::string_view complaint);

@@ -79,6 +79,46 @@ Result<> check_numbering(const Manifest& before, const Inventory& inventory) {
   return after.epoch == before.topology.epoch ? Result<>() : check_receipts(before, inventory);
 }
 
+// One line that is left out must not delete keys. Retiring a state topic, or removing its
+// controller, takes more than one, and counts as asking for that.
+Result<> check_state_is_kept(const ControllerPolicy& old, const ListedController& now,
+                             const Inventory& inventory) {
+  const auto lists = [](const auto& topics, const std::string& topic) {
+    return std::ranges::count(topics, topic) > 0;
+  };
+  const auto keeps = [&](const ListedController& each, const std::string& topic) {
+    return lists(each.policy.state_topics, topic) || lists(each.policy.standby_topics, topic);
+  };
+  const auto check_is_asked = [&](const std::string& topic, std::string_view list) -> Result<> {
+    if (lists(now.drop_state_topics, topic)) return {};
+    return fail(
+        "{0} has left the `{1}` of {2}, which would delete its keys on every node. Put it back, "
+        "or, to delete them, give that controller `drop_state_topics = [\"{0}\"]`",
+        topic, list, inventory.hosts[now.policy.node.value]);
+  };
+  for (const std::string& topic : old.state_topics) {
+    if (!now.drops_all_state && lists(now.policy.topics, topic) && !keeps(now, topic))
+      TRY(check_is_asked(topic, "state_topics"));
+  }
+  for (const std::string& topic : old.standby_topics) {
+    if (std::ranges::none_of(inventory.controllers, [&](auto& each) { return keeps(each, topic); }))
+      TRY(check_is_asked(topic, "standby_topics"));
+  }
+  return {};
+}
+
+// Name servers ignore case, so both hosts' files would go to one machine.
+Result<> check_hosts_differ(const std::vector<std::string>& hosts) {
+  std::map<std::string, std::string_view> seen;
+  for (const std::string& host : hosts) {
+    std::string lower = host;
+    for (char& c : lower) c = char(std::tolower(uint8_t(c)));
+    if (const auto [first, is_new] = seen.emplace(lower, host); !is_new)
+      return fail("`hosts` has {} and {}, which name the same host", first->second, host);
+  }
+  return {};
+}
+
 class Drafter {
  public:
   Drafter(const Inventory& inventory, std::span<const KeyRecord> records,
@@ -192,9 +232,15 @@ class Drafter {
 
 Result<ManifestDraft> make_draft(const Inventory& inventory, std::span<const KeyRecord> records,
                                  std::span<const ManifestPtr> earlier) {
-  for (const ListedController& listed : inventory.controllers)
+  const Manifest* before = earlier.empty() ? nullptr : earlier.back().get();
+  for (const ListedController& listed : inventory.controllers) {
     TRY(check_not_retired(earlier, listed.policy.source));
-  if (!earlier.empty()) TRY(check_numbering(*earlier.back(), inventory));
+    if (const ControllerRecord* old = listed_in(before, listed.policy.source))
+      TRY(check_state_is_kept(old->policy, listed, inventory));
+  }
+  if (before) TRY(check_numbering(*before, inventory));
+  // A cluster that has such names already must not need a renumbering before it can revoke.
+  if (!before || hosts_of(*before) != inventory.hosts) TRY(check_hosts_differ(inventory.hosts));
   return Drafter(inventory, records, earlier).make();
 }
 

@@ -1,5 +1,7 @@
 #include "site/inventory.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -16,7 +18,7 @@ namespace {
 constexpr uint64_t kDefaultPort = 7400;
 
 std::vector<std::string> read_hostlist(Section& top, std::string_view key, const Shape& shape) {
-  const auto names = expand_hostlist(top.text(key));
+  const auto names = (key == "addresses" ? expand_addresses : expand_hostlist)(top.text(key));
   if (!names) {
     top.reject(key, "is wrong: " + names.error());
   } else if (names->size() != shape.nodes()) {
@@ -25,12 +27,26 @@ std::vector<std::string> read_hostlist(Section& top, std::string_view key, const
   return names.value_or(std::vector<std::string>());
 }
 
+// Gives an IPv6 address its one shortest spelling, and the brackets that set it off from a port.
+Result<> normalize_ipv6(std::string& address) {
+  in6_addr bytes{};
+  if (::inet_pton(AF_INET6, address.c_str(), &bytes) != 1)
+    return fail("\"{}\" has a colon, but is no IPv6 address; give a port as `port`", address);
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  address = fmt::format("[{}]", ::inet_ntop(AF_INET6, &bytes, text.data(), text.size()));
+  return {};
+}
+
 // Each node needs an address of its own, at which its neighbours can reach it.
-Result<> check_addresses(const std::vector<std::string>& addresses) {
+Result<> normalize_addresses(std::vector<std::string>& addresses) {
+  for (std::string& address : addresses) {
+    if (address.find(':') != address.npos) TRY(normalize_ipv6(address));
+  }
   std::set<std::string> seen;
   for (std::string address : addresses) {
     TRY(check_host(address));
-    if (address == "0.0.0.0") return fail("no neighbour can connect to {}", address);
+    if (address == "0.0.0.0" || address == "[::]")
+      return fail("no neighbour can connect to {}", address);
     for (char& c : address) c = char(std::tolower(uint8_t(c)));
     if (!seen.insert(address).second) return fail("it has {} twice", address);
   }
@@ -40,7 +56,7 @@ Result<> check_addresses(const std::vector<std::string>& addresses) {
 void read_addresses(Section& top, Inventory& inventory) {
   const std::string_view key = top.has("addresses") ? "addresses" : "hosts";
   inventory.addresses = read_hostlist(top, key, inventory.common.shape);
-  if (const Result<> checked = check_addresses(inventory.addresses); !checked) {
+  if (const Result<> checked = normalize_addresses(inventory.addresses); !checked) {
     top.reject(key, "is wrong: " + checked.error());
   }
   // Beside hosts in Slurm's order, addresses in that order are what slurm.conf has. Beside other
@@ -81,6 +97,22 @@ void read_paths(Section& top, Config& config) {
   config.data_dir = top.has("data_dir") ? top.path("data_dir") : "/var/lib/toruscast";
   config.socket = top.has("socket") ? top.path("socket") : "/run/toruscast/client.sock";
   if (top.has("pid_file")) config.pid_file = top.path("pid_file");
+}
+
+// A daemon takes these values, so that it still starts on a config that an earlier release wrote.
+void reject_slips(Section& top, const Config& config) {
+  constexpr uint64_t kLeastRetainBytes = 64 * KiB;
+  const std::string digits = std::to_string(config.socket_mode);
+  if (top.has("socket_mode") && !top.is_octal("socket_mode") && digits.size() > 1 &&
+      digits.find_first_not_of("0467") == digits.npos) {
+    top.reject("socket_mode", fmt::format("is decimal, and means 0o{:o}; write that, or 0o{}",
+                                          config.socket_mode, digits));
+  }
+  if (config.log.retain_bytes > 0 && config.log.retain_bytes < kLeastRetainBytes) {
+    top.reject("log", fmt::format("has a `retain_bytes` of {}, which one message can exceed. It "
+                                  "counts bytes; give at least {}, or 0 for no limit",
+                                  config.log.retain_bytes, kLeastRetainBytes));
+  }
 }
 
 // Blocks of one shape fill the torus, from node 0 on.
@@ -158,6 +190,7 @@ Result<Inventory> parse_inventory(std::string_view toml) {
   read_addresses(*top, inventory);
   read_paths(*top, inventory.common);
   read_tuning(*top, inventory.common);
+  reject_slips(*top, inventory.common);
   read_policy(*top, inventory);
   read_racks(*top, inventory);
   if (top->has("signing_algorithm")) {

@@ -19,6 +19,9 @@ struct ListedController {
   ControllerPolicy policy;  // without a signing key
   // Set if it says that it needs no receipt, because it has not run in an earlier epoch.
   bool begins_in_this_epoch = false;
+  // How the inventory asks for keys to be deleted: by their topics, or with `state_topics = []`.
+  std::vector<std::string> drop_state_topics;
+  bool drops_all_state = false;
   // What an inventory of the release before the manifest says about the past. Only the migration
   // reads these two.
   PreManifestRules pre_manifest;

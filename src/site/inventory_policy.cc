@@ -58,10 +58,15 @@ void read_rate(Section& section, SourceRate& rate) {
   read("guaranteed_bytes_per_s", 1, rate.guaranteed_bytes_per_s);
 }
 
+bool has_items(Section& section, std::string_view key) {
+  return section.has(key) && !section.is_empty_list(key);
+}
+
 void read_topics(Section& section, ControllerPolicy& policy) {
-  if (section.has("topics") || !(section.has("retired_topics") || section.has("standby_topics")))
+  if (section.has("topics") ||
+      !(section.has("retired_topics") || has_items(section, "standby_topics")))
     policy.topics = section.texts("topics");
-  if (section.has("standby_topics")) {
+  if (has_items(section, "standby_topics")) {
     for (const std::string& topic : section.texts("standby_topics")) {
       for (auto* list : {&policy.standby_topics, &policy.topics}) {
         if (std::ranges::count(*list, topic) == 0) list->push_back(topic);
@@ -74,7 +79,7 @@ void read_topics(Section& section, ControllerPolicy& policy) {
     if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;
     section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
   }
-  if (!section.has("state_topics")) return;
+  if (!has_items(section, "state_topics")) return;
   for (std::string& topic : section.texts("state_topics")) {
     if (std::ranges::count(policy.state_topics, topic) > 0) continue;
     if (std::ranges::count(policy.topics, topic) == 0) {
@@ -87,6 +92,16 @@ void read_topics(Section& section, ControllerPolicy& policy) {
     }
     std::erase(policy.standby_topics, topic);  // It may take the topic back anyway.
     policy.state_topics.push_back(std::move(topic));
+  }
+}
+
+void read_dropped_state(Section& section, ListedController& listed) {
+  listed.drops_all_state = section.is_empty_list("state_topics");
+  if (!has_items(section, "drop_state_topics")) return;
+  listed.drop_state_topics = section.texts("drop_state_topics");
+  for (const std::string& topic : listed.drop_state_topics) {
+    if (std::ranges::count(listed.policy.state_topics, topic) > 0)
+      section.reject("drop_state_topics", "names one of `state_topics`; remove it from one list");
   }
 }
 
@@ -113,8 +128,8 @@ void read_receipt(Section& section, const Config& common, ListedController& list
 }
 
 void read_past(Section& section, ListedController& listed, std::set<std::string>& obsolete_keys) {
-  for (const char* key : {"retired_topics", "drop_state_topics", "drop_state_at_entry",
-                          "former_node_keys", "unused_seqs_after_fence", "cancelled_in_epoch"}) {
+  for (const char* key : {"retired_topics", "drop_state_at_entry", "former_node_keys",
+                          "unused_seqs_after_fence", "cancelled_in_epoch"}) {
     if (section.has(key)) obsolete_keys.insert(key);
   }
   for (Section& table : section.tables_if_any("retired_topics")) {
@@ -123,11 +138,6 @@ void read_past(Section& section, ListedController& listed, std::set<std::string>
     if (table.has("last_seq")) retired.last_seq = Seq(table.number("last_seq"));
     if (std::ranges::count(listed.policy.topics, retired.topic) > 0)
       table.reject("topic", "is still in `topics`; remove it from one of the two");
-  }
-  if (section.has("drop_state_topics")) {
-    const std::vector<std::string> dropped = section.texts("drop_state_topics");
-    if (std::ranges::find_first_of(dropped, listed.policy.state_topics) != dropped.end())
-      section.reject("drop_state_topics", "names one of `state_topics`; remove it from that list");
   }
   if (section.has("unused_seqs_after_fence"))
     listed.unused_seqs_after_fence = section.number("unused_seqs_after_fence", 0, kMostUnusedSeqs);
@@ -148,6 +158,7 @@ void read_controller(Section& section, Inventory& inventory) {
   policy.source =
       Source(section.has("source") ? section.number("source", 0, UINT32_MAX) : policy.node.value);
   read_topics(section, policy);
+  read_dropped_state(section, listed);
   read_rate(section, policy.rate);
   if (section.has("weight")) policy.weight = section.number("weight", 1, kMostWeight);
   read_receipt(section, inventory.common, listed);
@@ -157,6 +168,14 @@ void read_controller(Section& section, Inventory& inventory) {
     section.reject("host", "repeats an earlier controller's host or source; list each once");
   }
   inventory.controllers.push_back(std::move(listed));
+}
+
+void reject_commas(Section& section, std::string_view key, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (name.find(',') == name.npos) continue;
+    section.reject(key,
+                   fmt::format(R"(has "{}", but no name has a comma; write ["a", "b"])", name));
+  }
 }
 
 void read_grants(Section& top, Inventory& inventory) {
@@ -173,6 +192,8 @@ void read_grants(Section& top, Inventory& inventory) {
     const Grant& grant = inventory.common.grants.emplace_back(read_grant(section));
     check("publish", grant.publish);
     check("apply", grant.apply);
+    reject_commas(section, "users", grant.users);
+    reject_commas(section, "groups", grant.groups);
   }
 }
 

@@ -34,11 +34,21 @@ def setting(**values):
 
 
 def controller_setting(host, /, **values):
-    """The same for the controller on that host, which is added if there is none."""
+    """The same for the controller on that host, which is added if there is none.
+
+    It also asks for the keys to be dropped of each topic that this stops the controller from keeping.
+    """
+    def kept(controller):
+        return {*controller.get("state_topics", []), *controller.get("standby_topics", [])}
+
     def edit(inventory):
         if not any(each["host"] == str(host) for each in inventory["controller"]):
             inventory["controller"].append({"host": str(host)})
-        setting(**values)(next(each for each in inventory["controller"] if each["host"] == str(host)))
+        controller = next(each for each in inventory["controller"] if each["host"] == str(host))
+        before = kept(controller)
+        setting(**values)(controller)
+        if kept(controller) != before:
+            setting(drop_state_topics=sorted(before - kept(controller)))(controller)
     return edit
 
 
