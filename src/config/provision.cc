@@ -57,6 +57,7 @@ Result<ManifestPtr> manifest_for(const ClusterPlan& plan, const ClusterKeys& key
                  .topology = {.shape = plan.shape, .fault_budget = plan.shape.max_fault_budget()},
                  .site = plan.site,
                  .node_keys = NodeKeys(plan.shape.nodes())};
+  draft.site.level = supported_levels().newest;  // as `init` gives a new cluster
   TRY(parse_node_key(keys.site.public_key).map([&](auto key) { draft.site.site_keys = {key}; }));
   for (const NodeId node : nodes_of(plan.shape)) {
     const Result<NodeKeyBytes> key = parse_node_key(keys.nodes[node.value].public_key);

@@ -33,6 +33,12 @@ Result<> mark_and_check_level(const reconfig::ManifestStore& store, Disk& disk) 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
   TRY(check_level_mark(disk));
   auto [installed, contradicted] = reconfig::read_installed_history(*config.installed, disk);
+  if (const uint64_t epoch = installed.newest()->topology.epoch; epoch > config.epoch) {
+    return fail(
+        "the config is of epoch {}, but this node has run epoch {}, and an epoch that has ended "
+        "never runs again. Nothing was changed. Give this node its newest config",
+        config.epoch, epoch);
+  }
   if (contradicted) {
     return fail(
         "the manifest file would replace version {}, which has been in force, with another. It was "

@@ -29,14 +29,13 @@ InstalledHistory compare_with_copy(const ManifestHistory& file, Disk& disk) {
   // This spares the usual start a second check of every signature.
   if (text.empty() || text == history_to_text(file)) return {file};
   const Result<ManifestHistory> copy = history_from_text(text);
-  // The log refuses the config of another cluster or an earlier epoch, with better advice.
+  // The log refuses the config of another cluster, with better advice.
   if (!copy || copy->first()->cluster != file.first()->cluster) return {file};
   const ManifestVersion common = std::min(file.version(), copy->version());
   for (ManifestVersion version = kFirstManifest; version <= common; ++version) {
     if (file.at(version)->digest != copy->at(version)->digest) return {*copy, version};
   }
-  const bool is_same_epoch = copy->newest()->topology.epoch == file.newest()->topology.epoch;
-  return {copy->version() > file.version() && is_same_epoch ? *copy : file};
+  return {copy->version() > file.version() ? *copy : file};
 }
 
 }  // namespace

@@ -31,7 +31,8 @@ std::vector<std::string> read_hostlist(Section& top, std::string_view key, const
 Result<> normalize_ipv6(std::string& address) {
   in6_addr bytes{};
   if (::inet_pton(AF_INET6, address.c_str(), &bytes) != 1)
-    return fail("\"{}\" has a colon, but is no IPv6 address; give a port as `port`", address);
+    return fail("\"{}\" has the character ':', but is no IPv6 address; give a port as `port`",
+                address);
   std::array<char, INET6_ADDRSTRLEN> text{};
   address = fmt::format("[{}]", ::inet_ntop(AF_INET6, &bytes, text.data(), text.size()));
   return {};

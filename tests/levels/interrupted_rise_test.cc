@@ -106,6 +106,7 @@ TEST_F(InterruptedRise, WipedSentinelsNeverSwearThatTheyHaveNotVoted) {
 }
 
 TEST_F(InterruptedRise, OneWithTooManyVotesToBeGivenUpFinishesByItself) {
+  push_in_vain(16);
   const Manifest& parent = driver.newest();
   for (quorum::SentinelId id = 0; id < 16; ++id) {
     Machine& machine = *sentinels[15 - id];
