@@ -31,6 +31,7 @@ Result<> mark_and_check_level(const reconfig::ManifestStore& store, Disk& disk) 
 }  // namespace
 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
+  TRY(check_log_storage(config));  // A folder that is refused must not get the level's mark.
   TRY(check_level_mark(disk));
   auto [installed, contradicted] = reconfig::read_installed_history(*config.installed, disk);
   if (const uint64_t epoch = installed.newest()->topology.epoch; epoch > config.epoch) {
