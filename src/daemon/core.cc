@@ -98,6 +98,14 @@ Result<> Core::open() {
   suspended_time_ = suspended_time();
   assembly_.start(log(), links, std::chrono::steady_clock::now());
   clerk().reporter().delivered_unix_ns = std::bind_front(&DeliveryTimes::unix_ns, &delivery_times_);
+  clerk().on_giving_up = [](std::span<const NodeId> nodes, std::string_view reason) {
+    constexpr size_t kMostNamed = 32;
+    spdlog::warn(
+        "back-pressure has stopped waiting for [{}{}], because {}",
+        fmt::join(nodes.first(std::min(nodes.size(), kMostNamed)), ","),
+        nodes.size() > kMostNamed ? fmt::format(" and {} more", nodes.size() - kMostNamed) : "",
+        reason);
+  };
   mesh_->set_listener(assembly_.listener());
   if (layer_) layer_->attach(node());
 

@@ -55,6 +55,8 @@ float seconds(Duration time) { return std::chrono::duration<float>(time).count()
 
 uint64_t excess(uint64_t of, uint64_t over) { return of - std::min(of, over); }
 
+unsigned bit_of(BackPressure::GivenUp reason) { return 1U << static_cast<unsigned>(reason); }
+
 ValueBackstop::Rates rates_of(const BackPressure::Options& options) {
   return {double(options.guaranteed_bytes_per_s), double(options.site_bytes_per_s),
           options.own_part};
@@ -145,7 +147,7 @@ uint64_t BackPressure::nearby_backstop() const {
 
 void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
-  if (admitted_messages_++ == 0) first_admitted_ = seq;
+  if (first_admitted_ == Seq()) first_admitted_ = seq;
   saved_by_compression_ += excess(bytes, stored_bytes);
   const size_t padding = opens_entry ? kMostEntryPaddingBytes : 0;
   const auto logged = float(bytes + padding);
@@ -179,6 +181,9 @@ Time BackPressure::step(Time now, Seq committed) {
   step_meter(now);
 
   guarantee_.refill(passed);
+  // A node that takes just the declared rate lacks all of a burst, so the logs must hold that.
+  site_rate_.limit_bursts(double(std::max(history_.size(), options_.most_window_bytes)),
+                          double(options_.most_window_bytes));
   site_rate_.refill(passed, values_.pay(passed));
   half_capacity_.refill(passed);
   cluster_limit_ = limit_of(pace_setter_, now);
@@ -312,22 +317,28 @@ uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
   return node.position + std::min(uint64_t(lead), most_lead());
 }
 
-float BackPressure::earlier_bytes_lacking(Seq decided) const {
-  return earlier_message_bytes_ * float(excess(first_admitted_.value, decided.value + 1));
+uint64_t BackPressure::earlier_messages_lacking(Seq decided) const {
+  return excess(first_admitted_.value, decided.value + 1);
+}
+
+float BackPressure::earlier_bytes_lacking(const Follower& node) const {
+  return float(node.earlier_message_bytes) * float(earlier_messages_lacking(node.decided));
 }
 
 // Unlike a limit, it does not move on between reports.
 uint64_t BackPressure::backstop_of(const Follower& node) const {
   if (node.is_gone || !options_.has_backstop) return UINT64_MAX;
-  if (node.round == 0 && node.waited_s < seconds(kFirstReportWait)) {
-    return options_.most_window_bytes / kPartBeforeReport;
-  }
-  float share = payload_part_ * float(options_.most_window_bytes);
-  if (options_.retain_age > 0s && node.lag > window_of(node)) {
-    const float in_time = node.rate() * seconds(options_.retain_age) / kPartOfRetainAge;
+  const bool is_unheard = node.round == 0 && node.waited_s < seconds(kFirstReportWait);
+  float share = is_unheard ? float(options_.most_window_bytes / kPartBeforeReport)
+                           : payload_part_ * float(options_.most_window_bytes);
+  if (options_.retain_age > 0s) {
+    // Only a node that lags has shown all that it can do. Any other takes the declared rate.
+    const auto declared = float(double(options_.site_bytes_per_s) * options_.own_part);
+    const float rate = node.lag > window_of(node) ? node.rate() : std::max(node.rate(), declared);
+    const float in_time = rate * seconds(options_.retain_age) / kPartOfRetainAge;
     share = std::min(share, std::max(in_time, window_of(node)));
   }
-  const float earlier = node.round == 0 ? 0 : earlier_bytes_lacking(node.decided);
+  const float earlier = earlier_bytes_lacking(node);
   return admitted_.after(node.decided) +
          uint64_t(std::max({share, node.allowed_lag, earlier}) - earlier);
 }
@@ -358,8 +369,8 @@ void BackPressure::update_backstops() {
 void BackPressure::update_cluster_position() {
   std::vector<std::optional<uint64_t>> positions;
   for (const Follower& node : followers_) {
-    const bool may_be_old = (node.round != 0 && earlier_bytes_lacking(node.decided) > 0) ||
-                            (options_.retain_age > 0s && node.lag > window_of(node));
+    const bool may_be_old =
+        earlier_bytes_lacking(node) > 0 || (options_.retain_age > 0s && node.lag > window_of(node));
     positions.emplace_back(node.is_gone ? UINT64_MAX : admitted_.after(node.decided));
     if (may_be_old && !node.is_gone) positions.back().reset();
   }
@@ -369,9 +380,6 @@ void BackPressure::update_cluster_position() {
 
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
   wants_round_ = false;
-  if (earlier_message_bytes_ == 0 && admitted_messages_ > 0) {
-    earlier_message_bytes_ = float(admitted_.end()) / float(admitted_messages_);
-  }
   round_time_ = std::max(round_time_ * 7 / 8, options_.usual_round);
   expect_round_time(now - rounds_.back().begun);
   // The time in which the controller was quiet, and did not call, is held against nobody.
@@ -392,13 +400,15 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     node.is_late = node.is_silent || position->rounds_ago > 0;
     if (node.is_silent) {
       silent.push_back(&node);
-      node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
+      if (node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2)
+        give_up(node, GivenUp::kSilent);
     } else {
       late += position->rounds_ago > 0;
       lagging += !node.is_away && !keeps_up(node);
     }
     node.is_away |= node.waited_s >= seconds(kAwayAfter);
-    node.is_gone |= node.waited_s >= patience_s(node);
+    if (node.waited_s >= patience_s(node))
+      give_up(node, node.is_silent ? GivenUp::kSilent : GivenUp::kStandsStill);
     if (node.is_gone) {
       values_.note_gone(NodeId(id));
     } else {
@@ -415,13 +425,49 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   update_cluster_position();
   update_backstops();
   choose_pace_setter(now);
+  note_left_behind();
   return late <= slow_minority() && is_outage;
+}
+
+void BackPressure::give_up(Follower& node, GivenUp reason) {
+  if (node.is_gone) return;
+  node.is_gone = has_given_up_ = true;
+  node.untold |= bit_of(reason);
+}
+
+void BackPressure::note_left_behind() {
+  for (Follower& node : followers_) {
+    const uint64_t backstop = backstop_of(node);
+    // A node that is waited for is often just past its backstop, by a message or the guarantee.
+    const bool is_far_past =
+        excess(rounds_.back().committed, backstop) > options_.most_window_bytes / 4;
+    const bool is_left_behind = is_far_past && !node.is_silent && !is_recent(backstop);
+    if (is_left_behind && !node.is_left_behind) {
+      node.untold |= bit_of(GivenUp::kBelowDeclaredRate);
+      has_given_up_ = true;
+    }
+    node.is_left_behind = is_left_behind;
+  }
+}
+
+BackPressure::GivenUpNodes BackPressure::take_given_up() {
+  using enum GivenUp;
+  has_given_up_ = false;
+  GivenUpNodes nodes;
+  for (NodeId id; id.value < followers_.size(); ++id) {
+    for (const GivenUp reason : {kSilent, kStandsStill, kPastRetention, kBelowDeclaredRate}) {
+      if ((followers_[id.value].untold & bit_of(reason)) != 0) nodes[reason].push_back(id);
+    }
+    followers_[id.value].untold = 0;
+  }
+  return nodes;
 }
 
 // A block that answers late, while the rest keep up, is a fault and no sign of overload. Only its
 // backstops are then obeyed.
 void BackPressure::leave_out_late_nodes() {
-  const size_t late = std::ranges::count(followers_, true, &Follower::is_late);
+  const size_t late =
+      std::ranges::count_if(followers_, [](const Follower& node) { return node.is_late; });
   const size_t lagging = std::ranges::count_if(
       followers_, [this](const Follower& node) { return is_followed(node) && !keeps_up(node); });
   if (late * kSilentMinority <= followers_.size() && lagging <= slow_minority()) return;
@@ -433,8 +479,13 @@ void BackPressure::leave_out_late_nodes() {
 bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
   const Round* round = find_round(round_number);
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
-  // What it lacks from before this controller's start it may go on lacking, but no more.
-  if (node.round == 0) node.allowed_lag = earlier_bytes_lacking(decided);
+  // What it lacks from before this controller's start it may go on lacking, but no more. The sizes
+  // of those messages are not known, so they count for all that the earlier run may have allowed.
+  if (const uint64_t count = earlier_messages_lacking(decided); node.round == 0 && count > 0) {
+    const float share = payload_part_ * float(options_.most_window_bytes);
+    node.earlier_message_bytes = uint16_t(std::clamp<float>(share / float(count), 1, UINT16_MAX));
+    node.allowed_lag = float(node.earlier_message_bytes) * float(count);
+  }
   const Round* earlier = find_round(std::exchange(node.round, round_number));
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
@@ -451,12 +502,15 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   if (is_back || has_lost_its_log) node.forgiven = lag + most;
   node.forgiven = lag < window_of(node) ? 0 : std::min(node.forgiven, lag + most);
   node.position = excess(round->committed, uint64_t(std::max<float>(0, lag - node.forgiven)));
-  const float lag_with_slack = earlier_bytes_lacking(decided) + lag + payload_part_ * most / 2;
-  node.allowed_lag = node.is_gone || has_lost_its_log ? lag_with_slack
-                                                      : std::min(node.allowed_lag, lag_with_slack);
+  const float lag_with_slack = earlier_bytes_lacking(node) + lag + payload_part_ * most / 2;
+  // Any kill takes what was on its way to the disk. That earns no slack, which would add up.
+  const bool has_lost_much = excess(before, position) > kLogBacklogBytes;
+  node.allowed_lag =
+      node.is_gone || has_lost_much ? lag_with_slack : std::min(node.allowed_lag, lag_with_slack);
   if (decided < round->trimmed) {
     // Retention has passed it, so a wait would save nothing.
-    node.is_away = node.is_gone = true;
+    node.is_away = true;
+    give_up(node, GivenUp::kPastRetention);
   } else if (has_advanced || lag == 0) {
     node.waited_s = 0;
     node.is_away = node.is_gone = false;

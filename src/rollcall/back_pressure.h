@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -54,6 +55,10 @@ class BackPressure final : public AdmissionControl {
     std::vector<NodeId> falling_behind;  // they lack more than their share, and it goes on anyway
   };
 
+  // Why the controller has stopped waiting for a node, which may then fall past retention.
+  enum class GivenUp : uint8_t { kSilent, kStandsStill, kPastRetention, kBelowDeclaredRate };
+  using GivenUpNodes = std::map<GivenUp, std::vector<NodeId>>;
+
   explicit BackPressure(const Options& options);
   static size_t most_bytes(size_t nodes);
 
@@ -92,6 +97,9 @@ class BackPressure final : public AdmissionControl {
   bool end_round(std::span<const std::optional<Position>> positions, Time now);
 
   Status status() const;
+  // The nodes that it has given up since the last call.
+  bool has_given_up() const { return has_given_up_; }
+  GivenUpNodes take_given_up();
 
  private:
   struct Round {
@@ -123,10 +131,14 @@ class BackPressure final : public AdmissionControl {
     float waited_s = 0;  // since it was last seen to advance or to be up to date
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
-    bool is_silent = false;  // the last round brought no news of it
-    bool is_late = false;    // it has missed the last round, and is left out until it is in time
-    bool is_away = false;
-    bool is_gone = false;  // not even the backstop waits for it
+    // What each message counts for that it lacks from before the controller's start.
+    uint16_t earlier_message_bytes = 0;
+    bool is_silent : 1 = false;  // the last round brought no news of it
+    bool is_late : 1 = false;  // it has missed the last round, and is left out until it is in time
+    bool is_away : 1 = false;
+    bool is_left_behind : 1 = false;  // it is past its backstop, and the controller goes on
+    bool is_gone : 1 = false;         // not even the backstop waits for it
+    uint8_t untold : 4 = 0;           // a bit for each GivenUp that take_given_up() has yet to tell
 
     void note_progress(float bytes, Duration time, float new_lag);
     float rate() const { return took_s > 0 ? taken / took_s : 0; }
@@ -148,6 +160,8 @@ class BackPressure final : public AdmissionControl {
   void step_trial(Time now, bool has_committed);
   uint64_t saved_since_report(const Follower& node) const;
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
+  void give_up(Follower& node, GivenUp reason);
+  void note_left_behind();
   float patience_s(const Follower& node) const;
   size_t slow_minority() const;
   void leave_out_late_nodes();
@@ -157,7 +171,8 @@ class BackPressure final : public AdmissionControl {
   bool keeps_up(const Follower& node) const;
   bool is_followed(const Follower& node) const;
   uint64_t limit_of(const Follower& node, Time now) const;
-  float earlier_bytes_lacking(Seq decided) const;
+  float earlier_bytes_lacking(const Follower& node) const;
+  uint64_t earlier_messages_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
   bool is_near_backstop(const Follower& node) const;
   void update_backstops();
@@ -168,11 +183,7 @@ class BackPressure final : public AdmissionControl {
   ByteOffsets admitted_;
   uint64_t saved_by_compression_ = 0;  // of all the admitted bytes
   float payload_part_ = 1;             // of what the latest messages may take in a log
-  // The sizes of the messages before `first_admitted_` are not known. They are taken to be those of
-  // the first that follow.
-  Seq first_admitted_;
-  uint64_t admitted_messages_ = 0;
-  float earlier_message_bytes_ = 0;
+  Seq first_admitted_;                 // 0 until this run has admitted a message
   uint64_t committed_ = 0;
   uint64_t other_streams_bytes_ = 0;
   Time now_;
@@ -202,6 +213,7 @@ class BackPressure final : public AdmissionControl {
   Time last_round_ended_;
   Duration round_time_;
 
+  bool has_given_up_ = false;
   bool has_refused_ = false;  // since the last step
   bool is_blocked_ = false;   // it has refused a message, and has had no room since
   Time held_back_at_ = Time::min();

@@ -19,6 +19,16 @@ constexpr uint64_t kLeastShareBytes = 1 * MiB;
 // backlog.
 constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
+constexpr Duration kGivenUpInterval = 5s;
+
+std::string_view describe(BackPressure::GivenUp reason) {
+  using enum BackPressure::GivenUp;
+  if (reason == kSilent) return "no report has come for seconds";
+  if (reason == kStandsStill) return "the reports have shown no progress for seconds";
+  if (reason == kPastRetention) return "retention has already passed the reported position";
+  return "the reported pace is below `site_bytes_per_s` or the guaranteed rate";
+}
+
 }  // namespace
 
 Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
@@ -172,7 +182,17 @@ Time Clerk::step(Time now) {
   if (back_pressure_->wants_round() && try_to_begin(positions_, kPositionQuestion, now)) {
     back_pressure_->begin_round(now, reporter_.trimmed(own_->source));
   }
-  return std::max(std::min(wake_at_, admission), now);
+  return std::max(std::min({wake_at_, admission, tell_given_up(now)}), now);
+}
+
+// Returns when to call it again.
+Time Clerk::tell_given_up(Time now) {
+  if (!on_giving_up || !back_pressure_->has_given_up()) return Time::max();
+  if (now < tell_given_up_at_) return tell_given_up_at_;
+  tell_given_up_at_ = now + kGivenUpInterval;
+  for (const auto& [reason, nodes] : back_pressure_->take_given_up())
+    on_giving_up(nodes, describe(reason));
+  return Time::max();
 }
 
 void Clerk::step_calls(Calls& calls, Time now) {

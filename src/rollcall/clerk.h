@@ -53,6 +53,10 @@ class Clerk final : public Service {
   // How many bytes of large values the nodes keep, and how many values. Call it before the above.
   void set_retain_value_bytes(uint64_t bytes, size_t count) { kept_values_ = {bytes, count}; }
 
+  // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
+  // about in every round, so what happens within a few seconds is told together.
+  std::function<void(std::span<const NodeId>, std::string_view reason)> on_giving_up;
+
   Reporter& reporter() { return reporter_; }
 
   // Call for each entry that this node decides.
@@ -104,6 +108,7 @@ class Clerk final : public Service {
   void step_calls(Calls& calls, Time now);
   bool try_to_begin(Rounds& rounds, Question question, Time now);
   void finish_positions(Time now);
+  Time tell_given_up(Time now);
   std::optional<Position> position_of(NodeId node, Seq committed) const;
   uint32_t place_of(NodeId node, size_t tree) const {
     return places_[tree * settings_.shape.nodes() + node.value];
@@ -127,6 +132,7 @@ class Clerk final : public Service {
   Rounds health_;
   Rounds positions_;
   ValueBackstop::Share kept_values_;
+  Time tell_given_up_at_;
   std::optional<BackPressure> back_pressure_;
 };
 

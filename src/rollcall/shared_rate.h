@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -14,8 +15,10 @@ class TokenBucket {
   explicit TokenBucket(double bytes_per_s) : bytes_per_s_(bytes_per_s), bytes_(bytes_per_s) {}
 
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
+  // From the next refill on, it saves up no more than this either.
+  void limit_burst(double bytes) { most_bytes_ = bytes; }
   void refill(Duration passed) {
-    bytes_ = std::min(bytes_per_s_, bytes_ + bytes_per_s_ * double(passed / 1.0s));
+    bytes_ = std::min({most_bytes_, bytes_per_s_, bytes_ + bytes_per_s_ * double(passed / 1.0s)});
   }
   // The debt is at most this one charge, so a quiet sender does not pay for an earlier storm.
   void charge(size_t bytes) { bytes_ = std::max(bytes_, 0.0) - double(bytes); }
@@ -30,6 +33,7 @@ class TokenBucket {
  private:
   double bytes_per_s_;
   double bytes_;
+  double most_bytes_ = std::numeric_limits<double>::max();
 };
 
 // A rate for all controllers together, as one of them sees it. They need not talk to each other,
@@ -55,6 +59,10 @@ class SharedRate {
   void refill(Duration passed, Times used = {}) {
     all_.refill(passed - used.all);
     own_.refill(passed - used.own);
+  }
+  void limit_bursts(double all_bytes, double own_bytes) {
+    all_.limit_burst(all_bytes);
+    own_.limit_burst(own_bytes);
   }
   void set_own_rate(double bytes_per_s) { own_.set_rate(bytes_per_s); }  // after set_rate()
   void charge_own(size_t bytes) {

@@ -67,6 +67,7 @@ class PressureRig : public testing::Test {
   double waiting_ = 0;  // messages
   uint64_t site_bytes_per_s_;
   double own_part_ = 1;
+  size_t admitted_bytes_ = size_t(kMessageBytes);  // what the controller is told of each message
   double other_streams_bytes_per_s_ = 0;
   size_t compression_ = 1;      // a message is so many times its stored size
   double retain_bytes_ = 1e15;  // of the controller's log
@@ -79,8 +80,8 @@ class PressureRig : public testing::Test {
       pressure_->note_other_stream(others, others / compression_);
     pressure_->step(now_, Seq(admitted_));
     for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
-      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes),
-                               size_t(kMessageBytes) / compression_, /*opens_entry=*/false);
+      pressure_->note_admitted(Seq(++admitted_), admitted_bytes_, admitted_bytes_ / compression_,
+                               /*opens_entry=*/false);
     }
     on_the_way_.push_back(admitted_);
     while (std::ssize(on_the_way_) > 1 + deciding_time_ / kTick) on_the_way_.pop_front();

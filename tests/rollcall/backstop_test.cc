@@ -1,0 +1,78 @@
+// No restart and no burst lets a node that takes the declared rate fall further than the logs
+// allow.
+#include <gmock/gmock.h>
+
+#include "pressure_rig.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+constexpr uint64_t kShare = 10 * MiB;
+constexpr size_t kSlow = 10;
+
+class Backstop : public PressureRig {
+ protected:
+  Backstop() : PressureRig(kGuarantee) {}
+};
+
+TEST_F(Backstop, HoldsIfTheMessagesAreLargerAfterTheControllersRestart) {
+  set(kSlow, 1, kCapacity / 20);
+  start_with_most_window(kShare);
+  run_for(5s);
+  const auto earlier = double(admitted_);
+  start_with_most_window(kShare);
+  admitted_bytes_ = 6 * size_t(kMessageBytes);
+  run_for(15s);
+  const double later = double(admitted_) - earlier;
+  EXPECT_LT(lag_bytes(kSlow) + 5 * kMessageBytes * later, 1.2 * kShare);
+}
+
+TEST_F(Backstop, HoldsHoweverOftenASlowNodeLosesTheEndOfItsLog) {
+  set(kSlow, 1, kCapacity / 20);
+  start_with_most_window(kShare);
+  for (int kill = 0; kill < 10; ++kill) {
+    run_for(5s);
+    nodes_[kSlow].decided -= 20;
+  }
+  EXPECT_LT(lag_bytes(kSlow), 1.1 * kShare);
+}
+
+TEST_F(Backstop, ASecondOfTheDeclaredRateIsNotSentAtOnceIfTheLogsKeepLess) {
+  site_bytes_per_s_ = uint64_t(kCapacity);
+  set(1, kNodes - 1, 100 * kCapacity);
+  set(kSlow, 1, kCapacity);
+  offered_bytes_per_s_ = 10 * kCapacity;
+  start_with_most_window(MiB);
+  run_for(5s);
+  EXPECT_LT(worst_lag_s_[kSlow] * kCapacity, 1.5 * MiB);
+}
+
+TEST_F(Backstop, TheStartOfABurstStaysWithinTheAgeOfRetention) {
+  set(1, kNodes - 1, 100 * kCapacity);
+  set(kSlow, 1, 2 * kGuarantee);
+  offered_bytes_per_s_ = 10 * kCapacity;
+  start_with_most_window(100 * MiB, 10s);
+  run_for(10s);
+  EXPECT_LT(worst_lag_s_[kSlow], 5);
+}
+
+TEST_F(Backstop, TheControllerSaysOnceWhyItHasStoppedWaitingForANode) {
+  using enum BackPressure::GivenUp;
+  site_bytes_per_s_ = uint64_t(kCapacity / 4);
+  start_with_most_window(kShare);
+  set(1, 1, 0, /*is_silent=*/true);
+  set(2, 1, 0);
+  set(3, 1, kCapacity / 20);
+  run_for(30s);
+  EXPECT_EQ(pressure_->take_given_up(),
+            (BackPressure::GivenUpNodes{{kSilent, {NodeId(1)}},
+                                        {kStandsStill, {NodeId(2)}},
+                                        {kBelowDeclaredRate, {NodeId(2), NodeId(3)}}}));
+  retain_bytes_ = 2 * kShare;
+  run_for(10s);
+  EXPECT_EQ(pressure_->take_given_up(),
+            (BackPressure::GivenUpNodes{{kPastRetention, {NodeId(3)}}}));
+}
+
+}  // namespace
+}  // namespace toruscast::rollcall
