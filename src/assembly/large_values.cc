@@ -63,7 +63,7 @@ void LargeValues::note_value(Source source, const state::Value& value) {
 }
 
 // See "A disk that is too small" in docs/reference/log-format.md.
-void LargeValues::note_log(const Log& log, const LogLimits& limits) {
+void LargeValues::note_log(Log& log, const LogLimits& limits) {
   constexpr uint64_t kLeastSegments = 5;  // with a spare
   const uint64_t segment = Retention(limits).segment_bytes();
   log_ = &log;
@@ -118,21 +118,38 @@ bool LargeValues::hears_quorum(Time now) const {
   return quorum_->heard_since(now - kFreshFor) >= quorum_->size();
 }
 
+// Any round's report may confirm any seq in its range, so that has no value which is not here.
 SeqRange LargeValues::held_around(Source source, Seq seq) {
+  // The store does not remember which of the messages up to its floor have lost their values.
+  const Seq floor = store_.floor(source);
+  if (seq > Seq() && seq <= floor && has_whole_message(source, seq)) return {seq, 1};
+
   const SeqRange logged = log_->held_around(source, seq);
-  if (seq == Seq()) return logged;
-  Seq before = logged.last - logged.count;
+  Seq before = std::max(logged.last - logged.count, floor);
   Seq last = logged.last;
   for (const blobs::BlobId& id : store_.pending()) {
     const blobs::Blob& blob = *store_.find(id);
     if (id.source != source || !(blob.is_lacking() || blob.is_suspect)) continue;
-    if (blob.last_seq < seq) {
+    if (seq == Seq() || blob.last_seq < seq || blob.first_seq == Seq()) {
       before = std::max(before, blob.last_seq);
-    } else if (blob.first_seq > Seq()) {
+    } else {
       last = std::min(last, blob.first_seq - 1);
     }
   }
   return {last, last - std::min(last, before)};
+}
+
+// False also while the entry is being read. The controller then asks again.
+bool LargeValues::has_whole_message(Source source, Seq seq) {
+  const Cursor cursor{source, seq};
+  const EntryPtr entry = log_->try_read_next({&cursor, 1}).entry;
+  if (!entry || seq < entry->header().first_seq || seq >= entry->header().next_seq()) return false;
+  const auto place = static_cast<ptrdiff_t>(seq - entry->header().first_seq);
+  const std::optional<BlobRef> ref =
+      BlobRef::decode((*std::ranges::next(entry->messages().begin(), place)).blob);
+  if (!ref) return true;
+  const blobs::Blob* blob = store_.find({source, *ref});
+  return blob && blob->is_named() && blob->phase == blobs::Blob::kStored && !blob->is_suspect;
 }
 
 std::optional<Index> LargeValues::first_lacking(Source source) const {

@@ -24,7 +24,7 @@ class LargeValues final : private blobs::BlobHost {
   void note_value(Source source, const state::Value& value);
   void note_message(const blobs::BlobId& id, Index index, Seq seq,
                     std::optional<blobs::Blob::Key> key);
-  void note_log(const Log& log, const LogLimits& limits);
+  void note_log(Log& log, const LogLimits& limits);
   void start(Node& node, const Quorum& quorum, Time now);
   // The node has adopted a new version. If it has stepped down as a controller, no publish of a
   // large value may be left.
@@ -57,6 +57,7 @@ class LargeValues final : private blobs::BlobHost {
   };
 
   void follow_limit();
+  bool has_whole_message(Source source, Seq seq);
   void set_due_time(const blobs::BlobId& id, const Entry& entry, Seq seq);
   bool has_trimmed(Source source, Seq seq) const override;
   Seq newest_seq(Source source, const Digest& slot) const override;
@@ -68,7 +69,7 @@ class LargeValues final : private blobs::BlobHost {
   const Settings& settings_;
   blobs::BlobDisk& disk_;
   const state::Keeper& keeper_;
-  const Log* log_ = nullptr;
+  Log* log_ = nullptr;
   const Quorum* quorum_ = nullptr;
   LogRoom log_needs_;
   blobs::BlobStore store_;

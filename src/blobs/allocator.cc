@@ -27,7 +27,7 @@ void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
 }
 
 void Allocator::request(const BlobId& id) {
-  if (waiting_.try_emplace(id).second) try_at_ = {};
+  if (waiting_.try_emplace(id, Request{++requests_}).second) try_at_ = {};
 }
 
 void Allocator::measure() {
@@ -40,21 +40,28 @@ void Allocator::measure() {
   }
 }
 
-// The source that would have the least goes first, so that none can keep the others waiting.
+// The source that would have the least goes first, so that none can keep the others waiting. Its
+// own blobs go in turn, or smaller ones could pass a large one for ever.
 std::optional<BlobId> Allocator::choose() {
   std::erase_if(waiting_, [this](const auto& each) {
     const Blob* blob = store_.find(each.first);
     return !blob || blob->phase != Blob::kAbsent;
   });
-  std::optional<std::pair<uint64_t, BlobId>> best;
-  for (const auto& [id, shrinks] : waiting_) {
+  std::map<Source, BlobId> firsts;
+  for (const auto& [id, request] : waiting_) {
     const Usage& usage = usage_[id.source];
     // Repairs do not count the offers, which stay for as long as their controller is down.
     const bool fits = store_.find(id)->is_named()
                           ? usage.repairs + id.ref.size <= kMaxValueBytes
                           : usage.unfinished + id.ref.size <= kMaxUnfinishedBytes;
-    const std::pair candidate(usage.all + id.ref.size, id);
-    if (fits && (!best || candidate < *best)) best = candidate;
+    if (!fits) continue;
+    BlobId& first = firsts.try_emplace(id.source, id).first->second;
+    if (request.serial < waiting_.at(first).serial) first = id;
+  }
+  std::optional<std::pair<uint64_t, BlobId>> best;
+  for (const auto& [source, id] : firsts) {
+    const std::pair candidate(usage_[source].all + id.ref.size, id);
+    if (!best || candidate < *best) best = candidate;
   }
   return best ? std::optional(best->second) : std::nullopt;
 }
@@ -120,7 +127,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   const uint64_t size = id.ref.size;
   const BlobHost::LogRoom log = host_.log_room();
   const uint64_t half = (outcome.free_bytes + log.bytes + total_.all) / 2;
-  int& shrinks = waiting_[id];
+  int& shrinks = waiting_[id].shrinks;
   const uint64_t from_log = shrinks < kMaxShrinkRequests ? excess(log.bytes, log.least_bytes) : 0;
   const auto room_without = [&](uint64_t evicted) {
     return std::min(excess(half + evicted, total_.all),

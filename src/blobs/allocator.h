@@ -41,6 +41,11 @@ class Allocator {
     void add(uint64_t bytes, const Blob& blob);
   };
 
+  struct Request {
+    uint64_t serial = 0;
+    int shrinks = 0;  // how often the log has been asked to shrink for it
+  };
+
   void measure();
   std::optional<BlobId> choose();
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
@@ -52,7 +57,8 @@ class Allocator {
   BlobStore& store_;
   BlobDisk& disk_;
   BlobHost& host_;
-  std::map<BlobId, int> waiting_;  // and how often the log has been asked to shrink for it
+  std::map<BlobId, Request> waiting_;
+  uint64_t requests_ = 0;
   std::map<Source, Usage> usage_;  // these two as of the last measure()
   Usage total_;
   bool is_busy_ = false;

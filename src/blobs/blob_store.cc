@@ -220,10 +220,13 @@ void BlobStore::save_seqs() {
   }
 }
 
+Seq BlobStore::floor(Source source) const {
+  const auto found = floors_.find(source);
+  return found == floors_.end() ? Seq() : found->second.seq;
+}
+
 bool BlobStore::is_gone(Source source, Seq seq) const {
-  if (seq == Seq()) return false;
-  const auto floor = floors_.find(source);
-  return (floor != floors_.end() && seq <= floor->second.seq) || host_.has_trimmed(source, seq);
+  return seq > Seq() && (seq <= floor(source) || host_.has_trimmed(source, seq));
 }
 
 void BlobStore::step(Time now) {

@@ -126,6 +126,8 @@ class BlobStore {
   const std::set<BlobId>& pending() const { return pending_; }
   // Whether a blob of that message which is not here never will be.
   bool is_gone(Source source, Seq seq) const;
+  // No blob of a later message has been evicted or given up.
+  Seq floor(Source source) const;
   // Goes up whenever a reader that waits for a blob may be able to go on.
   uint64_t version() const { return version_; }
   // Whether any blob has changed since clear_news().

@@ -219,6 +219,9 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
   const bool can_have_quorum = holders.full_sentinels + quorum.size <= settings_.sentinels.size();
   const bool is_kept =
       holders.neighbours >= majority && store_.find(outgoing.id)->phase == Blob::kStored;
+  // A publisher that outruns the nodes waits for them. Only their absence is a failure.
+  if (holders.neighbours < majority && holders.neighbours + holders.busy_neighbours >= majority)
+    outgoing.progress_at = now;
   const bool is_enough = is_kept && !outgoing.must_settle;
   const Duration patience = std::max(is_enough ? kLeastWaitForSentinels : kPublishPatience,
                                      outgoing.progress_at - outgoing.offered_at);
@@ -259,6 +262,7 @@ Outbox::Holders Outbox::count_holders(const Outgoing& outgoing) const {
     if (!transfer->receipts.is_offered_at(port)) continue;
     const auto holding = transfer->neighbours[port.value].holding;
     holders.neighbours += holding == BlobStatus::kAll;
+    holders.busy_neighbours += holding == BlobStatus::kSome;
     if (holding != BlobStatus::kNoRoom) continue;
     ++holders.full_neighbours;
     holders.full_nodes.insert(settings_.shape.neighbour(settings_.self, port));

@@ -87,6 +87,7 @@ class Outbox {
     size_t full_neighbours = 0;
     size_t full_sentinels = 0;
     std::set<NodeId> full_nodes;
+    size_t busy_neighbours = 0;  // they have the offer, and wait for room or for the source's rate
   };
 
   std::shared_ptr<Outgoing> enqueue(Outgoing request, Time now);

@@ -329,7 +329,7 @@ float BackPressure::earlier_bytes_lacking(const Follower& node) const {
 uint64_t BackPressure::backstop_of(const Follower& node) const {
   if (node.is_gone || !options_.has_backstop) return UINT64_MAX;
   const bool is_unheard = node.round == 0 && node.waited_s < seconds(kFirstReportWait);
-  float share = is_unheard ? float(options_.most_window_bytes / kPartBeforeReport)
+  float share = is_unheard ? float(options_.most_window_bytes) / kPartBeforeReport
                            : payload_part_ * float(options_.most_window_bytes);
   if (options_.retain_age > 0s) {
     // Only a node that lags has shown all that it can do. Any other takes the declared rate.

@@ -93,6 +93,29 @@ TEST(Eviction, GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf) {
   EXPECT_TRUE(torus[4].holds(id_of(state)));
 }
 
+TEST(Eviction, APublishWaitsForAnyTimeWhileItsNeighboursWaitForRoom) {
+  Torus torus("3x3", {.retain_bytes = MiB});
+  const Value first(MiB, 1);
+  torus[0].disk.capacity = 0;
+  ASSERT_EQ(torus.publish(1, first), "");
+  torus[0].store->give_up(id_of(first, 1));
+  torus[0].host.trimmed = Seq(1000);
+  torus[0].disk.capacity = 100 * MiB;
+  const auto outgoing = torus.upload(0, Value(MiB, 2));
+  for (int again = 0; again < 6; ++again) {
+    torus.log_message(id_of(first, 1));
+    torus.run(kLeastRetention / 2);
+  }
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase >= Outgoing::kSafe; }));
+  EXPECT_EQ(outgoing->error, "");
+}
+
+TEST(StateLimit, OrdersThatAreUnderWayDoNotCount) {
+  Torus torus("3x3", {.max_state_bytes = MiB});
+  const auto order = torus.upload(0, Value(2 * MiB, 1));
+  EXPECT_EQ(torus.publish(0, Value(MiB, 2), /*key=*/1), "");
+}
+
 TEST(StateLimit, KeysWithTheSameBytesCountOnce) {
   Torus torus("3x3", {.max_state_bytes = MiB});
   for (const uint8_t key : {1, 2}) EXPECT_EQ(torus.publish(0, Value(MiB, 1), key), "");

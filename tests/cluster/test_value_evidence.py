@@ -1,12 +1,16 @@
 """A node is ready, and confirms a large value, only if it has the right bytes."""
 
 import os
+import struct
 import unittest
 
+import raw_client as raw
 from faults import begin_again, wipe
 from harness import PATIENCE_S
 from manifests import controller_setting
 from test_large_values import MIB, ValueCluster, blob_files, sha256
+
+CALL_ROLL, ROLL = 5, 8  # the types of the request and its reply
 
 
 def rot(file):
@@ -31,6 +35,19 @@ class Evidence(ValueCluster):
         self.reimage(self.far)
         self.far.wait_ready()
         self.assertEqual([file.suffix for file in blob_files(self.far)], [""])
+
+    def test_a_node_does_not_confirm_an_order_whose_value_it_has_given_up(self):
+        begin_again(self, retain_value_bytes=MIB)
+        self.far.stop()
+        orders = {"small": b"small", "evicted": os.urandom(MIB), "kept": os.urandom(MIB)}
+        for name, data in orders.items():
+            self.controller.publish(data, "--id", name, "--timeout", PATIENCE_S)
+        self.far.start()
+        self.far.wait_ready()
+        self.controller.publish(b"small", "--id", "small", "--wait", "all", "--timeout", PATIENCE_S)
+        with raw.RawClient(self.controller) as client:
+            client.send(raw.frame(CALL_ROLL, struct.pack("<Q", 2)))
+            self.assertEqual(client.expect(ROLL)[-1], 0)
 
     def test_publishing_the_same_bytes_again_mends_every_copy_that_it_counts(self):
         data = os.urandom(MIB)
