@@ -15,8 +15,9 @@ class Reporter {
  public:
   // `name` tells this program from others on the same topics, and must be the same at each start.
   // A message that takes longer than `stuck_after` shows as stuck. With 0, none does.
+  // Programs may share a name if each has an `instance` of its own, other than 0.
   Reporter(std::string socket, const std::string& name, const std::vector<std::string>& topics,
-           std::chrono::seconds stuck_after = std::chrono::seconds(60));
+           std::chrono::seconds stuck_after = std::chrono::seconds(60), uint32_t instance = 0);
   // Waits up to two seconds for the daemon to save what it has been told.
   ~Reporter();
 
@@ -31,6 +32,11 @@ class Reporter {
   void expired(const Delivery& delivery);
   // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
   void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
+
+  // How many results it has been given, and how many of the last of those the daemon is still
+  // expected to save. That is none while the daemon refuses them.
+  uint64_t results_given() const;
+  uint64_t results_pending() const;
 
   // Call it at least once a second. It reconnects, and shows that the program is not stuck. Once
   // for each refusal, it returns why the daemon takes no reports from this program.

@@ -1,14 +1,16 @@
 #include <poll.h>
-#include <sys/signalfd.h>
 
 #include <cstring>
 
-#include "base/signals.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/order_reader.h"
 #include "cli/output.h"
+#include "cli/stop_requests.h"
+#include "cli/unsaved_results.h"
+#include "client/failed_start.h"
 #include "client/state_keys.h"
+#include "client/while_waiting.h"
 #include "toruscast/results.h"
 
 namespace toruscast::cli {
@@ -31,21 +33,6 @@ constexpr Duration kLastReportWait = 500ms;
 // What a shell reports for a program that it cannot run.
 constexpr int kCannotRun = 127;
 
-// While one lives, a request to stop shows on a descriptor. It takes effect at the end.
-class StopRequests {
- public:
-  StopRequests() : stops_(stop_signal_set()), fd_(::signalfd(-1, &stops_, SFD_CLOEXEC)) {
-    ::sigprocmask(SIG_BLOCK, &stops_, &before_);
-  }
-  ~StopRequests() { ::sigprocmask(SIG_SETMASK, &before_, nullptr); }
-  int fd() const { return fd_.get(); }
-
- private:
-  sigset_t stops_;
-  sigset_t before_{};
-  Fd fd_;
-};
-
 // The event loop. The OrderReader fills the RunQueue with orders, and each state topic's Reconciler
 // gets a turn in it while a key is due.
 class Applier {
@@ -57,10 +44,12 @@ class Applier {
         plan_(options, cursor),
         queue_(options.jobs),
         reporter_(options.socket, cursor.path(), options.topics,
-                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
-        trials_(options, cursor.path(), reporter_) {
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s),
+                  cursor_instance(cursor.path())),
+        unsaved_results_(cursor, reporter_),
+        trials_(options, cursor.path(), reporter_, held) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, held, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, held, cursor, topic);
   }
 
   Result<> run() {
@@ -69,9 +58,9 @@ class Applier {
       talk_to_node();
       if (is_stopping_ || is_over()) trials_.wind_down();
       revert_trials();
-      if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
+      keep_alive();
       save_if_due();
-      report_winding_down();
+      report_hold_ups();
       if (is_over() && trials_.is_at_rest()) break;
       wait();
     }
@@ -80,6 +69,8 @@ class Applier {
     TRY(cursor_.save());  // with what the answer has said
     // Any other end must show in the node's health.
     if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
+    unsaved_results_.drop_saved();
+    TRY(cursor_.save());
     TRY(obstacle_);
     // The cursor stays before a gap, so a run that has done its count need not complain of one.
     if (counted_ < options_.count || options_.count == 0) TRY(end_of_log_);
@@ -102,6 +93,11 @@ class Applier {
     const Duration patience = is_stopping_ ? kLastReportWait : Duration::max();
     const client::WaitLimit limit(steady_clock::now() +
                                   std::min<Duration>(patience, trials_.time_left()));
+    // A run of a state value ends only in wait(), since its Reconciler may be the one that asks.
+    const client::WhileWaiting chore([this] {
+      finish_ended_runs(/*only_orders=*/true);
+      keep_alive();
+    });
     if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
     if (is_stopping_) return;
     if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
@@ -111,15 +107,21 @@ class Applier {
   } catch (const client::Error& error) {
     if (std::exchange(is_connected_, false)) warn(fmt::format("{}; trying again", error.what()));
     reader_.reset();
-    queue_.drop_waiting();
+    queue_.set_waiting_aside();
     end_of_log_ = {};  // it is found again, after the orders that were waiting before it
     refresh_at_ = steady_clock::now() + kRetryEvery;
+  }
+
+  void keep_alive() {
+    if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
+    unsaved_results_.drop_saved();
   }
 
   void refresh() {
     if (!reader_ || reader_->is_outdated())
       reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_);
     stop_reading_at(reader_->refresh());
+    for (const Source source : reader_->checked()) unsaved_results_.report_leftovers(source);
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();
     refresh_at_ = steady_clock::now() + (!reader_->is_subscribed()    ? kPollEvery
@@ -147,6 +149,7 @@ class Applier {
 
   // When the topic should get a turn in the queue.
   Time state_due_at(const std::string& topic) const {
+    if (reader_->takes_only_failed_orders()) return Time::max();
     const Time due = reconcilers_.at(topic).due_at();
     return due == Time::max() || !end_of_log_ || queue_.has_state_turn(topic) ? Time::max() : due;
   }
@@ -157,7 +160,10 @@ class Applier {
       if (!value) return queue_.remove(run);
       run.delivery = std::move(*value);
     } else if (pass_over_if_expired(run.delivery, reporter_)) {
-      pass(run.delivery);
+      // Whoever means to give up a failed order must not use up the next in its place.
+      counted_ +=
+          cursor_.places.at(Source(run.delivery.source)).failed.count(Seq(run.delivery.seq));
+      pass(run.delivery, std::nullopt);
       return queue_.remove(run);
     }
     launch(run);
@@ -171,7 +177,8 @@ class Applier {
   void launch(Run& run) {
     Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock(),
                                              trials_.is_on_trial(run.delivery));
-    reporter_.began(run.delivery, /*holds_up_others=*/run.is_serial || is_winding_down_);
+    run.holds_up_others = run.is_serial;
+    reporter_.began(run.delivery, run.holds_up_others);
     if (!handler) return finish(run, tl::unexpected(handler.error()));
     run.handler = std::move(*handler);
     run.delivery.message.data = std::string();  // a job may last for days
@@ -180,13 +187,8 @@ class Applier {
 
   // Until there is something to do. It finishes the runs that have ended.
   void wait() {
-    std::vector<pollfd> events{{is_stopping_ ? -1 : stops_.fd(), POLLIN},
-                               {may_read() ? reader_->fd() : -1, POLLIN}};
-    std::vector<Run*> runs;
-    for (const auto& run : queue_.running()) {
-      runs.push_back(run.get());
-      events.push_back({run->handler->fd(), POLLIN});
-    }
+    std::vector<pollfd> events{{stops_.fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
+    for (const auto& run : queue_.running()) events.push_back({run->handler->fd(), POLLIN});
     const Time now = steady_clock::now();
     Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
     wake = std::min(wake, now + trials_.time_left());
@@ -197,11 +199,31 @@ class Applier {
     if (may_read() && reader_->has_more()) wake = now;
     const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
     ::poll(events.data(), events.size(), static_cast<int>(patience.count()));
+    finish_ended_runs(/*only_orders=*/false);
+  }
 
-    is_stopping_ |= events[0].revents != 0;
+  void take_stop_request() {
+    const StopRequests::Sender sender = stops_.take();
+    is_stopping_ |= sender != StopRequests::kNobody;
+    // The runs are outside the terminal's group, so Ctrl-C would not reach them by itself.
+    for (const auto& run : queue_.running()) {
+      if (sender == StopRequests::kTerminal && run->handler) run->handler->interrupt();
+    }
+  }
+
+  void finish_ended_runs(bool only_orders) {
+    std::vector<Run*> runs;
+    std::vector<pollfd> events;
+    for (const auto& run : queue_.running()) {
+      if (only_orders && !run->is_order()) continue;
+      runs.push_back(run.get());
+      events.push_back({run->handler->fd(), POLLIN});
+    }
+    ::poll(events.data(), events.size(), 0);
+    take_stop_request();  // before any of them is judged, since it may have got the signal too
     bool has_finished_an_order = false;
     for (size_t i = 0; i < runs.size(); ++i) {
-      if (events[i + 2].revents == 0) continue;
+      if (events[i].revents == 0) continue;
       has_finished_an_order |= runs[i]->is_order();
       finish(*runs[i], runs[i]->handler->finish());
     }
@@ -222,6 +244,7 @@ class Applier {
     const Exit outcome = exit.value_or(Exit{kCannotRun, failure});
     if (!run.is_order() && trials_.finish(delivery, outcome)) {
       if (has_failed) warn(failure);
+      reconciler.note_trial_run(delivery);
       return queue_.remove(run);
     }
     // A program that cannot be run would fail every order, and one that fails during a stop may
@@ -231,22 +254,27 @@ class Applier {
     reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
     counted_ += comes_again ? 0 : 1;
     if (!run.is_order()) {
-      has_failed ? reconciler.note_failure(delivery, failure) : reconciler.note_success(delivery);
+      has_failed ? reconciler.note_failure(delivery, outcome, failure)
+                 : reconciler.note_success(delivery);
     } else if (comes_again) {
+      if (exit && !is_stopping_)
+        cursor_.places.at(Source(delivery.source)).failed.emplace(delivery.seq);
       if (!obstacle_ || is_stopping_) warn(failure);
       if (obstacle_) obstacle_ = fail("{}, which the next start hands over again", failure);
     } else {
       if (has_failed) warn(failure);
       failed_ += has_failed ? 1 : 0;
       reconciler.note_order(Source(delivery.source), delivery.message.key);
-      pass(delivery);
+      pass(delivery, outcome);
     }
     queue_.remove(run);
   }
 
-  void pass(const Delivery& order) {
+  void pass(const Delivery& order, const std::optional<Exit>& exit) {
+    unsaved_results_.add(order, exit);
     Place& place = cursor_.places.at(Source(order.source));
     place.unfinished.erase(Seq(order.seq));
+    place.failed.erase(Seq(order.seq));
     place.last_finished = std::max(place.last_finished, Seq(order.seq));
     if (cursor_.version < UINT64_MAX) ++cursor_.version;
   }
@@ -274,23 +302,26 @@ class Applier {
       warn("stopping once the running orders have ended: " + obstacle_.error());
   }
 
-  // A job may last for days. While `apply` only waits for it in order to exit, it holds up every
-  // later order, and the node must not look well.
-  void report_winding_down() {
-    const bool is_so = is_stopping_ || !obstacle_ || !end_of_log_;
-    if (std::exchange(is_winding_down_, is_so) == is_so) return;
+  // A job may last for days, but the node must not look well while something waits for it. If
+  // `apply` only waits for it in order to exit, that is every later order.
+  void report_hold_ups() {
+    const bool is_winding_down = is_stopping_ || !obstacle_ || !end_of_log_;
+    const std::set<const Run*> awaited = queue_.awaited_jobs();
     for (const auto& run : queue_.running()) {
-      if (!run->is_serial) reporter_.began(run->delivery, /*holds_up_others=*/is_so);
+      const bool is_so = run->is_serial || is_winding_down || awaited.contains(run.get());
+      if (std::exchange(run->holds_up_others, is_so) != is_so)
+        reporter_.began(run->delivery, is_so);
     }
   }
 
-  const StopRequests stops_;  // first, so that a stop takes effect last
+  StopRequests stops_;  // first, so that a stop takes effect last
   const ApplyOptions& options_;
   CursorFile& cursor_;
   RestoreCheck restore_check_;
   ApplyPlan plan_;
   RunQueue queue_;
   client::Reporter reporter_;
+  UnsavedResults unsaved_results_;
   Trials trials_;
   Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
   std::optional<OrderReader> reader_;
@@ -303,12 +334,11 @@ class Applier {
   // Why no more runs are started.
   Result<> obstacle_;
   bool is_stopping_ = false;
-  bool is_winding_down_ = false;  // as the node was last told
   bool is_connected_ = true;
   bool has_checked_ = false;  // the node's streams, at least once
 };
 
-Result<> open_and_run(const ApplyOptions& options) try {
+Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));
@@ -344,6 +374,7 @@ Result<> open_and_run(const ApplyOptions& options) try {
   TRY(cursor->save());
   Result<HeldKeys> held = HeldKeys::open(cursor->path());
   TRY(held);
+  has_started = true;
   return Applier(options, *cursor, *held).run();
 } catch (const client::Error& error) {
   return fail("{}", error.what());
@@ -352,7 +383,12 @@ Result<> open_and_run(const ApplyOptions& options) try {
 }  // namespace
 
 Result<> apply(const ApplyOptions& options) {
-  Result<> outcome = open_and_run(options);
+  bool has_started = false;
+  Result<> outcome = open_and_run(options, has_started);
+  if (!outcome && !has_started) {
+    client::report_failed_start(options.socket, canonical_cursor_path(options.cursor),
+                                options.topics, cursor_instance(options.cursor));
+  }
   if (!outcome) revert_leftover_trials(options);
   return outcome;
 }

@@ -196,6 +196,20 @@ ApplyPlan::Loss ApplyPlan::loss_in_gap(const StreamDescription& stream, Seq firs
   return loss;
 }
 
+bool ApplyPlan::is_inherited(const std::string& topic, Source source,
+                             const HeldValue& value) const {
+  const auto covers_it = [&](const std::pair<Source, Seq>& each) {
+    return each.first == source && each.second < value.seq;
+  };
+  if (!owner(topic) || std::ranges::none_of(owner(topic)->inherits_after, covers_it)) return false;
+  if (knows(source) && role(stream(source), topic).kind == TopicRole::kState &&
+      role(stream(source), topic).kept_from == value.kept_from)
+    return true;
+  return std::ranges::none_of(description_.dropped.value, [&](const DroppedValues& each) {
+    return each.topic == topic && each.source == source && value.seq <= each.last_seq;
+  });
+}
+
 bool ApplyPlan::takes_state(const StreamDescription& stream, const std::string& topic) const {
   return role(stream, topic).kind == kState && !is_excluded(stream.source) &&
          (!owner(topic) || owner(topic)->source == stream.source);

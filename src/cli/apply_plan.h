@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/cursor_file.h"
 #include "wire/apply_frames.h"
+#include "wire/key_requests.h"
 
 namespace toruscast::cli {
 
@@ -42,6 +43,8 @@ class ApplyPlan {
 
   // Null unless the topic has standbys. Only its owner's keys are then taken.
   const TopicOwner* owner(const std::string& topic) const { return description_.owner_of(topic); }
+  // Whether the topic's owner has inherited that value of the source, unless its key has changed.
+  bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;

@@ -1,11 +1,14 @@
 #include "cli/cursor_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "cli/json.h"
+#include "cli/message_line.h"
 #include "cli/output.h"
 #include "config/files.h"
 
@@ -27,6 +30,36 @@ using NoOrdersList = std::map<std::pair<uint32_t, std::string>, std::pair<uint64
 
 Source source_of(const Json& item) { return Source(item.at("source").get<uint32_t>()); }
 
+std::string bytes_of(const Json& base64) {
+  return from_base64(base64.get<std::string>(), "").value_or("");
+}
+
+void load_outcomes(const Json& json, CursorFile& cursor) {
+  for (const Json& each : json.value("failed", Json::array()))
+    cursor.places[source_of(each)].failed.emplace(each.at("seq").get<uint64_t>());
+  for (const Json& each : json.value("results", Json::array())) {
+    cursor.places[source_of(each)].unsaved_results[Seq(each.at("seq").get<uint64_t>())] = {
+        each.at("topic"), bytes_of(each.at("key")), each.at("expired"), each.at("exit_code"),
+        bytes_of(each.at("error"))};
+  }
+}
+
+void save_outcomes(Source source, const Place& place, Json& json) {
+  for (const Seq seq : place.failed) {
+    if (place.has_failed(seq))
+      json["failed"].push_back({{"source", source.value}, {"seq", seq.value}});
+  }
+  for (const auto& [seq, result] : place.unsaved_results) {
+    json["results"].push_back({{"source", source.value},
+                               {"seq", seq.value},
+                               {"topic", result.topic},
+                               {"key", to_base64(result.key)},
+                               {"expired", result.has_expired},
+                               {"exit_code", result.exit_code},
+                               {"error", to_base64(result.error)}});
+  }
+}
+
 // The first release listed the sources that it knew of, and the topics that it followed in order.
 void convert_first_release(const Json& json, CursorFile& cursor) {
   cursor.exclusive = json.at("topics").get<std::set<std::string>>();
@@ -35,6 +68,7 @@ void convert_first_release(const Json& json, CursorFile& cursor) {
     ordered.insert(source_of(each));
     cursor.exclusive.erase(each.at("topic").get<std::string>());
   }
+  cursor.with_unlisted_keys = json.at("topics").get<std::set<std::string>>();
   for (const uint32_t source : json.at("sources")) {
     Place& place = cursor.places[Source(source)];
     if (place.passed == Seq() && place.no_orders.empty() && !ordered.contains(Source(source)))
@@ -61,10 +95,26 @@ Result<Fd> lock_cursor(const fs::path& file) {
   return fd;
 }
 
+fs::path canonical_cursor_path(const fs::path& file) {
+  std::error_code error;
+  const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path(), error);
+  return error ? fs::absolute(file) : folder / file.filename();
+}
+
+uint32_t cursor_instance(const fs::path& file) {
+  // The cursor itself is a new file at each save, but its lock stays.
+  struct stat lock {};
+  if (::stat((file.string() + ".lock").c_str(), &lock) != 0) return 0;
+  const Digest digest = sha256(as_bytes(fmt::format("{} {}", lock.st_dev, lock.st_ino)));
+  uint32_t instance = 0;
+  Reader{digest}(instance);
+  return std::max(instance, 1U);
+}
+
 Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
                                     const std::set<std::string>& topics) {
   CursorFile cursor;
-  cursor.file_ = fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename();
+  cursor.file_ = canonical_cursor_path(file);
   cursor.owner_ = owner;
   cursor.topics_ = topics;
   Result<Fd> lock = lock_cursor(file);
@@ -134,6 +184,9 @@ Result<> CursorFile::load() try {
     places[source_of(each)].begin =
         each.at("from_start") ? Place::Begin::kFromStart : Place::Begin::kFromNow;
   json.at("exclusive").get_to(exclusive);
+  with_unlisted_keys = json.value("with_unlisted_keys", with_unlisted_keys);
+  names = CursorNames::decode(json.value("names", ""));
+  load_outcomes(json, *this);
   return {};
 } catch (const Json::exception&) {
   return fail("{} is not a cursor; mend it, or remove it to begin a new one", file_.string());
@@ -149,9 +202,11 @@ Result<> CursorFile::save() {
             {"restored", origin_ == Origin::kRestored},
             {"witnessed_as", is_witnessed ? witnessed_as() : ""},
             {"version", version},
+            {"names", names.encode()},
             {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =
       Json::array();
+  if (!with_unlisted_keys.empty()) json["with_unlisted_keys"] = with_unlisted_keys;
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
     const auto add = [&json, id = source.value](const char* list, Json item) {
@@ -173,6 +228,7 @@ Result<> CursorFile::save() {
       }
       add("ahead", {{"seq", place.last_finished.value}, {"unfinished", unfinished}});
     }
+    save_outcomes(source, place, json);
     for (const auto& [topic, at] : place.retirements)
       add("retired", {{"topic", topic}, {"in", at.first.value}, {"seq", at.second.value}});
     for (const auto& [topic, at] : place.no_orders)
@@ -191,8 +247,14 @@ Result<> CursorFile::save() {
 }
 
 request::RegisterCursor CursorFile::registration() const {
-  return {sha256(as_bytes(file_.native())), has_secret() ? sha256(as_bytes(secret_)) : Digest(),
-          saved_version_, saved_generation_, is_witnessed};
+  return {sha256(as_bytes(file_.native())),
+          has_secret() ? sha256(as_bytes(secret_)) : Digest(),
+          saved_version_,
+          saved_generation_,
+          is_witnessed,
+          /*is_trusted=*/false,
+          /*is_last=*/false,
+          {names.owned_by(file_, secret_)}};
 }
 
 // The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.

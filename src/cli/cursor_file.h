@@ -9,6 +9,7 @@
 
 #include "base/fd.h"
 #include "base/result.h"
+#include "cli/cursor_names.h"
 #include "wire/apply_frames.h"
 
 namespace toruscast::cli {
@@ -17,6 +18,16 @@ namespace toruscast::cli {
 struct NoOrders {
   Index index;
   Seq seq;
+};
+
+// How an order has ended.
+struct OrderResult {
+  std::string topic;
+  std::string key;
+  bool has_expired = false;
+  int exit_code = 0;
+  std::string error;
+  uint64_t report_number = 0;  // among this process's reports, or 0 if it has yet to send it
 };
 
 // Where the cursor stands in one source's stream.
@@ -31,6 +42,10 @@ struct Place {
   Seq passed;
   // With the topic of each, which is empty until the order has been read in this process.
   std::map<Seq, std::string> unfinished;
+  // The orders at which --stop-on-failure has stopped. Only those that are still due count.
+  std::set<Seq> failed;
+  // The results of orders that have been passed, until the daemon has them on its own disk.
+  std::map<Seq, OrderResult> unsaved_results;
   Seq last_finished;  // the highest seq of an order that has run
   // The orders up to here may have run after this file was copied, and nobody can tell any more.
   Seq in_doubt_until;
@@ -44,6 +59,9 @@ struct Place {
 
   // Every message up to here has been dealt with.
   Seq after() const { return unfinished.empty() ? passed : unfinished.begin()->first - 1; }
+  bool has_failed(Seq seq) const {
+    return failed.contains(seq) && (seq > passed || unfinished.contains(seq));
+  }
   // If it does not, it fits any stream.
   bool passes_over_messages() const {
     return passed > Seq() ||
@@ -56,6 +74,11 @@ struct Place {
 
 // Fails if another `apply` uses the cursor, and waits for the programs of one that was killed.
 Result<Fd> lock_cursor(const std::filesystem::path& file);
+
+// The path by which the node knows a cursor.
+std::filesystem::path canonical_cursor_path(const std::filesystem::path& file);
+// Tells apart cursors that have one path in two containers. It is 0 for one that was never locked.
+uint32_t cursor_instance(const std::filesystem::path& file);
 
 class CursorFile {
  public:
@@ -100,6 +123,10 @@ class CursorFile {
   std::map<Source, Place> places;
   // The topics on which only the controller that --source names still counts.
   std::set<std::string> exclusive;
+  // The topics on which the program may hold keys that HeldKeys lacks, because the first release
+  // handed them over and kept no list.
+  std::set<std::string> with_unlisted_keys;
+  CursorNames names;
 
  private:
   Result<> load();

@@ -40,7 +40,8 @@ struct Pipe {
   Fd reading, writing;
 };
 
-// A guard reports on it, and `apply` shuts its own end down to have the run killed.
+// A guard reports on it. `apply` sends a byte to have the run interrupted, and shuts its own end
+// down to have it killed.
 struct SocketPair {
   SocketPair() {
     if (int ends[2]; ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0) {
@@ -100,6 +101,7 @@ pid_t spawn(std::vector<std::string>& command, int input, int errors, int report
   if (child != 0) return child;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != guard) ::_exit(1);
+  ::setsid();  // or a program that signals its own group would stop `apply` and every other run
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
   ::dup2(errors, STDERR_FILENO);
@@ -198,14 +200,12 @@ class ErrorRelay {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::prctl(PR_SET_PDEATHSIG, SIGHUP);
   const Fd signals(::signalfd(-1, &all, SFD_CLOEXEC));
+  ::setsid();  // so that it outlives a kill of `apply`'s whole group
   Pipe errors;
   const bool may_start = signals && errors.writing && ::getppid() == apply;
   const pid_t program = may_start ? spawn(command, input, errors.writing.get(), report) : -1;
   if (program < 0) give_up_starting(report);
   errors.writing = Fd();
-  // So that it outlives a kill of the whole group. In another group of the same session, it would
-  // make the program's exit look like the orphaning of that group, which the kernel hangs up on.
-  ::setsid();
 
   ErrorRelay relay(std::move(errors.reading));
   Report outcome;
@@ -213,7 +213,10 @@ class ErrorRelay {
   while (::getppid() == apply && ::waitpid(program, &outcome.status, WNOHANG) == 0) {
     pollfd events[] = {{signals.get(), POLLIN}, relay.wanted(), {is_killed ? -1 : report, POLLIN}};
     ::poll(events, 3, -1);
-    if (events[2].revents != 0 && !std::exchange(is_killed, true)) ::kill(program, SIGKILL);
+    if (char request = 0; events[2].revents != 0) {
+      is_killed = ::read(report, &request, 1) != 1;
+      is_killed ? ::kill(program, SIGKILL) : ::killpg(program, SIGINT);
+    }
     if (events[0].revents != 0) ::sigwaitinfo(&all, nullptr);
     if (events[1].revents != 0) relay.step();
   }
@@ -270,9 +273,14 @@ Result<Handler> Handler::start(std::vector<std::string> command, const client::D
 
 void Handler::kill() const { ::shutdown(fd(), SHUT_WR); }
 
+void Handler::interrupt() const { ::send(fd(), "i", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
+
 Result<Exit> Handler::finish() const {
   Report report;
-  if (::read(fd(), &report, sizeof report) != sizeof report) return fail("its guard was killed");
+  ssize_t got = ::read(fd(), &report, sizeof report);
+  // A guard that has ended with an interruption unread leaves this error ahead of its report.
+  if (got < 0 && errno == ECONNRESET) got = ::read(fd(), &report, sizeof report);
+  if (got != sizeof report) return fail("its guard was killed");
   if (report.start_error != 0) return fail("{}", std::strerror(report.start_error));
   return Exit{WIFSIGNALED(report.status) ? -WTERMSIG(report.status) : WEXITSTATUS(report.status),
               {report.error, report.error_bytes}};

@@ -18,8 +18,8 @@ struct Exit {
   std::string describe() const;
 };
 
-// One run of the program. If the program fails or this process dies, all that the program has
-// started is killed.
+// One run of the program, in a session and process group of its own. If the program fails or this
+// process dies, all that the program has started is killed.
 class Handler {
  public:
   // The data is its standard input, and the rest is in its environment. `lock` stays open until
@@ -31,6 +31,8 @@ class Handler {
   int fd() const { return report_.get(); }
   // Kills the program, with all that it has started. The run then ends as usual.
   void kill() const;
+  // Sends SIGINT to the program's group, as a terminal would.
+  void interrupt() const;
   // Fails if the program could not be started, or if nothing is known of its end.
   Result<Exit> finish() const;
 

@@ -1,110 +1,44 @@
 #include "cli/held_keys.h"
 
-#include <fcntl.h>
-
-#include <cstring>
-#include <fstream>
-
-#include "cli/json.h"
-#include "cli/message_line.h"
 #include "cli/output.h"
-#include "config/files.h"
 #include "state/value.h"
-#include "wire/codec.h"
 
 namespace toruscast::cli {
-namespace {
-
-// The file is rewritten once it has this many lines more than twice its keys.
-constexpr size_t kSpareLines = 1024;
-
-// The fields and their digest, in base64. So damage to one line costs no other.
-std::string to_line(const HeldKeys::Key& key) {
-  Bytes bytes;
-  Writer{bytes}(key);
-  Writer{bytes}(sha256(bytes));
-  return to_base64(as_text(bytes)) + "\n";
-}
-
-std::optional<HeldKeys::Key> from_line(const std::string& line) {
-  const std::string bytes = from_base64(line, "").value_or("");
-  HeldKeys::Key key;
-  Reader{as_bytes(bytes)}(key);
-  return to_line(key) == line + "\n" ? std::optional(key) : std::nullopt;
-}
-
-}  // namespace
 
 Result<HeldKeys> HeldKeys::open(const std::filesystem::path& cursor) {
-  HeldKeys held;
-  held.path_ = cursor.string() + ".keys";
-  std::ifstream file(held.path_);
-  if (!file && errno != ENOENT)
-    return fail("cannot read {}: {}", held.path_.string(), std::strerror(errno));
-  size_t damaged = 0;
-  for (std::string line; std::getline(file, line);) {
-    const std::optional<Key> key = from_line(line);
-    if (!key) {
-      damaged += file.eof() ? 0 : 1;  // a crash may cut the last line short, before its key has run
-    } else if (key->value.seq == Seq()) {
-      held.keys_.erase(state::slot_of(key->topic, key->name));
-    } else {
-      held.keys_[state::slot_of(key->topic, key->name)] = *key;
-    }
+  Result<KeyFile> handed = KeyFile::open(cursor.string() + ".keys");
+  TRY(handed);
+  Result<KeyFile> accepted = KeyFile::open(cursor.string() + ".accepted");
+  TRY(accepted);
+  // The user may have removed the first file, to give its keys up.
+  for (const auto& [slot, key] : std::map(accepted->by_slot())) {
+    if (!handed->find(slot)) TRY(accepted->remove(slot));
   }
-  if (damaged > 0 || file.bad())
-    warn(
-        fmt::format("{} is damaged, so the program may not be told of keys that have been deleted "
-                    "since `apply` last ran",
-                    held.path_.string()));
+  HeldKeys held;
+  held.handed_ = std::move(*handed);
+  held.accepted_ = std::move(*accepted);
   return held;
 }
 
-const HeldKeys::Key* HeldKeys::find(const Digest& slot, Source source) const {
-  const auto found = keys_.find(slot);
-  return found != keys_.end() && found->second.source == source ? &found->second : nullptr;
+Result<> HeldKeys::add(const Key& key) {
+  const Key* known = handed_.find(state::slot_of(key.topic, key.name));
+  if (known && known->source == key.source && known->value.kept_from == key.value.kept_from &&
+      known->value.seq <= key.value.seq)
+    return {};
+  return handed_.put(key, /*syncs=*/true);
 }
 
-Result<> HeldKeys::add(const Key& key) {
-  const Digest slot = state::slot_of(key.topic, key.name);
-  const Key* known = find(slot, key.source);
-  if (known && known->value.kept_from == key.value.kept_from && known->value.seq <= key.value.seq)
-    return {};
-  TRY(append(key));
-  if (::fdatasync(file_.get()) != 0) {
-    const Fd failed = std::exchange(file_, Fd());
-    return fail("cannot sync {}: {}", path_.string(), std::strerror(errno));
-  }
-  keys_[slot] = key;
-  return {};
+void HeldKeys::accept(const Digest& slot, Seq seq) {
+  const Key* handed = handed_.find(slot);
+  if (!handed) return;
+  Key key = *handed;
+  key.value.seq = seq;
+  if (const Result<> noted = accepted_.put(key, /*syncs=*/false); !noted) warn(noted.error());
 }
 
 Result<> HeldKeys::remove(const Digest& slot) {
-  const auto removed = keys_.extract(slot);
-  return removed ? append({removed.mapped().topic, removed.mapped().name}) : Result<>();
-}
-
-Result<> HeldKeys::append(const Key& key) {
-  if (!file_ || lines_ > 2 * keys_.size() + kSpareLines) TRY(rewrite());
-  const std::string line = to_line(key);
-  errno = ENOSPC;  // if the write is short
-  if (::write(file_.get(), line.data(), line.size()) != std::ssize(line)) {
-    const Fd failed = std::exchange(file_, Fd());
-    return fail("cannot write {}: {}", path_.string(), std::strerror(errno));
-  }
-  ++lines_;
-  return {};
-}
-
-Result<> HeldKeys::rewrite() {
-  file_ = Fd();
-  std::string text;
-  for (const auto& [slot, key] : keys_) text += to_line(key);
-  TRY(replace_durably(path_, text, 0600));
-  file_ = Fd(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!file_) return fail("cannot open {}: {}", path_.string(), std::strerror(errno));
-  lines_ = keys_.size();
-  return {};
+  TRY(handed_.remove(slot));
+  return accepted_.remove(slot);
 }
 
 }  // namespace toruscast::cli

@@ -195,7 +195,7 @@ void define_apply(CLI::App& app, Commands& commands) {
   command->add_flag("--stop-on-failure", options.stop_on_failure,
                     "Exit if an order fails, and run it again at the next start");
   add_seconds(command, "--stuck-after", options.stuck_after_s,
-              "A run, other than a job, that takes longer makes the node unwell; 0: never")
+              "A run that holds up others for longer makes the node unwell; 0: never")
       ->capture_default_str();
   command->add_flag("--deletions", options.deletions,
                     "Also run it for a deleted key, with TORUSCAST_KIND=deleted");

@@ -29,7 +29,7 @@ OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor,
       reconcilers_(reconcilers),
       connection_(options.socket),
       stream_check_(options.socket) {
-  queue_.drop_waiting();  // they come again, once their stream has been checked
+  queue_.set_waiting_aside();  // they come again, once their stream has been checked
   for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
 }
 
@@ -132,6 +132,7 @@ Result<> OrderReader::check(const StreamDescription& stream) {
     warn(doubt);
   }
   checked_.insert(source);
+  if (verdict == StreamCheck::kSame) proven_.insert(source);
   return {};
 }
 
@@ -141,13 +142,22 @@ bool OrderReader::may_follow(const StreamDescription& stream) const {
          (gap == unjudged_gaps_.end() || can_judge_gap(stream, gap->second));
 }
 
+bool OrderReader::has_failed_orders() const {
+  return std::ranges::any_of(plan_.streams(), [this](const StreamDescription& stream) {
+    const Place& place = cursor_.places.at(stream.source);
+    return std::ranges::any_of(place.failed, [&](Seq seq) { return place.has_failed(seq); });
+  });
+}
+
 bool OrderReader::is_outdated() const {
+  if (takes_only_failed_orders_ && !has_failed_orders()) return true;
   return std::ranges::any_of(plan_.streams(), [this](const StreamDescription& stream) {
     return !followed_.contains(stream.source) && may_follow(stream);
   });
 }
 
 void OrderReader::subscribe() {
+  takes_only_failed_orders_ = options_.count != UINT64_MAX && has_failed_orders();
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
                              .options = {kAttributes | kDeletions | kProgress | kStateWithoutData |
@@ -167,7 +177,9 @@ void OrderReader::subscribe() {
 std::optional<Seq> OrderReader::first_to_run_again(Source source, Seq from) const {
   const auto& unfinished = cursor_.places.at(source).unfinished;
   for (auto each = unfinished.lower_bound(from); each != unfinished.end(); ++each) {
-    if (!queue_.is_running(source.value, each->first.value)) return each->first;
+    if (!queue_.is_running(source.value, each->first.value) &&
+        !recovered_.contains({source, each->first}))
+      return each->first;
   }
   return std::nullopt;
 }
@@ -196,6 +208,8 @@ Result<> OrderReader::read() {
         changed.emplace(frame.message.topic, frame.source);
       } else if (followed_.contains(frame.source)) {
         outcome = take_order(frame);
+        // The node hashes a large value before it opens it. This order must not wait for the next.
+        if (frame.blob.is_set()) break;
       }
     }
   }
@@ -219,17 +233,42 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
   Place& place = cursor_.places.at(source);
   const bool is_due = plan_.is_due(source, seq, order.message.topic);
   if (is_due && seq <= place.in_doubt_until) return fail("{}", describe_doubt(source, seq));
+  // Its run may end during the wait below, so this is decided first.
+  const bool is_wanted = is_due && !queue_.is_running(order.source, order.seq);
   // If the node has just lost the value, the next subscription waits for it or reports a gap.
-  if (is_due && frame.blob.is_set()) {
+  if (is_wanted && !postpones(source, seq) && frame.blob.is_set()) {
     order.message.file =
         client::open_value(options_.socket, source, frame.blob.value, 0ms).file_or_throw();
   }
   place.passed = std::max(place.passed, seq);
-  if (!is_due || queue_.is_running(order.source, order.seq)) return {};
+  queue_.take_set_aside(order.source, order.seq, order.seq);
+  if (!is_wanted) return {};
   place.unfinished[seq] = order.message.topic;
+  if (!postpones(source, seq)) enqueue(std::move(order));
+  return {};
+}
+
+bool OrderReader::postpones(Source source, Seq seq) const {
+  return takes_only_failed_orders_ && !cursor_.places.at(source).failed.contains(seq);
+}
+
+void OrderReader::enqueue(client::Delivery order) {
   const bool is_job = options_.parallel || (order.message.to && !options_.serial);
   queue_.add(std::move(order), /*is_serial=*/!is_job);
-  return {};
+}
+
+// An order may wait in the queue for longer than the log keeps it.
+void OrderReader::recover_set_aside(const reply::Gap& gap) {
+  for (client::Delivery& order :
+       queue_.take_set_aside(gap.source.value, gap.first.value, gap.last.value)) {
+    const Seq seq(order.seq);
+    const bool has_old_ids = order.message.to && seq <= plan_.stream(gap.source).earlier_epoch_end;
+    if (!proven_.contains(gap.source) || gap.is_of_earlier_epoch.value || has_old_ids ||
+        !cursor_.places.at(gap.source).unfinished.contains(seq))
+      continue;
+    recovered_.emplace(gap.source, seq);
+    enqueue(std::move(order));
+  }
 }
 
 // The count also takes in the messages between them that are for other nodes or topics.
@@ -252,6 +291,7 @@ std::string OrderReader::describe_doubt(Source source, Seq first) const {
 Result<> OrderReader::take_gap(const reply::Gap& gap) {
   const Source source = gap.source;
   Place& place = cursor_.places.at(source);
+  recover_set_aside(gap);
   const bool takes_unfinished = first_to_run_again(source, gap.first).value_or(kNever) <= gap.last;
   if (!takes_unfinished && gap.last <= place.passed) return {};
   if (gap.is_of_earlier_epoch.value) {

@@ -35,17 +35,26 @@ class OrderReader {
   bool has_more() const { return has_more_; }
   // The subscription leaves out a source, until the node has more of it.
   bool awaits_a_source() const { return followed_.size() < plan_.streams().size(); }
-  // It has enough of one now, which takes a new OrderReader.
+  // With --count, the orders at which --stop-on-failure has stopped run before all else. So
+  // `--count 1 -- false` gives up the order that failed, and never one that waited beside it.
+  bool takes_only_failed_orders() const { return takes_only_failed_orders_; }
+  // It has enough of a source now, or those orders are over. Either takes a new OrderReader.
   bool is_outdated() const;
+  // The sources whose streams are known to be the cursor's.
+  const std::set<Source>& checked() const { return checked_; }
 
  private:
   Result<> renew_plan();
   Result<> begin(const StreamDescription& stream);
   Result<> check(const StreamDescription& stream);
   bool may_follow(const StreamDescription& stream) const;
+  bool has_failed_orders() const;
   void subscribe();
   std::optional<Seq> first_to_run_again(Source source, Seq from) const;
   Result<> take_order(const reply::Delivery& frame);
+  bool postpones(Source source, Seq seq) const;
+  void enqueue(client::Delivery order);
+  void recover_set_aside(const reply::Gap& gap);
   Result<> take_gap(const reply::Gap& gap);
   std::string describe_doubt(Source source, Seq first) const;
   void report_earlier_epochs();
@@ -61,8 +70,11 @@ class OrderReader {
   bool has_plan_ = false;
   bool is_subscribed_ = false;
   bool has_more_ = false;
-  std::set<Source> checked_;   // their streams are the cursor's
-  std::set<Source> followed_;  // by the subscription
+  bool takes_only_failed_orders_ = false;
+  std::set<Source> checked_;                    // their streams are the cursor's
+  std::set<Source> proven_;                     // of those, the ones whose log still shows it
+  std::set<std::pair<Source, Seq>> recovered_;  // orders that are queued though the log lacks them
+  std::set<Source> followed_;                   // by the subscription
   std::set<Source> reported_waiting_;
   std::map<Source, Seq> unjudged_gaps_;  // the last seq of a gap that the node knows too little of
   std::map<Source, std::vector<Seq>> of_earlier_epochs_;  // orders that are yet to be reported

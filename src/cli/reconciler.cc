@@ -76,22 +76,19 @@ const HeldKeys::Key* Reconciler::find_held(const Digest& slot, Source source) co
   const auto found = held_.by_slot().find(slot);
   if (found == held_.by_slot().end()) return nullptr;
   const HeldKeys::Key& held = found->second;
-  if (held.source == source) return &held;
-  if (!plan_.owner(topic_)) return nullptr;
-  // A renumbering has dropped that source.
-  if (!plan_.knows(held.source) || !plan_.stream(held.source).is_configured) return &held;
-  const TopicRole& its = plan_.role(plan_.stream(held.source), topic_);
-  return its.kind == TopicRole::kState && its.kept_from == held.value.kept_from ? &held : nullptr;
+  return held.source == source || plan_.owner(topic_) ? &held : nullptr;
 }
 
 // What lets the node infer a deletion that it no longer knows of.
 HeldValue Reconciler::held_value(const Digest& slot, Source source) const {
   const HeldKeys::Key* held = find_held(slot, source);
-  if (!held || held->source == source) return held ? held->value : HeldValue();
-  const auto covers_it = [held](const std::pair<Source, Seq>& each) {
-    return each.first == held->source && each.second < held->value.seq;
-  };
-  if (std::ranges::none_of(plan_.owner(topic_)->inherits_after, covers_it)) return {};
+  if (!held) return {};
+  // An owner answers for the values of its own earlier terms as it does for those of other owners.
+  const TopicOwner* owner = plan_.owner(topic_);
+  const bool is_own = held->source == source;
+  if (is_own && (!owner || held->value.seq > owner->copied_after)) return held->value;
+  if (!plan_.is_inherited(topic_, held->source, held->value))
+    return is_own ? held->value : HeldValue();
   return {Seq(), plan_.role(plan_.stream(source), topic_).kept_from};
 }
 
@@ -153,6 +150,16 @@ void Reconciler::report_passed_deletions() {
     return key.backoff > 0s && key.newest.size() == 1;
   };
   if (!std::ranges::all_of(queue_, has_failed)) return;
+  const bool has_forgotten =
+      std::ranges::any_of(forgotten_, [](const auto& each) { return each.second > Seq(); });
+  if (cursor_.with_unlisted_keys.contains(topic_) && has_forgotten) {
+    warn(fmt::format(
+        "keys of {} were deleted too long ago for this node to name them, and the program may "
+        "still hold some from before the upgrade; compare its keys with `toruscast list`",
+        topic_));
+    return owes_report_.clear();
+  }
+  if (knows_every_source_) cursor_.with_unlisted_keys.erase(topic_);
   for (const Source source : std::exchange(owes_report_, {}))
     reporter_.passed_deletions(source.value, topic_, forgotten_[source].value);
 }
@@ -205,24 +212,58 @@ std::optional<Delivery> Reconciler::take_next() {
   }
 }
 
-std::optional<Delivery> Reconciler::choose(const Digest& slot) {
-  std::vector<Delivery> deletions;
-  std::vector<Delivery> values = fetch_unexpired(slot, deletions);
+void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& deletion) {
+  if (!cursor_.with_unlisted_keys.contains(topic_) || held_.by_slot().contains(slot)) return;
+  const Source source(deletion.source);
+  const HeldValue held{Seq(deletion.seq), plan_.role(plan_.stream(source), topic_).kept_from};
+  if (const Result<> noted = held_.add({topic_, deletion.message.key, source, held}); !noted)
+    throw client::Error(noted.error());
+}
+
+// Returns the deletion that the program must be told of, if there is one.
+std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& fetched) {
+  Key& key = keys_.at(slot);
+  key.pending_deletions.clear();
   std::optional<Delivery> of_held_value;
-  for (Delivery& deletion : deletions) {
-    const bool is_held = find_held(slot, Source(deletion.source)) != nullptr;
-    // The program has nothing to undo, or gets a rival's value in its place.
-    if (!is_held || !values.empty()) reporter_.finished(deletion, 0);
-    if (is_held) {
+  for (Delivery& deletion : fetched.deletions) {
+    hold_if_unlisted(slot, deletion);
+    const Source source(deletion.source);
+    // If the program has rejected a rival's value since, it still holds this source's.
+    const HeldKeys::Key* accepted = held_.accepted(slot);
+    if (!find_held(slot, source) && !(accepted && accepted->source == source)) {
+      reporter_.finished(deletion, 0);  // the program has nothing to undo
+      key.newest.erase(source);
+    } else if (fetched.values.empty() && !of_held_value) {
       of_held_value = std::move(deletion);
     } else {
-      keys_.at(slot).newest.erase(Source(deletion.source));
+      key.pending_deletions.push_back(std::move(deletion));
     }
   }
-  if (of_held_value && values.empty()) return choose_deletion(slot, std::move(*of_held_value));
+  return of_held_value;
+}
+
+KeyStanding Reconciler::standing_of(const Digest& slot, std::optional<Delivery> current) const {
+  const Key& key = keys_.at(slot);
+  KeyStanding standing{.is_deleted = key.is_deleted};
+  if (!current) return standing;
+  standing.kept_from = plan_.role(plan_.stream(Source(current->source)), topic_).kept_from;
+  standing.is_rejected = current->kind != Delivery::kDeleted &&
+                         key.rejected == std::pair(current->source, current->seq);
+  standing.current = std::move(current);
+  return standing;
+}
+
+std::optional<Delivery> Reconciler::choose(const Digest& slot) {
+  Fetched fetched = fetch(slot);
+  std::vector<Delivery>& values = fetched.values;
+  if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
+    return choose_deletion(slot, std::move(*deletion));
   const Key& key = keys_.at(slot);
   if (values.empty()) {
-    std::optional<Delivery> trial = trials_.choose(slot, std::nullopt, key.newest);
+    KeyStanding standing = standing_of(
+        slot, fetched.expired.empty() ? std::nullopt : std::optional(fetched.expired.front()));
+    standing.has_expired = standing.current.has_value();
+    std::optional<Delivery> trial = trials_.choose(slot, standing, key.newest);
     if (!trial && key.newest.empty()) erase_if_idle(slot);
     return trial;
   }
@@ -242,7 +283,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
   if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
     throw client::Error(noted.error());
-  return trials_.choose(slot, std::move(values[0]), key.newest);
+  return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
 }
 
 // A rival may have come since the last refresh, even before this source's message did.
@@ -258,23 +299,38 @@ std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery
   if (keys_.at(slot).queued) return std::nullopt;
   // A deletion whose seq the node has forgotten is yet later than any value that the key has had.
   const Seq seq(deletion.seq > 0 ? deletion.seq : UINT64_MAX);
-  std::optional<Delivery> chosen = trials_.choose(slot, std::move(deletion), {{source, seq}});
+  std::optional<Delivery> chosen =
+      trials_.choose(slot, standing_of(slot, std::move(deletion)), {{source, seq}});
   if (options_.deletions || !chosen || chosen->kind != Delivery::kDeleted) return chosen;
   const std::string reason = fmt::format(
       "the program has not been told of a deletion; teach it TORUSCAST_KIND=deleted, and give "
       "`apply` --deletions: {} {}",
       topic_, printable(chosen->message.key));
   keys_.at(slot).newest.erase(source);  // so that a later trial of the key can begin
+  keys_.at(slot).is_deleted = true;
   warn(reason);
   reporter_.finished(*chosen, EX_CONFIG, reason, /*will_retry=*/true);
   return std::nullopt;
 }
 
 void Reconciler::note_success(const Delivery& value) {
-  if (value.kind != Delivery::kDeleted) return;
   const Digest slot = state::slot_of(topic_, value.message.key);
+  Key& key = keys_.at(slot);
+  key.rejected = {};
+  key.is_deleted = false;
+  for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
+    reporter_.finished(deletion, 0);
+  if (trials_.wants_to_try(slot)) note_change(slot);
+  if (value.kind != Delivery::kDeleted) return held_.accept(slot, Seq(value.seq));
   if (const Result<> removed = held_.remove(slot); !removed) warn(removed.error());
   erase_if_idle(slot);
+}
+
+// The trial has taken the turn of a value that is being tried again.
+void Reconciler::note_trial_run(const Delivery& value) {
+  const auto found = keys_.find(state::slot_of(topic_, value.message.key));
+  if (found != keys_.end() && found->second.rejected.second > 0 && !found->second.queued)
+    enqueue(found->first, steady_clock::now() + kFirstRetry);
 }
 
 void Reconciler::erase_if_idle(const Digest& slot) {
@@ -283,8 +339,11 @@ void Reconciler::erase_if_idle(const Digest& slot) {
   for (auto& [source, slots] : overwritten_) slots.erase(slot);
 }
 
-void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
+void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::string_view reason) {
   const Digest slot = state::slot_of(topic_, value.message.key);
+  keys_.at(slot).rejected = {value.source, value.seq};
+  for (const Delivery& deletion : keys_.at(slot).pending_deletions)
+    reporter_.finished(deletion, exit.code, exit.error, /*will_retry=*/true);
   const std::string failure =
       fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
   // If the key has changed while the program ran, the new value must not wait.
@@ -292,8 +351,8 @@ void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
 }
 
 // The value is fetched only now, so that the program never gets one that was replaced in the queue.
-std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
-                                                  std::vector<Delivery>& deletions) {
+Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
+  Fetched fetched;
   std::vector<Delivery> values;
   std::map<Source, Seq>& newest = keys_.at(slot).newest;
   for (const auto& [source, seq] : std::map(newest)) {
@@ -312,7 +371,7 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
       if (held) value->message.key = held->name;
       if (value->seq == 0) value->seq_at_most = forgotten_[source].value;
       newest[source] = std::max(seq, Seq(value->seq));
-      deletions.push_back(std::move(*value));
+      fetched.deletions.push_back(std::move(*value));
       continue;
     }
     if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
@@ -320,9 +379,11 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
     is_record_key(value->message.key) ? note_record(*value) : values.push_back(std::move(*value));
   }
   // Only now, since any fetch may have waited.
-  std::erase_if(values,
-                [this](const Delivery& each) { return pass_over_if_expired(each, reporter_); });
-  return values;
+  for (Delivery& value : values) {
+    const bool has_expired = pass_over_if_expired(value, reporter_);
+    (has_expired ? fetched.expired : fetched.values).push_back(std::move(value));
+  }
+  return fetched;
 }
 
 // The cause may pass by itself: a device that is not up yet, or a rival value that expires.

@@ -18,12 +18,13 @@ namespace toruscast::cli {
 class Reconciler {
  public:
   Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
-             Trials& trials, HeldKeys& held, std::string topic)
+             Trials& trials, HeldKeys& held, CursorFile& cursor, std::string topic)
       : options_(options),
         plan_(plan),
         reporter_(reporter),
         trials_(trials),
         held_(held),
+        cursor_(cursor),
         topic_(std::move(topic)) {}
 
   // After a new connection, since the daemon may have come back with another disk.
@@ -40,8 +41,10 @@ class Reconciler {
   // The value of the key that has been due for longest, if there is one to hand over now.
   std::optional<client::Delivery> take_next();
   // The program has failed on that value, so it comes again.
-  void note_failure(const client::Delivery& value, std::string_view reason);
+  void note_failure(const client::Delivery& value, const Exit& exit, std::string_view reason);
   void note_success(const client::Delivery& value);
+  // In place of those two, for a value on trial or one that the node has gone back to.
+  void note_trial_run(const client::Delivery& value);
   bool owes_report() const { return !owes_report_.empty(); }
   // Call it while no value of the topic is running.
   void report_passed_deletions();
@@ -52,6 +55,14 @@ class Reconciler {
     std::map<Source, Seq> newest;  // of each source that has published it
     std::optional<Queue::iterator> queued;
     Duration backoff{};  // after the last failure, or zero if the key has changed since
+    std::pair<uint32_t, uint64_t> rejected;  // the source and seq of the last run, if it has failed
+    bool is_deleted = false;                 // and the program could not be told
+    // These take effect only when a rival's value has taken the place of the deleted one.
+    std::vector<client::Delivery> pending_deletions;
+  };
+  // Each source's newest message for one key.
+  struct Fetched {
+    std::vector<client::Delivery> values, expired, deletions;
   };
 
   bool awaits_owner();
@@ -68,16 +79,19 @@ class Reconciler {
   void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
   void report_waiting(const std::string& reason);
+  void hold_if_unlisted(const Digest& slot, const client::Delivery& deletion);
+  std::optional<client::Delivery> sort_deletions(const Digest& slot, Fetched& fetched);
+  KeyStanding standing_of(const Digest& slot, std::optional<client::Delivery> current) const;
   std::optional<client::Delivery> choose(const Digest& slot);
   std::optional<client::Delivery> choose_deletion(const Digest& slot, client::Delivery deletion);
-  std::vector<client::Delivery> fetch_unexpired(const Digest& slot,
-                                                std::vector<client::Delivery>& deletions);
+  Fetched fetch(const Digest& slot);
 
   const ApplyOptions& options_;
   const ApplyPlan& plan_;
   client::Reporter& reporter_;
   Trials& trials_;
   HeldKeys& held_;
+  CursorFile& cursor_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;

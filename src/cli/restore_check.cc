@@ -73,6 +73,7 @@ void RestoreCheck::report(bool is_last) {
   reported_at_ = steady_clock::now();
   const reply::CursorRegistered known = client::register_cursor(options_.socket, request);
   reported_version_ = request.version;
+  if (known.known_as.is_set()) cursor_.names.add(cursor_.path(), known.known_as.value);
   cursor_.is_witnessed |= known.is_witnessed;
   if (known.generation > cursor_.generation)
     cursor_.generation = known.generation + (std::exchange(has_guessed_generation_, false) ? 1 : 0);

@@ -1,6 +1,7 @@
 #include "cli/run_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 
@@ -56,12 +57,41 @@ void RunQueue::remove(const Run& run) {
   running_.remove_if([&](const RunPtr& each) { return each.get() == &run; });
 }
 
-void RunQueue::drop_waiting() {
+void RunQueue::set_waiting_aside() {
+  for (const RunPtr& run : waiting_) {
+    const std::pair id(run->delivery.source, run->delivery.seq);
+    if (run->is_order()) set_aside_[id] = std::move(run->delivery);
+  }
   waiting_.clear();
   waiting_bytes_ = 0;
   last_serial_.reset();
   last_by_key_.clear();
   for (const RunPtr& run : running_) link(run);
+}
+
+std::vector<client::Delivery> RunQueue::take_set_aside(uint32_t source, uint64_t first,
+                                                       uint64_t last) {
+  std::vector<client::Delivery> orders;
+  const auto end = set_aside_.upper_bound({source, last});
+  for (auto each = set_aside_.lower_bound({source, first}); each != end;
+       each = set_aside_.erase(each))
+    orders.push_back(std::move(each->second));
+  return orders;
+}
+
+std::set<const RunQueue::Run*> RunQueue::awaited_jobs() const {
+  std::set<const Run*> awaited;
+  bool wants_slot = false;
+  for (const RunPtr& run : waiting_) {
+    const RunPtr before = run->same_key_before.lock();
+    if (before && before->handler && !before->is_serial) awaited.insert(before.get());
+    wants_slot |= !before && !run->is_serial;
+  }
+  const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
+  if (!wants_slot || jobs < job_slots_) return awaited;
+  // While slots keep coming free the queue moves, so the job that has taken the last one is blamed.
+  awaited.insert(std::ranges::find(running_ | std::views::reverse, false, &Run::is_serial)->get());
+  return awaited;
 }
 
 bool RunQueue::has_state_turn(const std::string& topic) const {

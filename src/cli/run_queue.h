@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "cli/handler.h"
 
@@ -18,6 +19,7 @@ class RunQueue {
     bool is_serial = false;
     std::optional<Handler> handler;  // once it has started
     std::weak_ptr<Run> serial_before, same_key_before;
+    bool holds_up_others = false;  // as the node was last told
 
     bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
   };
@@ -34,10 +36,16 @@ class RunQueue {
   Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.
   void remove(const Run& run);
-  void drop_waiting();
+  // Nothing that waits starts until it is added again. The orders are kept meanwhile, since the log
+  // may no longer have them.
+  void set_waiting_aside();
+  // Takes out the orders of this range that were set aside.
+  std::vector<client::Delivery> take_set_aside(uint32_t source, uint64_t first, uint64_t last);
 
   const std::list<RunPtr>& running() const { return running_; }
   bool has_waiting() const { return !waiting_.empty(); }
+  // The running jobs that an order waits for, because of its key or for a free slot.
+  std::set<const Run*> awaited_jobs() const;
   bool has_state_turn(const std::string& topic) const;
   bool is_running(uint32_t source, uint64_t seq) const;
 
@@ -48,6 +56,7 @@ class RunQueue {
   const size_t job_slots_;
   std::list<RunPtr> waiting_;
   std::list<RunPtr> running_;
+  std::map<std::pair<uint32_t, uint64_t>, client::Delivery> set_aside_;  // by source and seq
   size_t waiting_bytes_ = 0;
   std::weak_ptr<Run> last_serial_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Run>> last_by_key_;

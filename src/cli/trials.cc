@@ -35,8 +35,8 @@ Delivery way_back(const Undo& undo, const ApplyOptions& options) {
 }  // namespace
 
 Trials::Trials(const ApplyOptions& options, std::filesystem::path cursor,
-               client::Reporter& reporter)
-    : options_(options), cursor_(std::move(cursor)), reporter_(reporter) {
+               client::Reporter& reporter, HeldKeys& held)
+    : options_(options), cursor_(std::move(cursor)), reporter_(reporter), held_(held) {
   for (Undo& undo : load_undos(cursor_)) {
     Key& key = find_or_add(undo.earlier.message.topic, undo.earlier.message.key);
     key.participant =
@@ -99,8 +99,9 @@ void Trials::note_owner(const std::string& topic, Source owner) {
   tidy_up();
 }
 
-std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Delivery> value,
+std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& standing,
                                        const std::map<Source, Seq>& newest) {
+  std::optional<Delivery> value = standing.has_expired ? std::nullopt : standing.current;
   const auto found = keys_.find(slot);
   if (found == keys_.end()) return value;
   Key& key = found->second;
@@ -110,7 +111,12 @@ std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Deliver
       newest.contains(offer.source) && newest.at(offer.source) > offer.trial.base;
   if (!has_changed) {
     if (participant.wants_to_try(now())) {
-      if (std::optional<Delivery> candidate = begin_trial(key, value)) return candidate;
+      // A value is no way back until the program has accepted it, so a new one is run first.
+      const HeldKeys::Key* accepted = held_.accepted(slot);
+      if (value && value->kind == Delivery::kState && !standing.is_rejected && accepted &&
+          (accepted->source.value != value->source || accepted->value.seq.value != value->seq))
+        return value;
+      if (std::optional<Delivery> candidate = begin_trial(key, standing)) return candidate;
     }
     return participant.state() == State::kHolding ? std::nullopt : std::move(value);
   }
@@ -118,21 +124,25 @@ std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Deliver
   tidy_up();
   // With --count, the run of a trial has not counted, since to exit would have ended the trial.
   if (options_.count != UINT64_MAX) return value;
+  held_.accept(slot, Seq(value->seq));
   reporter_.finished(*value, 0);
   return std::nullopt;
 }
 
-std::optional<Delivery> Trials::begin_trial(Key& key, const std::optional<Delivery>& value) {
+std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standing) {
   const rollout::Offer& offer = key.participant.offer();
   const client::VersionedKey stored(options_.socket, key.name.topic, key.name.key, offer.source);
   std::optional<Delivery> candidate = stored.read_copy(offer.trial.value, kFetchPatience);
   if (!candidate) return std::nullopt;  // it has been withdrawn
 
+  const auto earlier = find_way_back(options_.socket, held_, slot_of(key.name), standing);
   Undo undo{offer.trial,
-            value.value_or(Delivery{
-                .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
+            earlier.value_or(std::nullopt)
+                .value_or(Delivery{
+                    .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
   const Result<> saved =
-      undo.earlier.source == offer.source.value
+      !earlier ? fail("{}", earlier.error())
+      : undo.earlier.source == offer.source.value
           ? save_undo(cursor_, undo)
           : fail("the key is source {}'s, so roll it out there", undo.earlier.source);
   if (!saved) {
@@ -144,6 +154,10 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const std::optional<Delive
   if (!key.participant.wants_to_try(now())) return std::nullopt;  // all this may have taken long
   key.participant.begin_trial();
   return candidate;
+}
+
+bool Trials::wants_to_try(const Digest& slot) const {
+  return keys_.contains(slot) && keys_.at(slot).participant.wants_to_try(now());
 }
 
 bool Trials::is_on_trial(const Delivery& value) const {

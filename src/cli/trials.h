@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/run_queue.h"
 #include "cli/undo_file.h"
+#include "cli/way_back.h"
 #include "rollout/listing_dates.h"
 #include "rollout/participant.h"
 #include "wire/hash.h"
@@ -13,7 +14,8 @@ namespace toruscast::cli {
 class Trials {
  public:
   // It takes over what an earlier `apply` with this cursor has left in force.
-  Trials(const ApplyOptions& options, std::filesystem::path cursor, client::Reporter& reporter);
+  Trials(const ApplyOptions& options, std::filesystem::path cursor, client::Reporter& reporter,
+         HeldKeys& held);
 
   // Leases run on this clock, which also counts the time that the host has been suspended.
   static Time now();
@@ -28,13 +30,14 @@ class Trials {
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
-  // What to hand over at the key's turn. `value` is what the node has for it, and `newest` the seq
-  // of each source's last message with that key.
-  std::optional<client::Delivery> choose(const Digest& slot, std::optional<client::Delivery> value,
+  // What to hand over at the key's turn. `newest` is the seq of each source's last message with
+  // that key.
+  std::optional<client::Delivery> choose(const Digest& slot, const KeyStanding& standing,
                                          const std::map<Source, Seq>& newest);
 
   // For the event loop. None of these needs the daemon.
 
+  bool wants_to_try(const Digest& slot) const;
   bool is_on_trial(const client::Delivery& value) const;
   // Ends the trials whose lease has run out, and kills the runs of those that are over. Returns an
   // earlier value that must be handed over now, if there is one.
@@ -63,8 +66,7 @@ class Trials {
 
   Key& find_or_add(const std::string& topic, std::string_view key);
   bool is_target(const rollout::Trial& trial);
-  std::optional<client::Delivery> begin_trial(Key& key,
-                                              const std::optional<client::Delivery>& value);
+  std::optional<client::Delivery> begin_trial(Key& key, const KeyStanding& standing);
   void report_failure(Key& key, const std::string& reason);
   void retire_undo(Key& key);
   void tidy_up();
@@ -72,6 +74,7 @@ class Trials {
   const ApplyOptions& options_;
   const std::filesystem::path cursor_;
   client::Reporter& reporter_;
+  HeldKeys& held_;
   std::map<Digest, Key> keys_;  // by slot: those with an open record, or something to undo
   std::optional<NodeInEpoch> node_;
 };

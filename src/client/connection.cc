@@ -9,6 +9,7 @@
 #include "base/limits.h"
 #include "base/operator_socket.h"
 #include "base/unix_socket.h"
+#include "client/while_waiting.h"
 #include "toruscast/client.h"
 
 namespace toruscast::client {
@@ -175,8 +176,8 @@ bool Connection::wait_for(short events, Time deadline) const {
   while (true) {
     const Time now = std::chrono::steady_clock::now();
     if (now >= deadline) return false;
-    const auto nap =
-        std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(deadline - now, 1h));
+    const auto nap = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min<Duration>(deadline - now, WhileWaiting::run_chore()));
     pollfd wanted{.fd = fd(), .events = events};
     if (::poll(&wanted, 1, static_cast<int>(nap.count())) > 0) return true;
   }

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "client/connection.h"
+#include "client/failed_start.h"
 #include "toruscast/results.h"
 
 namespace toruscast::client {
@@ -19,12 +20,17 @@ constexpr size_t kMaxUnwrittenBytes = 8 * MiB;
 constexpr Duration kConnectEvery = 250ms;
 constexpr Duration kConnectAfterRefusal = 1s;
 constexpr Duration kKeepAliveEvery = 500ms;
-constexpr Duration kFlushPatience = 2s;
+constexpr auto kFlushPatience = 2s;
 
 Bytes encode(const Request& request) {
   Bytes frame;
   append_request(frame, request);
   return frame;
+}
+
+// The end of a path tells it from others better than the start.
+std::string_view shortened(std::string_view name) {
+  return name.substr(name.size() - std::min(name.size(), kNameBytes));
 }
 
 request::ReportResult report_on(const Delivery& delivery, ResultGroup::Outcome outcome) {
@@ -46,6 +52,7 @@ struct Reporter::Parts {
 
   void send_final(const request::ReportResult& report) {
     running.erase({report.source, report.seq});
+    ++given;
     send(unsaved.emplace_back(encode(report)));
     if (unsaved.size() > kMaxUnsaved) drop_oldest();
     exchange();
@@ -119,22 +126,22 @@ struct Reporter::Parts {
   uint64_t dropped = 0;       // of those that this connection has carried, from `unsaved`
   std::string refusal;        // empty while the daemon takes reports
   std::string told_refusal;
+  uint64_t given = 0;
   bool has_left = false;
 };
 
 Reporter::Reporter(std::string socket, const std::string& name,
-                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after)
+                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after,
+                   uint32_t instance)
     : parts_(new Parts{.socket = std::move(socket)}) {
   std::random_device random;
-  // The end of a path tells it from others better than the start.
-  const std::string_view end =
-      std::string_view(name).substr(name.size() - std::min(name.size(), kNameBytes));
   parts_->greeting =
-      encode(request::BeginApplying{.name = end,
+      encode(request::BeginApplying{.name = shortened(name),
                                     .run = uint64_t{random()} << 32 | random(),
                                     .stuck_after_s = static_cast<uint32_t>(
                                         std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
-                                    .topics = {topics.begin(), topics.end()}});
+                                    .topics = {topics.begin(), topics.end()},
+                                    .instance = {instance}});
   parts_->exchange();
 }
 
@@ -175,6 +182,12 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
                       .scope = {request::ReportResult::kOtherDeletions}});
 }
 
+uint64_t Reporter::results_given() const { return parts_->given; }
+
+uint64_t Reporter::results_pending() const {
+  return parts_->refusal.empty() ? parts_->unsaved.size() : 0;
+}
+
 std::optional<std::string> Reporter::keep_alive() {
   Parts& parts = *parts_;
   if (parts.has_left) return std::nullopt;
@@ -189,6 +202,17 @@ std::optional<std::string> Reporter::keep_alive() {
 
 void Reporter::leave() {
   if (!std::exchange(parts_->has_left, true)) parts_->flush(/*leaves=*/true);
+}
+
+void report_failed_start(const std::string& socket, const std::string& name,
+                         const std::vector<std::string>& topics, uint32_t instance) try {
+  Connection(socket).ask(request::BeginApplying{.name = shortened(name),
+                                                .topics = {topics.begin(), topics.end()},
+                                                .instance = {instance},
+                                                .has_failed = {true}},
+                         kFlushPatience);
+} catch (const Error&) {
+  return;  // the caller has a better error to show
 }
 
 }  // namespace toruscast::client

@@ -5,15 +5,26 @@
 namespace toruscast {
 
 using results::Outcome;
+using results::ResultStore;
 
-Result<> ApplierConnection::begin(const request::BeginApplying& request, Time now) {
+Result<> ApplierConnection::begin(const request::BeginApplying& request, const ClientRights& rights,
+                                  Time now) {
   if (!names_.empty()) return fail("this connection has begun to apply already");
-  results::ResultStore::Greeting greeting{request.run, request.stuck_after_s * 1s};
+  permission_ = {};
+  ResultStore::Greeting greeting{
+      .run = ResultStore::run_of_instance(request.run, request.instance.value),
+      .stuck_after = request.stuck_after_s * 1s,
+      .may_take_reserved_place = rights.applies_any_topic};
   for (const Controller& controller : core_.settings().controllers) {
     greeting.delivered.emplace_back(controller.source, core_.log().delivered(controller.source));
   }
   for (const std::string_view topic : std::set(request.topics.begin(), request.topics.end())) {
-    results::ApplierName name{std::string(topic), std::string(request.name)};
+    results::ApplierName name = store().name_of_instance(
+        {std::string(topic), std::string(request.name)}, request.instance.value);
+    if (request.has_failed.value) {
+      store().note_failed_start(name, now);
+      continue;
+    }
     if (Result<> connected = store().connect(name, greeting, now); !connected) {
       end(/*on_purpose=*/false);
       return connected;
@@ -22,6 +33,18 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, Time no
   }
   last_version_ = store().version();
   return {};
+}
+
+void ApplierConnection::note_refusal(const request::BeginApplying& request) {
+  store().note_refused(ResultStore::run_of_instance(request.run, request.instance.value));
+}
+
+void ApplierConnection::note_new_rights(const ClientRights& rights) {
+  if (names_.empty()) return;
+  request::BeginApplying again;
+  for (const results::ApplierName& name : names_) again.topics.emplace_back(name.topic);
+  permission_ = rights.check(again);
+  if (!permission_) end(/*on_purpose=*/true);
 }
 
 Result<> ApplierConnection::report(const request::ReportResult& request, Time now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/core.h"
+#include "daemon/rights.h"
 #include "wire/client_frames.h"
 
 namespace toruscast {
@@ -13,7 +14,12 @@ class ApplierConnection {
   ApplierConnection& operator=(const ApplierConnection&) = delete;
   ~ApplierConnection() { end(/*on_purpose=*/false); }
 
-  Result<> begin(const request::BeginApplying& request, Time now);
+  Result<> begin(const request::BeginApplying& request, const ClientRights& rights, Time now);
+  // A program that has lost its grant is not dead, so these two count it as having left.
+  void note_refusal(const request::BeginApplying& request);
+  void note_new_rights(const ClientRights& rights);
+  // Why this connection's appliers were dismissed, until it begins again.
+  const Result<>& permission() const { return permission_; }
   Result<> report(const request::ReportResult& request, Time now);
   // False while it waits for the disk: offer the request again in each turn.
   bool keep_alive(const request::KeepAlive& request, Time now);
@@ -27,6 +33,7 @@ class ApplierConnection {
 
   Core& core_;
   std::vector<results::ApplierName> names_;
+  Result<> permission_;
   uint64_t reports_ = 0;
   uint64_t saved_reports_ = 0;
   uint64_t last_version_ = 0;  // of the store, after this client's last change

@@ -17,6 +17,7 @@ constexpr Duration kLookAgainAfter = 2ms;
 
 void Session::apply(const AccessPolicy& policy) {
   rights_ = policy.rights_of_peer(socket_.fd());
+  if (applier_) applier_->note_new_rights(rights_);
   is_queued_ = false;  // a publish that waits may no longer be for the controller
 }
 
@@ -157,6 +158,8 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   if (!request) {
     say_goodbye(kNotOurProtocol, now);
   } else if (!allowed) {
+    if (const auto* begin = std::get_if<request::BeginApplying>(&*request))
+      applier().note_refusal(*begin);
     // The right may have been taken away since an earlier try.
     answer_unadmitted(allowed.error(), publish && may_be_retry(*publish));
   } else {

@@ -55,6 +55,30 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const Co
   return role;
 }
 
+void describe_dropped_values(std::string_view topic, const Core& core,
+                             std::vector<DroppedValues>& all) {
+  const auto has_keys = [](TopicRight right) {
+    return right == TopicRight::kState || right == TopicRight::kFrozen;
+  };
+  for (const auto& [source, member] : core.settings().standby_groups.find(topic)->second.members) {
+    const Controller* controller = core.settings().controller(source);
+    if (!controller) continue;
+    ManifestVersion dropped_in;
+    for (const ControllerKey& key : controller->keys) {
+      if (key.starts_after && key.first_version <= member.joined_at) dropped_in = key.first_version;
+    }
+    if (const auto changes = controller->topic_changes.find(topic);
+        changes != controller->topic_changes.end()) {
+      for (const auto& [version, before, after] : changes->second) {
+        if (has_keys(before) && !has_keys(after)) dropped_in = std::max(dropped_in, version);
+      }
+    }
+    if (dropped_in == ManifestVersion()) continue;
+    const auto last_seq = core.assembly().version_marks().last_seq_before(source, dropped_in);
+    all.push_back({std::string(topic), source, last_seq.value_or(Seq(UINT64_MAX))});
+  }
+}
+
 StreamDescription describe_log(Source source, const Log& log) {
   const EntryPtr newest = log.newest(source);
   return {.source = source,
@@ -98,8 +122,9 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
                         {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
   }
   for (const std::string_view topic : request.topics) {
-    if (request.wants_owners.value && core_.assembly().owners().has_group(topic))
-      reply.owners.value.push_back(describe_owner(topic, core_));
+    if (!request.wants_owners.value || !core_.assembly().owners().has_group(topic)) continue;
+    reply.owners.value.push_back(describe_owner(topic, core_));
+    describe_dropped_values(topic, core_, reply.dropped.value);
   }
   reply.configured_topics.assign(configured.begin(), configured.end());
   return answer(reply);

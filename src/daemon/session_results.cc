@@ -14,14 +14,16 @@ Session::Progress Session::answer_applier(const Result<>& taken) {
 }
 
 Session::Progress Session::handle(const request::BeginApplying& request, Turn turn) {
-  return answer_applier(applier().begin(request, turn.now));
+  return answer_applier(applier().begin(request, rights_, turn.now));
 }
 
 Session::Progress Session::handle(const request::ReportResult& request, Turn turn) {
+  if (!applier().permission()) return answer_applier(applier().permission());
   return answer_applier(applier().report(request, turn.now));
 }
 
 Session::Progress Session::handle(const request::KeepAlive& request, Turn turn) {
+  if (!applier().permission()) return answer_applier(applier().permission());
   return applier().keep_alive(request, turn.now) ? answer_applier({}) : Progress::kWaiting;
 }
 

@@ -27,6 +27,16 @@ std::optional<Port> pop_port(RoutedExchange& reply) {
   return port;
 }
 
+// A cursor goes on raising the records of its former names, or they would vouch for its backups. It
+// asks about them only at its first start under a new name, when it may be such a backup itself.
+std::vector<Digest> former_names_of(const request::RegisterCursor& request) {
+  std::vector<Digest> names = request.known_as.value;
+  // Without a secret, the records would be those of paths, which may be another user's.
+  if (request.secret == Digest() || names.size() > request::RegisterCursor::kMaxKnownAs) return {};
+  const bool has_had_its_name = std::erase(names, request.name) > 0;
+  return request.is_trusted || !has_had_its_name ? names : std::vector<Digest>();
+}
+
 }  // namespace
 
 CursorService::CursorService(const Settings& settings, Links& links, WitnessStore& store,
@@ -46,6 +56,9 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
                               now, owner);
   const uint64_t version = request.is_trusted ? request.version : 0;
   news = std::max(news, tracker_.report(request.name, request.secret, version, now, owner));
+  const std::vector<Digest> former_names = former_names_of(request);
+  for (const Digest& name : former_names)
+    news = std::max(news, tracker_.report(name, request.secret, version, now, owner));
   if (news != News::kNone) owed_report_.set();
   news_ = std::max(news_, news);
   if (news_ != News::kNone) {
@@ -55,8 +68,13 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
   CursorTracker::Sentinels heard;
   for (size_t id = 0; id < settings_.sentinels.size(); ++id)
     heard[id] = environment_.run_of(static_cast<SentinelId>(id), now).has_value();
-  const reply::CursorRegistered reply = tracker_.judge(
-      request.name, request.secret, request.is_witnessed, heard, environment_.quorum(), now);
+  reply::CursorRegistered reply = tracker_.judge(request.name, request.secret, request.is_witnessed,
+                                                 heard, environment_.quorum(), now);
+  reply.known_as = {request.name};
+  for (const Digest& name : former_names) {
+    if (!request.is_trusted)
+      reply.version = std::max(reply.version, tracker_.known_version(name, request.secret));
+  }
   tracker_.evict_excess();
   return reply;
 }

@@ -36,6 +36,11 @@ class CursorTracker {
   reply::CursorRegistered judge(const Digest& path, const Digest& secret, bool is_witnessed,
                                 Sentinels heard, size_t quorum, Time now) const;
 
+  // The highest version that anybody has shown for a record that has just been reported.
+  uint64_t known_version(const Digest& path, const Digest& secret) const {
+    return highest_version(find(path, secret), 0);
+  }
+
   CursorRecords records() const;
   // Returns the number of a round, which asks about all cursors so far.
   uint64_t begin_round() { return ++round_; }

@@ -1,5 +1,6 @@
 #include "results/store.h"
 
+#include <set>
 #include <utility>
 
 namespace toruscast::results {
@@ -34,6 +35,12 @@ std::optional<Report> read_result(uint8_t kind, Reader& in) {
   const bool is_sound = in.ok() && report.result.outcome <= Outcome::kExpired &&
                         report.result.error.size() <= kMaxErrorBytes;
   return is_sound ? std::optional(std::move(report)) : std::nullopt;
+}
+
+std::string numbered_name(std::string_view name, size_t number) {
+  if (number == 1) return std::string(name);
+  const std::string numbered = fmt::format("{} #{}", name, number);
+  return numbered.substr(numbered.size() - std::min(numbered.size(), ResultStore::kMaxNameBytes));
 }
 
 // With several appliers, a failure shows at once, and any other verdict waits for them all.
@@ -71,16 +78,32 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
   }
 }
 
+ApplierName ResultStore::name_of_instance(const ApplierName& name, uint32_t instance) const {
+  std::optional<ApplierName> first_free;
+  for (size_t number = 1; instance != 0 && number <= kMaxAppliers + 1; ++number) {
+    ApplierName numbered{name.topic, numbered_name(name.name, number)};
+    const auto known = appliers_.find(numbered);
+    if (known != appliers_.end() && known->second.run >> 32 == instance) return numbered;
+    if (!first_free && (known == appliers_.end() || !known->second.is_connected))
+      first_free = std::move(numbered);
+  }
+  return first_free.value_or(name);
+}
+
 Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting, Time now) {
   if (name.name.empty() || name.name.size() > kMaxNameBytes || name.topic.size() > kMaxTopicBytes) {
     return fail("a name has 1 to {} bytes, and a topic at most {}", kMaxNameBytes, kMaxTopicBytes);
   }
   const bool is_known = appliers_.contains(name);
-  if (!is_known && !make_room_for_applier()) {
+  const size_t most = kMaxAppliers - (greeting.may_take_reserved_place ? 0 : kReservedAppliers);
+  const size_t present =
+      std::ranges::count(appliers_ | std::views::values, false, &Applier::has_left);
+  const bool needs_place = !is_known || appliers_.at(name).has_left;
+  if ((needs_place && present >= most) || (!is_known && !make_room_for_applier())) {
     return fail(
         "this node knows {} pairs of a topic and a program that applies it, which is the most; "
         "drop dead ones with `toruscast forget-apply`",
-        kMaxAppliers);
+        most);
   }
   Applier& applier = appliers_[name];
   if (applier.is_connected) return fail("another program reports on that topic under this name");
@@ -122,17 +145,25 @@ ResultStore::MessageId ResultStore::id_of(const Report& report) {
   return {report.source, {report.seq, report.covers_deletions ? report.key : KeyHash()}};
 }
 
+void ResultStore::note_running(Applier& applier, const Report& report, Time now) const {
+  const MessageId message = id_of(report);
+  const auto holds_up_others = [](const auto& each) { return each.second.holds_up_others; };
+  if (may_track_more() || applier.running.contains(message) ||
+      (report.holds_up_others && std::ranges::none_of(applier.running, holds_up_others)))
+    applier.running[message] = {now, report.holds_up_others};
+}
+
 void ResultStore::report(const ApplierName& name, Report report, Time now) {
   Applier& applier = appliers_.at(name);
   applier.heard_at = now;
   const MessageId message = id_of(report);
   const Outcome outcome = report.result.outcome;
-  if (outcome == Outcome::kRunning) {
-    if (may_track_more()) applier.running[message] = {now, report.holds_up_others};
-    return;
-  }
-  applier.running.erase(message);
-  if (report.is_counted) {
+  if (outcome == Outcome::kRunning) return note_running(applier, report, now);
+  const bool was_running = applier.running.erase(message) > 0;
+  const Finished* earlier = applier.find(message);
+  // A program sends a result again if it has not heard that it was saved.
+  const bool is_repeat = !was_running && earlier && earlier->result.outcome == outcome;
+  if (report.is_counted && !is_repeat) {
     applier.last_finished = message;
     applier.succeeded += outcome == Outcome::kSucceeded;
     applier.failed += outcome == Outcome::kFailed;
@@ -140,7 +171,7 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   }
   if (outcome != Outcome::kFailed) report.result = {outcome};
   // A value is handed over at every start, and its expiry does not undo what an earlier run did.
-  if (const Finished* earlier = applier.find(message); earlier && outcome == Outcome::kExpired) {
+  if (earlier && outcome == Outcome::kExpired) {
     report.result = earlier->result;
     report.will_retry = false;
   }
@@ -158,7 +189,8 @@ void ResultStore::put(Applier& applier, Report report) {
     return;
   }
   applier.failing.erase(report.key);
-  if (report.result.outcome == Outcome::kFailed && report.will_retry && may_track_more()) {
+  if (report.result.outcome == Outcome::kFailed && report.will_retry &&
+      (applier.failing.empty() || may_track_more())) {
     applier.failing[report.key] = id_of(report);
   }
   History& history = applier.histories[report.source];
@@ -167,7 +199,7 @@ void ResultStore::put(Applier& applier, Report report) {
     erase(applier, history, old);
   }
   applier.result_bytes += bytes_of(report.result);
-  history.results[id] = {report.key, std::move(report.result)};
+  history.results[id] = {report.key, std::move(report.result), ++history.arrivals};
   make_room_for_results();
 }
 
@@ -190,8 +222,12 @@ void ResultStore::make_room_for_results() {
     if (total <= kMaxResultBytes) return;
     const auto count = [](const auto& each) { return each.second.results.size(); };
     History& history = std::ranges::max_element(largest->histories, {}, count)->second;
-    history.forgotten = std::max(history.forgotten, history.results.begin()->first.seq);
-    erase(*largest, history, history.results.begin());
+    // A long job's result has a low seq and yet is new, so the newer half is spared.
+    const auto oldest = std::ranges::find_if(history.results, [&](const auto& each) {
+      return each.second.arrival + history.results.size() / 2 <= history.arrivals;
+    });
+    history.forgotten = std::max(history.forgotten, oldest->first.seq);
+    erase(*largest, history, oldest);
   }
 }
 
@@ -206,9 +242,27 @@ void ResultStore::disconnect(const ApplierName& name, bool on_purpose, Time now)
   note_applier(name);
 }
 
+void ResultStore::note_failed_start(const ApplierName& name, Time now) {
+  const auto found = appliers_.find(name);
+  if (found == appliers_.end() || !std::exchange(found->second.has_left, false)) return;
+  found->second.was_connected = true;
+  found->second.heard_at = now;
+  note_applier(name);
+}
+
+void ResultStore::note_refused(uint64_t run) {
+  for (auto& [name, applier] : appliers_) {
+    if (run != 0 && applier.run == run && !applier.is_connected && !applier.has_left)
+      disconnect(name, /*on_purpose=*/true, applier.heard_at);
+  }
+}
+
 bool ResultStore::forget(std::string_view name) {
+  std::set<std::string> names;
+  for (size_t number = 1; number <= kMaxAppliers; ++number)
+    names.insert(numbered_name(name, number));
   const auto is_meant = [&](const auto& each) {
-    return each.first.name == name && !each.second.is_connected;
+    return names.contains(each.first.name) && !each.second.is_connected;
   };
   if (std::erase_if(appliers_, is_meant) == 0) return false;
   records_.reset();
@@ -390,7 +444,10 @@ Bytes ResultStore::snapshot() const {
   for (const auto& [name, applier] : appliers_) {
     write_applier(out, name, applier);
     for (const auto& [source, history] : applier.histories) {
-      for (const auto& [id, finished] : history.results) {
+      std::map<uint64_t, ResultId> by_arrival;
+      for (const auto& [id, finished] : history.results) by_arrival[finished.arrival] = id;
+      for (const ResultId& id : by_arrival | std::views::values) {
+        const Finished& finished = history.results.at(id);
         const auto failing = applier.failing.find(finished.key);
         const bool will_retry =
             failing != applier.failing.end() && failing->second == MessageId(source, id);

@@ -51,10 +51,13 @@ std::string_view to_string(ApplierStatus::State state);
 class ResultStore final : public RecordStore {
  public:
   static constexpr size_t kMaxAppliers = 64;
+  // So many of those places are kept for root and the daemon's own user.
+  static constexpr size_t kReservedAppliers = 16;
   static constexpr size_t kMaxNameBytes = 256;
   static constexpr size_t kMaxResultBytes = 512 * KiB;
   static constexpr size_t kMaxUnsavedBytes = 64 * KiB;
-  // For all appliers together. Beyond these, a message only fails to show as running or failing.
+  // Running and failing messages, of all appliers together. Beyond these, a message is tracked only
+  // if its applier would otherwise look well.
   static constexpr size_t kMaxTracked = 1024;
   static constexpr Duration kSilentAfter = 10s;
   // After the daemon's start, the appliers have this long to connect again.
@@ -66,6 +69,7 @@ class ResultStore final : public RecordStore {
     Duration stuck_after{};  // zero: never
     // A new applier owes no result for the messages up to these.
     std::vector<std::pair<Source, Seq>> delivered;
+    bool may_take_reserved_place = true;
   };
 
   static size_t most_bytes(size_t sources);
@@ -74,12 +78,24 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
+  // A program that gives an instance has it in the upper half of its run, where it is saved.
+  static uint64_t run_of_instance(uint64_t run, uint32_t instance) {
+    return instance == 0 ? run : uint64_t{instance} << 32 | (run & UINT32_MAX);
+  }
+  // Programs that share a name are known as "NAME", "NAME #2" and so on. This is the one that the
+  // instance has had before, or else the first that is free.
+  ApplierName name_of_instance(const ApplierName& name, uint32_t instance) const;
+
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
   // These three are for an applier that is connected.
   void report(const ApplierName& name, Report report, Time now);
   void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
   void disconnect(const ApplierName& name, bool on_purpose, Time now);
+  // An applier that had left on purpose has tried to come back and could not, so it is dead.
+  void note_failed_start(const ApplierName& name, Time now);
+  // That process lives, but may no longer report. Its appliers count as having left.
+  void note_refused(uint64_t run);
   // Drops the appliers of this name that are not connected, with their results. False if none.
   bool forget(std::string_view name);
 
@@ -104,6 +120,7 @@ class ResultStore final : public RecordStore {
   struct Finished {
     KeyHash key;
     NodeResult result;
+    uint64_t arrival = 0;  // its number among the results of its history
   };
   struct Running {
     Time since;
@@ -113,6 +130,7 @@ class ResultStore final : public RecordStore {
     Seq joined_after;
     Seq forgotten;  // results up to this seq have been dropped for room
     std::map<ResultId, Finished> results;
+    uint64_t arrivals = 0;
 
     std::optional<NodeResult> implied_result(const Order& order) const;
   };
@@ -144,6 +162,7 @@ class ResultStore final : public RecordStore {
   Applier* replay_applier(Reader& in);
   void note_applier(const ApplierName& name);
   void note_record(const Bytes& record);
+  void note_running(Applier& applier, const Report& report, Time now) const;
   void put(Applier& applier, Report report);
   void erase(Applier& applier, History& history, std::map<ResultId, Finished>::iterator result);
   void make_room_for_results();

@@ -48,6 +48,17 @@ struct StreamDescription {
   }
 };
 
+// A source's values up to `last_seq` went with their topic or in a revocation, before the source
+// joined the topic's standbys. Nobody has deleted them, and no owner has inherited them.
+struct DroppedValues {
+  std::string topic;
+  Source source;
+  Seq last_seq;  // an upper bound
+
+  bool operator==(const DroppedValues&) const = default;
+  auto fields() { return std::tie(topic, source, last_seq); }
+};
+
 namespace request {
 
 // Answered by Streams.
@@ -67,8 +78,11 @@ struct RegisterCursor {
   bool is_witnessed = false;  // as an earlier reply has said, in this epoch
   bool is_trusted = false;    // the witnesses are to store the version, and are not only asked
   bool is_last = false;       // the client is about to exit, and the host may be shutting down
+  // What earlier replies have called this cursor, before it was moved or changed its user.
+  static constexpr size_t kMaxKnownAs = 5;
+  Extension<1, std::vector<Digest>> known_as{};
   auto fields() {
-    return std::tie(name, secret, version, generation, is_witnessed, is_trusted, is_last);
+    return std::tie(name, secret, version, generation, is_witnessed, is_trusted, is_last, known_as);
   }
 };
 
@@ -80,14 +94,15 @@ struct Streams {
   static constexpr uint8_t kType = 15;
   std::vector<StreamDescription> streams;
   std::vector<std::string> configured_topics;  // of all controllers, to suggest in place of a typo
-  Extension<1, std::vector<TopicOwner>> owners{};  // of the request's topics that have standbys
+  Extension<1, std::vector<TopicOwner>> owners{};      // of the request's topics that have standbys
+  Extension<2, std::vector<DroppedValues>> dropped{};  // of the same topics
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
     const auto found = std::ranges::find(owners.value, topic, &TopicOwner::topic);
     return found == owners.value.end() ? nullptr : &*found;
   }
-  auto fields() { return std::tie(streams, configured_topics, owners); }
+  auto fields() { return std::tie(streams, configured_topics, owners, dropped); }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;
@@ -102,8 +117,11 @@ struct CursorRegistered {
     kLost,  // too few sentinels still have the cursor's record
   };
   uint8_t evidence = kAwaited;
-  bool is_witnessed = false;  // a quorum of the sentinels have its record on disk
-  auto fields() { return std::tie(is_first_use, version, generation, evidence, is_witnessed); }
+  bool is_witnessed = false;        // a quorum of the sentinels have its record on disk
+  Extension<1, Digest> known_as{};  // to the witnesses, who go by its name and its user
+  auto fields() {
+    return std::tie(is_first_use, version, generation, evidence, is_witnessed, known_as);
+  }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the
 // node's newest, so its digest covers those messages and the one that may follow this reply.

@@ -243,11 +243,13 @@ class Jobs(OrdersTest):
         self.assertEqual((apply.wait(PATIENCE_S), self.handed()), (0, ["long", "next", "long"]))
 
     def test_a_job_that_a_stop_has_killed_comes_again(self):
-        self.send(job("long", until_there_is(self.go)))
+        pid = self.dir / "pid"
+        self.send(job("long", f"echo $$ >{pid}; ".encode() + until_there_is(self.go)))
         with subprocess.Popen([BIN / "toruscast", "apply", "--socket", self.node.socket, *self.arguments()],
                               start_new_session=True, stderr=subprocess.DEVNULL) as apply:
-            self.wait_for("long")
-            os.killpg(apply.pid, signal.SIGTERM)
+            program = int(wait_until(lambda: pid.exists() and pid.read_text(), "the job runs"))
+            for group in (apply.pid, os.getpgid(program)):  # as a service manager signals all of a unit's processes
+                os.killpg(group, signal.SIGTERM)
         self.go.touch()
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.assertEqual(self.handed(), ["long", "long"])

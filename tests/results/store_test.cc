@@ -245,6 +245,38 @@ TEST_F(Store, AFloodOfLaunchesPushesOutOnlyTheOldestLaunches) {
   }
 }
 
+TEST_F(Store, ALongJobsResultIsAmongTheNewestAlsoAfterARestart) {
+  connect(kFirst);
+  for (uint64_t seq = 2; seq <= 10'000; ++seq) report(kFirst, seq, {kSucceeded});
+  report(kFirst, 1, kFailure);
+  EXPECT_EQ(result(kFirst, 1), kFailure);
+  save();
+  restart();
+  connect(kFirst);
+  for (uint64_t seq = 10'001; seq <= 12'000; ++seq) report(kFirst, seq, {kSucceeded});
+  EXPECT_EQ(result(kFirst, 1), kFailure);
+}
+
+TEST_F(Store, ManyJobsHideNeitherAFailingKeyNorAStuckRun) {
+  connect(kFirst);
+  connect(kRoutes);
+  for (uint64_t seq = 1; seq <= ResultStore::kMaxTracked; ++seq)
+    store->report(kFirst, {.seq = Seq(seq), .result = {kRunning}, .holds_up_others = false}, now);
+  report(kRoutes, 2000, kFailure);
+  EXPECT_EQ(store->status(now).at(1).state, State::kFailing);
+  report(kRoutes, 2001, {kRunning});
+  store->keep_alive(kRoutes, now += 60s);
+  EXPECT_EQ(store->status(now).at(1).state, State::kStuck);
+}
+
+TEST_F(Store, AUserWithAGrantCannotTakeEveryPlace) {
+  const ResultStore::Greeting of_user{.may_take_reserved_place = false};
+  size_t taken = 0;
+  while (store->connect({"launch", std::to_string(taken)}, of_user, now)) ++taken;
+  EXPECT_EQ(taken, 48);
+  connect(kRoutes);
+}
+
 TEST_F(Store, AppliersThatHaveLeftMakeRoomAndDeadOnesDoNot) {
   for (size_t each = 0; each < ResultStore::kMaxAppliers; ++each) {
     connect({"launch", std::to_string(each)});

@@ -1,0 +1,138 @@
+"""What `check` and `applied` say of an `apply` is what it has really done."""
+
+import os
+import signal
+import subprocess
+import unittest
+
+from faults import configure
+from harness import BIN, PATIENCE_S, wait_until
+from test_orders import OrdersTest, job, order, until_there_is
+from test_other_users import USER, OtherUserTest
+
+
+class ReportsTest(OrdersTest):
+    def states(self):
+        return [each["state"] for each in self.node.status()["appliers"]]
+
+    def wait_states(self, *states):
+        wait_until(lambda: self.states() == list(states), f"the node's appliers are {states}")
+
+    def wait_result(self, seq, phrase):
+        wait_until(lambda: phrase in self.nodes[0].try_command("applied", seq, "--nodes", 8).stdout.decode(),
+                   f"the result of {seq} is {phrase}")
+
+
+class Health(ReportsTest):
+    def assert_stuck_while_this_waits(self, waiting, *options):
+        self.start_apply("--stuck-after", "1", *options)
+        self.send(job("long", until_there_is(self.go)), waiting)
+        self.wait_states("stuck")
+        self.go.touch()
+        self.wait_states("well")
+
+    def test_a_job_is_stuck_while_an_order_waits_for_its_key(self):
+        self.assert_stuck_while_this_waits(order("long"))
+
+    def test_and_while_another_job_waits_for_its_slot(self):
+        self.assert_stuck_while_this_waits(job("other"), "--jobs", "1")
+
+    def test_an_apply_that_cannot_start_again_is_dead(self):
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        mistyped = self.node.try_command("apply", "--topic", "typo", "--cursor", self.cursor, "--", "true")
+        self.assert_fails(mistyped, "typo")
+        self.assertEqual(self.states(), [])
+        self.cursor.write_text("{")
+        self.assert_fails(self.apply(), "is not a cursor")
+        self.wait_states("dead")
+        self.cursor.unlink()
+        self.start_apply()
+        self.wait_states("well")
+
+
+class Results(ReportsTest):
+    def test_a_result_outlasts_a_stop_of_apply_while_the_daemon_is_away(self):
+        self.send(job("long", until_there_is(self.go) + b"; printf 'no\\377room' >&2; exit 3"))
+        apply = self.start_apply()
+        self.wait_for("long")
+        self.node.stop(signal.SIGTERM)
+        self.go.touch()
+        wait_until(lambda: b"exited with 3" in self.said.read_bytes(), "the job has ended")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.node.start()
+        self.start_apply()
+        self.wait_result(1, "failed with exit code 3")
+        self.wait_result(1, "room")
+        wait_until(lambda: '"results"' not in self.cursor.read_text(), "the cursor has let it go")
+        self.assertEqual(self.handed(), ["long"])
+
+    def test_a_deletion_has_failed_until_the_rivals_value_has_taken_its_place(self):
+        self.nodes[0].publish(b":", topic="routes")
+        apply = self.start_apply("--topic", "routes", "--deletions")
+        self.wait_result(1, "succeeded on 1")
+        self.nodes[4].publish(f"test -e {self.go} || exit 3".encode(), topic="routes")
+        wait_until(lambda: "have each published" in self.said.read_text(), "it has seen the rival")
+        self.nodes[0].command("delete", "routes", "k")
+        self.wait_result(2, "failed with exit code 3")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        runs = len(self.handed())
+        self.start_apply("--topic", "routes", "--deletions")
+        wait_until(lambda: len(self.handed()) > runs + 1, "it has tried again")
+        self.wait_result(2, "failed with exit code 3")
+        self.go.touch()
+        self.wait_result(2, "succeeded on 1")
+        self.wait_states("well", "well")
+
+    def start_in_container(self, name, program):
+        (self.dir / name).mkdir(exist_ok=True)
+        script = f'mount -n --bind {self.dir / name} {self.dir / "state"}; exec "$@"'
+        process = self.enterContext(subprocess.Popen(
+            ["unshare", "--mount", "sh", "-ec", script, "sh", BIN / "toruscast", "apply", "--socket", self.node.socket,
+             "--topic", "launch", "--cursor", self.dir / "state/cursor", "--from-start", "--", program],
+            stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+    def test_two_containers_with_one_path_are_both_heard(self):
+        (self.dir / "state").mkdir()
+        if subprocess.run(["unshare", "--mount", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
+            self.skipTest("this machine gives no mount namespace")
+        first = self.start_in_container("first", "true")
+        self.wait_states("well")
+        second = self.start_in_container("second", "false")
+        self.wait_states("well", "well")
+        self.send(job("both"))
+        self.wait_result(1, "failed with exit code 1")
+        first.kill()
+        second.kill()
+        self.wait_states("dead", "dead")
+        self.start_in_container("second", "false")
+        self.wait_states("dead", "well")
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can run clients as other users")
+class LostGrant(OtherUserTest, ReportsTest):
+    def test_an_apply_that_may_no_longer_report_is_not_dead(self):
+        def set_grants(*grants):
+            configure(self.node, grant=[{"users": ["1"], "apply": ["routes"]}, *grants], socket_mode=0o666)
+
+        grant = {"users": [str(USER)], "apply": ["launch"]}
+        self.node.stop()
+        set_grants(grant)
+        self.node.start()
+        self.start_as_user("--topic", "launch", "--cursor", self.home / "cursor", "--", "true")
+        self.wait_states("well")
+        for grants, states in (((), ()), ((grant,), ("well",))):
+            set_grants(*grants)
+            self.node.send_signal(signal.SIGHUP)
+            self.wait_states(*states)
+        self.node.stop(signal.SIGTERM)
+        set_grants()
+        self.node.start()
+        self.wait_states()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,58 @@
+"""A failed rollout leaves its canary with the value that its program held before."""
+
+import time
+import unittest
+
+from harness import message_line, wait_until
+from manifests import change_manifest, controller_setting
+from test_rollout import RolloutTest, value
+
+CANARY = 4
+
+
+class WayBack(RolloutTest):
+    def fail_a_rollout(self):
+        return self.roll_out(value("bad", "exit 1"), "--exclude", "[0-3,5-8]", code=1)
+
+    def runs_after_the_trial(self, count):
+        def runs():
+            return self.ran(CANARY).partition("bad?")[2].split()
+        wait_until(lambda: len(runs()) >= count, "it has gone back")
+        return runs()[:count]
+
+    def put_a_rejected_value(self):
+        self.put(value("rejected", "exit 1"))
+        wait_until(lambda: "rejected" in self.ran(CANARY), "it has rejected the value")
+
+    def test_even_if_that_has_expired_since(self):
+        self.start_applies([CANARY])
+        expires = time.time() + 10
+        line = message_line(value("old"), "routes", "table", expires_unix_ms=int(expires * 1000))
+        self.nodes[0].publish_lines([line])
+        self.assert_ran([CANARY], "old")
+        time.sleep(max(0, expires - time.time()))
+        self.fail_a_rollout()
+        self.assert_ended_with([CANARY], "old bad? old")
+
+    def test_even_if_it_has_rejected_a_newer_one_which_is_then_tried_again(self):
+        self.begin_with_old([CANARY])
+        self.put_a_rejected_value()
+        self.fail_a_rollout()
+        self.assertEqual(self.runs_after_the_trial(2), ["old", "rejected"])
+
+    def test_one_that_has_accepted_nothing_goes_back_to_no_value(self):
+        self.start_applies([CANARY])
+        self.put_a_rejected_value()
+        self.fail_a_rollout()
+        self.assertEqual(self.runs_after_the_trial(1), ["none"])
+
+    def test_one_whose_value_has_gone_with_its_topic_tries_nothing(self):
+        self.begin_with_old([CANARY])
+        for topics in (["policy"], ["routes", "policy"]):
+            change_manifest(self, controller_setting(0, state_topics=topics))
+        self.assertIn("no way back", str(self.fail_a_rollout()))
+        self.assert_ended_with([CANARY], "old")
+
+
+if __name__ == "__main__":
+    unittest.main()
