@@ -298,7 +298,12 @@ RolloutResult await_withdrawal(const VersionedKey& key, const VersionedKey::Stor
                                uint64_t epoch, const RolloutPlan& plan) {
   Nodes nodes;
   const auto targets = Targets::decode(as_bytes(closed.record.trial.targets));
-  if (targets && targets->epoch() == epoch) {
+  if (targets && targets->epoch() != epoch) {
+    throw Error(
+        "the trial is withdrawn, but its nodes have been renumbered, so they cannot confirm that "
+        "they are back; each goes back by itself when its lease ends");
+  }
+  if (targets) {
     for (const NodeId node : targets->nodes()) nodes.push_back(node.value);
   }
   Coordinator coordinator = Coordinator::for_trial_of(std::move(nodes), plan.timeout);

@@ -1,5 +1,6 @@
 #include "standby/takeover.h"
 
+#include "base/fits.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -71,7 +72,9 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bo
   }
   const Term& newest = ownership.newest;
   const ManifestVersion version = parts_.settings.manifest;
-  const Term term{version, newest.version < version ? 1 : newest.number + 1, parts_.own};
+  // An owner's renewal may be held up, and must not then outrank a takeover that never saw it.
+  const uint32_t step = ownership.owner() && newest.source == parts_.own ? 1 : 2;
+  const Term term{version, (newest.version < version ? 0 : newest.number) + step, parts_.own};
   if (term < newest) {
     return refuse(Refusal::kNotReady,
                   fmt::format("source {} has claimed a term that this node's version of the "
@@ -147,7 +150,10 @@ Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
       own.rows().size() - own.changed_after(topic_, Seq(), SIZE_MAX).size();
   const size_t keys =
       of_other_topics + 1 + (donor ? count_keys(parts_.keeper.table(donor->source()), topic_) : 0);
-  if (keys <= parts_.settings.max_state_keys)
+  // What the donor keeps past a lowered limit may change hands, with a term record.
+  const size_t donors = donor ? parts_.keeper.table(donor->source()).rows().size() : 0;
+  const size_t limit = parts_.settings.max_state_keys;
+  if (fits(donors > limit ? donors + 1 : 0, keys, limit) && keys <= parts_.keeper.max_keys())
     return donor ? check_room_for_blobs(donor->source()) : Result<>();
   return fail(
       "this controller would keep {} keys, with one for its term, and `max_state_keys` is {}; "

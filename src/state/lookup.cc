@@ -52,7 +52,7 @@ auto refuse_unusable(const Controller& revoked) {
   }
   return fail(
       "source {} was revoked, and this node has no complete table of this topic from it, so it "
-      "hands over none of it. Publish the keys again on a clean controller",
+      "hands over none of it. If no node has one, publish the keys again on a clean controller",
       revoked.source);
 }
 

@@ -110,9 +110,14 @@ bool Notary::should_keep(std::string_view topic) const {
 bool Notary::has_keys_to_keep(std::string_view unlisted_topic) const {
   const Seq after = controller_.retired_after(unlisted_topic).value_or(Seq());
   const auto oldest = draft_->changed_after(unlisted_topic, after, 1);
+  if (controller_.right(unlisted_topic) == TopicRight::kFrozen) {
+    // The first owner has no term record, and goes on answering that it has no keys.
+    const auto group = settings_.standby_groups.find(unlisted_topic);
+    return !oldest.empty() || (group != settings_.standby_groups.end() &&
+                               group->second.first_owner == controller_.source);
+  }
   if (oldest.empty()) return false;
-  return controller_.right(unlisted_topic) == TopicRight::kFrozen ||
-         oldest.front().first <= named_good_seq(controller_) ||
+  return oldest.front().first <= named_good_seq(controller_) ||
          first_in_force(controller_, *draft_, unlisted_topic, after);
 }
 
@@ -155,7 +160,7 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
   }
   // check() has judged a transaction as a whole, so none is stopped after its first message.
   if (message.change.before == 0 && !message.change.is_deletion &&
-      draft_->rows().size() >= settings_.max_state_keys &&
+      draft_->rows().size() >= key_limit_for(message) &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
     return Refusal{Refusal::kInvalid, fmt::format("this controller already keeps {} keys, which is "
                                                   "max_state_keys; delete one, or publish "
@@ -167,7 +172,16 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
   return std::nullopt;
 }
 
-// A term record begins with the version and the number of the term that it claims.
+// A takeover has been judged as a whole before its claim, and must not stop halfway at a limit that
+// has been lowered.
+size_t Notary::key_limit_for(const StoredMessage& message) const {
+  const bool is_of_takeover =
+      settings_.standby_groups.contains(message.topic) &&
+      (message.key == kTermKey || being_taken_over_.contains(message.topic));
+  return is_of_takeover ? keeper_.max_keys() : settings_.max_state_keys;
+}
+
+// See standby/term_record.h for the record's fields.
 void Notary::note_claim(const StoredMessage& term_record) {
   // Before the topic has a standby, any of its publishers can use that key.
   const auto group = settings_.standby_groups.find(term_record.topic);
@@ -183,6 +197,13 @@ void Notary::note_claim(const StoredMessage& term_record) {
   if (!in.ok() || slot >= kMaxTermClaims) return;
   claims_.resize(std::max(claims_.size(), slot + 1));
   claims_[slot] = std::max(claims_[slot], claim);
+
+  Source source;
+  uint8_t keys = 0;
+  TermClaim held{claim.generation};
+  in(source, keys, held.version, held.number);
+  being_taken_over_.erase(group->first);
+  if (held != claim) being_taken_over_.insert(group->first);
 }
 
 std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& transaction) const {

@@ -47,6 +47,7 @@ class Notary final : public Stamper {
   Topics still_kept(const Stamp& stamp) const;
   bool choose_topics(const Stamp& earlier);
   Stamp as_successor(Stamp revoked, const Header& last) const;
+  size_t key_limit_for(const StoredMessage& message) const;
   void note_claim(const StoredMessage& term_record);
   bool should_keep(std::string_view topic) const;
   bool has_keys_to_keep(std::string_view unlisted_topic) const;
@@ -60,7 +61,8 @@ class Notary final : public Stamper {
   Stamp repeated_;  // while there is no draft
   std::optional<Table> draft_;
   DroppedTopics dropped_;
-  TermClaims claims_;  // A successor keeps them too.
+  TermClaims claims_;                                    // A successor keeps them too.
+  std::set<std::string, std::less<>> being_taken_over_;  // topics whose claimed term has not begun
 };
 
 }  // namespace toruscast::state

@@ -29,6 +29,23 @@ class Conditions(ClusterTest):
         self.assert_fails(self.first.try_command("txn", "routes", "--put", "f=-"), "max_state_keys")
         self.assertEqual(self.first.command("list", "routes", "--source", 0).split(), [b"b", b"c", b"d", b"e"])
 
+    def test_so_does_a_takeover(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]))
+        self.first.publish_lines(message_line(b"v", "locks", key) for key in "abcd")
+        change_manifest(self, setting(max_state_keys=2))
+        self.second.command("take-over", "locks", "--timeout", PATIENCE_S // 2)
+        self.assertEqual(self.second.command("list", "locks").split(), [b"a", b"b", b"c", b"d"])
+        self.assert_fails(self.second.try_command("publish", "--topic", "locks", "--key", "e"), "max_state_keys")
+
+    def test_an_owner_without_keys_still_answers_once_it_has_lost_the_topic(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]))
+        self.first.publish(b"held", topic="locks")
+        self.first.command("delete", "locks", "k")
+        change_manifest(self, controller_setting(0, topics=["launch"], state_topics=[]))
+        self.first.publish(b"", "--wait", "all")
+        wait_until(lambda: b'"found":false' in self.second.try_command("get", "locks", "k", "--json").stdout,
+                   "it says that the key has no value")
+
     def test_a_key_that_another_controller_keeps_is_not_absent(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
         self.second.wait_delivered(0, self.first.publish(b"held", topic="locks")["seq"])

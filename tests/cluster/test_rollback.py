@@ -2,13 +2,15 @@
 
 import json
 import os
+import signal
 import time
 import unittest
 
-from faults import begin_again
+from faults import begin_again, start, stop, wait_status
 from harness import message_line, wait_until
 from manifests import change_manifest, controller_setting
-from test_rollout import RolloutTest, value
+from test_renumbering import RenumberingTest
+from test_rollout import LONG, RolloutTest, Running, value
 
 
 class Rollback(RolloutTest):
@@ -70,6 +72,21 @@ class Rollback(RolloutTest):
         self.put(value("new"), "other")
         self.assert_fails(self.nodes[0].try_command("history", "routes", "table", "--show", seq), "is no value")
         self.assert_fails(self.try_to_roll_back(), "no earlier value")
+
+
+class AfterARenumbering(RenumberingTest):
+    def test_the_withdrawal_of_a_trial_is_not_called_confirmed(self):
+        controller, canary = self.at(0, 4)
+        self.spawn("apply", "--socket", canary.socket, "--topic", "routes", "--cursor", self.dir / "cursor", "--", "true")
+        wait_status(canary, lambda status: [each["state"] for each in status["appliers"]] == ["well"], "it applies")
+        Running(self, value("new"), "--exclude", "cn[0-3,5-26]", "--soak", "1h", *LONG).until("soaking").kill()
+        self.end_epoch()
+        stop(self.nodes, signal.SIGTERM)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
+        self.assert_fails(controller.try_command("rollback", "routes", "table"), "cannot confirm")
 
 
 if __name__ == "__main__":

@@ -76,5 +76,22 @@ TEST_F(Renewal, NoTakeoverBeginsEmptyUnaskedWhileAMemberHasKeys) {
   EXPECT_THAT(world.take_over(b), HasSubstr("--accept-risk"));
 }
 
+TEST_F(Renewal, OneThatWasHeldUpDoesNotUndoATakeover) {
+  ASSERT_EQ(world.take_over(c), "");
+  world.controller(c).intercept(
+      {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Accept>(frame); }});
+  const Seq before = at(c).keeper().table(c).last_seq();
+  take_topic_from(a);
+  world.run_for(200ms);
+  ASSERT_EQ(world.take_over(b), "");
+  world.controller(c).intercept({});
+  world.set_cut_off(world.host(c), true);
+  world.run_for(1s);
+  world.set_cut_off(world.host(c), false);
+  ASSERT_TRUE(world.run_until([&] { return has_row(c, kTermKey, before); }, 30s));
+  world.run_for(2s);
+  EXPECT_TRUE(world.put(b, "key", "good"));
+}
+
 }  // namespace
 }  // namespace toruscast::lab

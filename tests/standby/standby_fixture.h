@@ -43,8 +43,9 @@ class Standby : public testing::Test {
     }));
   }
   void revoke(Source source, Seq good_state_until = {}) {
-    const ManifestChange change =
-        world.sign_revocation({source, good_state_until, /*unused_seqs=*/0});
+    push(world.sign_revocation({source, good_state_until, /*unused_seqs=*/0}));
+  }
+  void push(const ManifestChange& change) {
     const auto is_in_force = [&] {
       const auto progress =
           at(world.kCarrier).manifests().pusher().push(change, world.clock().now());

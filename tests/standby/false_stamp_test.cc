@@ -1,0 +1,50 @@
+// A revoked controller has left a stamp of a table that nobody has.
+#include "state/revocation.h"
+#include "tests/standby/standby_fixture.h"
+
+namespace toruscast::lab {
+namespace {
+
+class FalseStamper final : public Stamper {
+  bool resume(const EntryPtr&, const std::deque<EntryPtr>&) override { return false; }
+  void adopt(const Header&, ManifestVersion) override {}
+  std::optional<Refusal> admit(const StoredMessage&, Index, Seq) override { return std::nullopt; }
+  Bytes stamp() const override {
+    return state::encode_stamp({.topics = {{kShared, Index(1)}}, .fingerprint = {1}});
+  }
+};
+
+using FalseStamp = StandbyWithShortLogs;
+
+TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdrawn) {
+  static FalseStamper stamper;
+  ASSERT_TRUE(world.put(a, "key", "good"));
+  ASSERT_EQ(world.take_over(b), "");
+  const Seq good = at(a).keeper().table(a).last_seq();
+  at(a).node().set_stamper(stamper);
+  world.publish(a);
+  world.run_for(1s);
+  revoke(a, good);
+  ASSERT_EQ(state::good_state_until(*at(b).settings().controller(a)), Seq());
+  ASSERT_EQ(state::named_good_seq(*at(b).settings().controller(a)), good);
+
+  world.kill(world.host(a));
+  world.reimage_controller(a);
+  world.controller(a).start();
+  ASSERT_TRUE(
+      world.run_until([&] { return at(a).node().publish({.topic = "routes"}).has_value(); }, 30s));
+  ASSERT_TRUE(world.run_until([&] { return at(b).keeper().table(a).last_seq() == good + 2; }, 30s));
+  EXPECT_EQ(at(b).keeper().table(a).rows().size(), 1);
+  EXPECT_TRUE(world.put(b, "key", "new"));
+
+  ManifestChange withdrawal = change_after(*world.ledger().manifest_audit().history()->newest());
+  withdrawal.good_state = {{a, ""}};
+  world.ledger().manifest_audit().note_signed(withdrawal);
+  push(SimSite::sign(std::move(withdrawal)));
+  ASSERT_TRUE(world.becomes_ready());
+  ASSERT_EQ(world.take_over(a), "");
+  EXPECT_EQ(read(), (Keys{{"key", "new"}}));
+}
+
+}  // namespace
+}  // namespace toruscast::lab
