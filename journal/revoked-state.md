@@ -44,4 +44,4 @@ its own old table proven. With two such nodes it can also roll back every other,
 | **A receipt for the stamp at the fence, from nodes that have believed no stamp after the good seq** | Chosen. The fence's digest already pins that stamp, so the one missing fact is whether it is true. `get` does no more work than before. |
 
 A node must remember its checkpoint across the restarts of a revocation, so it is a file. The log keeps the entry before a gap until that file is gone, or a crash between the two would hide the gap.
-If most nodes have had a gap or been reimaged since the attack began, or the attacker has removed a key, or the last stamp is false, there is no receipt, and the keys are published again.
+If most nodes have had a gap or been reimaged since the attack began, or the last stamp is false, there is no receipt, and the keys are published again.

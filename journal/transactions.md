@@ -26,7 +26,7 @@ with its worst result. A question for each key would have taken 5 s on 4,096 nod
 Three things had relied on a table that only grows. A start would find the old value's file, so the log now keeps a deletion until that file is gone. An entry that fills a hole would put its key back, so there are
 tombstones in memory, and a table that has been proven takes no older key. And a neighbour's page could only add rows, so it now says up to which seq its silence means a deletion.
 
-An attacker's deletions would have outlasted `--good-state-until` unnoticed. So a deletion moves the node's [checkpoint](revoked-state.md), and there is no receipt for an earlier seq.
+An attacker's deletions would have outlasted `--good-state-until` unnoticed. So at first a deletion moved the node's [checkpoint](revoked-state.md), and there was no receipt for an earlier seq. That [lost every other key](bugs/one-deletion-voided-the-good-seq.md), and is undone.
 
 ## Telling programs
 

@@ -20,7 +20,7 @@ We did not have nodes remember the topics that their logs have held. That misses
 **Cost.** The stamp has a third list, which is empty unless a topic has been shared in this way. If the right is taken from a controller that is off, `get` needs `--source` to deny a key until that controller has started again or is deleted.
 A stamp has 1,024 bytes, and leaves out the names for which it has no room.
 
-**What is left.** A controller that has been off since before another began to keep the topic has not named it, and a name may not fit. Only a list of all topics in every entry, also where there is no state, would cover that.
-`test_nor_does_it_if_the_publisher_has_been_off_since_before_the_topic_was_state` shows it, and is expected to fail.
+**The rest, and its end.** A controller that had been off since before another began to keep the topic had not named it, so that case stayed open.
+The manifest closed it, and replaced the stamp's third list. Every node now learns all rights from the versions, and answers no `get` until a quorum shows that it has the newest.
 
-**Test.** `test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key` and the test after it in `tests/cluster/test_state.py`, and `Notary.NamesATopicThatOnlyAnotherControllerKeeps` and the test after that.
+**Test.** `tests/cluster/test_unkept_publisher.py` plays the case that had stayed open, with a disk from before the publisher had the topic. It passes on 0.2.0 too. `LaterControllerTest` in `tests/cluster/test_state.py` has the others.

@@ -164,6 +164,7 @@ Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
 Result<> Takeover::check_room_for_blobs(Source donor) const {
   if (!parts_.blobs.store) return {};
   uint64_t bytes = 0;
+  uint64_t donors_bytes = 0;
   for (const auto& [id, blob] : parts_.blobs.store->blobs()) {
     const auto stays = [&, source = id.source](const blobs::Blob::Key& key) {
       const state::Rows& rows = parts_.keeper.table(source).rows();
@@ -172,8 +173,12 @@ Result<> Takeover::check_room_for_blobs(Source donor) const {
              source == (row->second.topic == topic_ ? donor : parts_.own);
     };
     if (std::ranges::any_of(blob.keys, stays)) bytes += id.ref.size;
+    if (id.source == donor && !blob.keys.empty()) donors_bytes += id.ref.size;
   }
-  if (bytes <= parts_.settings.max_state_value_bytes) return {};
+  if (fits(donors_bytes, bytes, parts_.settings.max_state_value_bytes) &&
+      bytes <= parts_.blobs.store->limits().max_state_bytes) {
+    return {};
+  }
   return fail(
       "this controller's large values would come to {} bytes, and `max_state_value_bytes` is {}; "
       "raise that limit in the manifest",

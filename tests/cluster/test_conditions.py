@@ -32,7 +32,8 @@ class Conditions(ClusterTest):
     def test_so_does_a_takeover(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]))
         self.first.publish_lines(message_line(b"v", "locks", key) for key in "abcd")
-        change_manifest(self, setting(max_state_keys=2))
+        self.first.publish(os.urandom(2 << 20), "--wait", "all", topic="locks", key="a")
+        change_manifest(self, setting(max_state_keys=2, max_state_value_bytes=1 << 20))
         self.second.command("take-over", "locks", "--timeout", PATIENCE_S // 2)
         self.assertEqual(self.second.command("list", "locks").split(), [b"a", b"b", b"c", b"d"])
         self.assert_fails(self.second.try_command("publish", "--topic", "locks", "--key", "e"), "max_state_keys")

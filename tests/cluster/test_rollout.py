@@ -437,6 +437,7 @@ class Alone(RolloutTest):
 
 class History(RolloutTest):
     def test_plain_publishes_are_in_it_while_the_log_has_them(self):
+        self.start_applies(self.all)
         seqs = [self.put(value(name)) for name in ("one", "two", "three")]
         self.put(value("other"), "other")
         self.assertEqual([(each["seq"], each["current"], each["bytes"]) for each in self.history()],

@@ -31,8 +31,7 @@ TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdraw
   world.kill(world.host(a));
   world.reimage_controller(a);
   world.controller(a).start();
-  ASSERT_TRUE(
-      world.run_until([&] { return at(a).node().publish({.topic = "routes"}).has_value(); }, 30s));
+  world.publish(a);
   ASSERT_TRUE(world.run_until([&] { return at(b).keeper().table(a).last_seq() == good + 2; }, 30s));
   EXPECT_EQ(at(b).keeper().table(a).rows().size(), 1);
   EXPECT_TRUE(world.put(b, "key", "new"));
