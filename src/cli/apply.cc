@@ -342,8 +342,10 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));
+  const uint64_t epoch = node.json.at("epoch");
+  const uint64_t first_epoch = node.json.at("manifest").value("first_epoch", epoch);
   Result<CursorFile> cursor = CursorFile::open(
-      options.cursor, {text(node.json, "cluster"), node.json.at("epoch"), node.self.value},
+      options.cursor, {text(node.json, "cluster"), epoch, node.self.value, first_epoch},
       {options.topics.begin(), options.topics.end()});
   TRY(cursor);
   const bool is_new = cursor->is_new();

@@ -15,7 +15,9 @@ void ApplyPlan::renew(reply::Streams description, bool is_same_daemon) {
   if (!is_same_daemon) ends_.clear();
   const Place of_new_source = place_of_new_source();
   for (StreamDescription& each : description_.streams) {
-    const Place& place = cursor_.places.try_emplace(each.source, of_new_source).first->second;
+    // A stream that only the log knows is not new. It has come with a copy of a data folder.
+    const Place fresh = each.is_configured ? of_new_source : Place{.begin = kFromNow};
+    const Place& place = cursor_.places.try_emplace(each.source, fresh).first->second;
     for (size_t i = 0; i < each.roles.size(); ++i) {
       TopicRole& its = each.roles[i];
       const auto known = place.retirements.find(options_.topics.at(i));

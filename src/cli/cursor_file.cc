@@ -149,7 +149,7 @@ Result<> CursorFile::load() try {
   if (json.value("restored", false)) origin_ = Origin::kRestored;
   // Whoever has taken the checksum out means the cursor to stand where it does.
   if (checksum.empty()) origin_ = Origin::kEdited;
-  is_of_earlier_epoch_ = json.value("epoch", owner_.epoch) != owner_.epoch;
+  is_of_earlier_epoch_ = json.value("epoch", owner_.first_epoch) != owner_.epoch;
   secret_ = json.value("secret", "");
   version = saved_version_ = json.value("version", version);
   generation = saved_generation_ = json.value("generation", generation);

@@ -87,6 +87,7 @@ class CursorFile {
     std::string cluster;
     uint64_t epoch = 0;
     uint32_t node = 0;
+    uint64_t first_epoch = epoch;  // A file that names no epoch is from before the first manifest.
   };
   enum class Origin { kLoaded, kEdited, kMissing, kOfAnotherNode, kRestored };
 

@@ -277,8 +277,10 @@ std::string OrderReader::describe_doubt(Source source, Seq first) const {
   for (const StreamDescription& stream : plan_.streams()) {
     const Place& place = cursor_.places.at(stream.source);
     const Seq after = stream.source == source ? first - 1 : place.after();
-    const Seq last =
-        std::min(place.in_doubt_until, std::max(stream.delivered, stream.earlier_epoch_end));
+    // The end of a retired source is not known, and is given as a seq that no stream reaches.
+    const Seq known_end =
+        stream.earlier_epoch_end < Seq(INT64_MAX) ? stream.earlier_epoch_end : Seq();
+    const Seq last = std::min(place.in_doubt_until, std::max(stream.delivered, known_end));
     if (plan_.follows_orders(stream) && last > after) count += last - after;
   }
   return fmt::format(

@@ -15,7 +15,8 @@ StreamCheck::Verdict StreamCheck::check(const StreamDescription& stream, const P
   if (!place.passes_over_messages()) return kSame;
   const bool is_short = std::max(stream.delivered, stream.newest_seq) < place.passed ||
                         stream.newest.index < anchor.index;
-  if (is_short && stream.is_ready) {
+  // Nodes do not catch up on a dropped source, so its stream may be short and yet the same.
+  if (is_short && stream.is_ready && stream.is_configured) {
     const Time now = std::chrono::steady_clock::now();
     const Time since = short_since_.emplace(source, now).first->second;
     return now - since > kLongerThanAnyLag ? kDiffers : kNotYet;

@@ -2,6 +2,7 @@
 #include "daemon/disguised_state.h"
 #include "daemon/session.h"
 #include "daemon/topic_owner.h"
+#include "manifest/retired_sources.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 // Each costs a role for every source.
 constexpr size_t kMaxDescribedTopics = 256;
+// A retired source has no receipt, and all its messages are of an earlier epoch. Cursors give the
+// highest seq of all another meaning.
+constexpr Seq kEndOfRetiredSource{INT64_MAX};
 // In the registry of first uses, each rank of users leaves this many places to the rank above it.
 constexpr size_t kFirstUsesPerRank = 64;
 
@@ -95,13 +99,15 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
   }
   const Status status = core_.status(core_.time_for_answer());
   const auto& controllers = core_.settings().controllers;
+  const auto versions = core_.assembly().manifests().store().history().versions();
   reply::Streams reply;
   std::set<std::string> configured;
   for (const Controller& controller : controllers) {
     const Source source = controller.source;
     StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
     stream.is_configured = true;
-    stream.earlier_epoch_end = controller.earlier_epoch_end;
+    stream.earlier_epoch_end =
+        is_retired(versions, source) ? kEndOfRetiredSource : controller.earlier_epoch_end;
     // Orders need no quorum, and the requests for state are judged one by one.
     const SourceStatus& judged = status.of(source);
     stream.is_ready =
@@ -118,6 +124,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     if (std::ranges::count(controllers, source, &Controller::source) > 0) continue;
     StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
     stream.is_ready = true;
+    stream.earlier_epoch_end = kEndOfRetiredSource;
     stream.roles.assign(request.topics.size(),
                         {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
   }

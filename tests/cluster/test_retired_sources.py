@@ -1,6 +1,8 @@
 """What a renumbering does with a controller that has been removed, which here is cn26."""
 
 import base64
+import hashlib
+import json
 import signal
 import unittest
 
@@ -10,6 +12,13 @@ from manifests import change_manifest, controller_setting, edit_inventory, setti
 from test_renumbering import INVENTORY, RenumberingTest, with_other_neighbours
 
 ORDERS = [b"first", b"second", b"third"]
+
+
+def without_epoch(cursor):
+    """The release before the manifest wrote none."""
+    members = {name: value for name, value in json.loads(cursor).items() if name not in ("epoch", "checksum")}
+    checksum = hashlib.sha256(json.dumps(members, sort_keys=True, separators=(",", ":")).encode()).hexdigest()
+    return json.dumps(members | {"checksum": checksum})
 
 
 class RetiredSourceTest(RenumberingTest):
@@ -81,6 +90,28 @@ class NewCluster(RetiredSourceTest):
         host.wait_ready()
         host.publish(b"new", "--wait", "all", topic="routes", key="other")
         self.assertEqual(reader.try_command("get", "routes", "k").stdout, b"")
+
+    def test_an_old_copy_of_a_cursor_runs_no_order_of_an_earlier_epoch_again(self):
+        node, ran = self.nodes[5], self.dir / "ran"
+
+        def apply(source):
+            return node.try_command("apply", "--topic", "launch", "--cursor", self.dir / f"cursor-{source}",
+                                    "--count", 1, "--", "sh", "-c", f"cat >> {ran}")
+
+        for source in (0, 26):
+            cursor = self.dir / f"cursor-{source}"
+            node.command("apply", "--topic", "launch", "--cursor", cursor, "--from-now", "--count", 0, "--", "true")
+            copy = cursor.read_text()
+            self.nodes[source].publish(b"once ", "--wait", "all")
+            self.assertEqual(apply(source).returncode, 0)
+            cursor.write_text(without_epoch(copy) if source == 0 else copy)
+        self.remove(self.nodes)
+        self.stop_for_renumbering(self.nodes, list(range(27)))
+        self.start_next_epoch(self.nodes)
+        for source in (0, 26):
+            with self.subTest(source):
+                self.assert_fails(apply(source), "orders are in doubt")
+        self.assertEqual(ran.read_text(), "once once ")
 
 
 class ClusterAtLevelOne(RetiredSourceTest):
