@@ -39,8 +39,13 @@ Result<NodesHistory> read_files(const std::string& config_file) {
   const auto disk = open_directory(config->data_dir, Access::kReadOnly);
   TRY(disk);
   TRY(check_level_mark(**disk));
-  const auto [installed, contradicted] =
+  const auto [installed, contradicted, is_lost] =
       reconfig::read_installed_history(*config->installed, **disk);
+  if (is_lost) {
+    return fail(
+        "the manifest file has another version 1 than this node has run; put its earlier file "
+        "back, from any host or backup that has it");
+  }
   if (contradicted) warn("the manifest file contradicts the data folder, whose versions these are");
   const reconfig::ManifestStore store(installed, **disk);
   return NodesHistory{store.history(), reconfig::saved_history_text(store)};

@@ -76,7 +76,6 @@ Result<> install_change(Site& site, InitOptions options) {
   TRY(plan);
   TRY(check_fences_of_base(site, options.signing));
   ManifestArchive& archive = plan->archive;
-  const Manifest& in_force = *archive.in_force().newest();
   if (!options.stopped && site.installed().topology.epoch == site.inventory().common.epoch) {
     if (plan->change.changes_nothing()) {
       if (!options.signing.revocation.hosts.empty())
@@ -89,13 +88,13 @@ Result<> install_change(Site& site, InitOptions options) {
         "would be {}",
         describe(plan->change, archive.newest()));
   }
-  if (!options.signing.after && archive.newest().version > in_force.version) {
+  if (!options.signing.after && archive.newest().version > archive.last_certain()) {
     return fail(
         "this folder has signed the versions up to {0}, and cannot tell which of those after {1} "
         "were pushed. Give --after N, with the version that `toruscast config show` prints",
-        archive.newest().version, in_force.version);
+        archive.newest().version, archive.last_certain());
   }
-  TRY(archive.put_in_force());
+  TRY(archive.put_in_force(plan->awaited_fences));
   if (options.signing.revocation.move) TRY(archive.move_fences(std::exchange(plan->fences, {})));
   if (!plan->change.changes_nothing()) {
     if (plan->fences.size() < plan->change.revoked.size())

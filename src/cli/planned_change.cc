@@ -40,7 +40,8 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
         change.version - 2, revocation->repeated_host, change.version - 3);
   }
   TRY(preview_change(archive->newest(), change));
-  return PlannedChange{*std::move(archive), *std::move(draft), std::move(change), revocation->ends};
+  return PlannedChange{*std::move(archive), *std::move(draft), std::move(change), revocation->ends,
+                       revocation->awaited_fences};
 }
 
 Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,

@@ -9,8 +9,9 @@ namespace toruscast::cli {
 struct PlannedChange {
   ManifestArchive archive;  // up to the change's parent
   ManifestDraft draft;
-  ManifestChange change;          // valid but for its signatures, and perhaps empty
-  std::vector<StreamEnd> fences;  // for its revocations, if the operator has given them
+  ManifestChange change;                  // valid but for its signatures, and perhaps empty
+  std::vector<StreamEnd> fences;          // for its revocations, if the operator has given them
+  std::vector<StreamEnd> awaited_fences;  // the same for a revocation that is in force already
 };
 
 // Writes nothing.

@@ -146,6 +146,7 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
       TRY(check_successor(options, host, old, parent, wanted));
     }
     plan.revoked.pop_back();
+    if (archive.is_fence_awaited()) plan.awaited_fences = plan.ends;
     plan.ends.clear();
   }
   return plan;

@@ -14,6 +14,7 @@ struct PlannedRevocation {
   // A host that the newest version has revoked and given a successor, and that is not revoked
   // again. That is right only if the whole command is a repetition, and so changes nothing.
   std::string repeated_host{};
+  std::vector<StreamEnd> awaited_fences{};  // for a revocation that is in force already
 };
 
 // `wanted` is the manifest that the inventory asks for.

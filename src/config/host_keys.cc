@@ -105,6 +105,7 @@ void HostKeys::add_secrets(Settings& settings, const ManifestPtr& manifest) {
   const NodeKeyBytes before = node_secret_;
   const Result<> found = find_node_secret(manifest->node_keys[settings.self]);
   problem_ = found ? "" : found.error();
+  if (found) vain_searches_.reset();
   const bool has_new_node_key = !last_ || node_secret_ != before;
   if (has_new_node_key) {
     settings.node_signer = parse_signer(node_key_text(node_secret_)).value();
@@ -126,6 +127,12 @@ Result<> HostKeys::find_node_secret(const NodeKeyBytes& public_key) {
   TRY(secrets);
   const auto named = std::ranges::find(*secrets, public_key, node_public_key);
   if (named == secrets->end()) {
+    // Neighbours hand newer versions only to a key that one of those names, so each key has a turn.
+    constexpr size_t kSearchesPerTurn = 5;
+    if (vain_searches_) {
+      const size_t turn = (*vain_searches_)++ / kSearchesPerTurn;
+      node_secret_ = (*secrets)[secrets->size() - 1 - turn % secrets->size()];
+    }
     return fail(
         "{} lacks the secret of {}, which the manifest names as this node's key; add it to that "
         "file, or sign one of the file's keys into the manifest",

@@ -34,6 +34,8 @@ class HostKeys {
   std::filesystem::path node_key_file_;
   std::filesystem::path signing_key_file_;
   NodeKeyBytes node_secret_{};
+  // Counts the searches for it, until a version of the manifest has named one of this host's keys.
+  std::optional<size_t> vain_searches_ = 0;
   std::string signing_secret_;  // empty unless it is that of the last manifest
   ManifestPtr last_;            // of the last call, or null
   std::string problem_;

@@ -33,7 +33,8 @@ Result<> mark_and_check_level(const reconfig::ManifestStore& store, Disk& disk) 
 Result<Startup> Startup::load(const Config& config, Disk& disk) {
   TRY(check_log_storage(config));  // A folder that is refused must not get the level's mark.
   TRY(check_level_mark(disk));
-  auto [installed, contradicted] = reconfig::read_installed_history(*config.installed, disk);
+  auto [installed, contradicted, is_lost] =
+      reconfig::read_installed_history(*config.installed, disk);
   if (const uint64_t epoch = installed.newest()->topology.epoch; epoch > config.epoch) {
     return fail(
         "the config is of epoch {}, but this node has run epoch {}, and an epoch that has ended "

@@ -13,10 +13,11 @@ std::optional<Settings> SettingsUpdater::step(const Settings& in_use,
     if (!job_->worker->done()) return std::nullopt;
     const std::unique_ptr<Job> job = std::move(job_);
     std::ignore = job->worker->collect();
-    if (job->settings.manifest > in_use.manifest || job->keys.problem() != keys_.problem()) {
-      keys_ = std::move(job->keys);
-      return std::move(job->settings);
-    }
+    const bool is_new = job->settings.manifest > in_use.manifest ||
+                        job->keys.problem() != keys_.problem() ||
+                        job->keys.node_secret() != keys_.node_secret();
+    keys_ = std::move(job->keys);
+    if (is_new) return std::move(job->settings);
   }
   const ManifestVersion saved = store.saved_version();
   if (saved == in_use.manifest && (keys_.problem().empty() || now < look_again_at_))

@@ -14,6 +14,8 @@ struct InstalledHistory {
   // The first version of the manifest file of which this node has run another. Whoever made that
   // file did not know of it, and may have undone a revocation. `history` then follows the node.
   std::optional<ManifestVersion> contradicted{};
+  // The node has no copy of its true first version, so `history` is only the file's after all.
+  bool is_lost = false;
 };
 
 // Compares the manifest file with the data folder.

@@ -38,9 +38,15 @@ Result<> check_related(const ManifestHistory& installed, const ManifestHistory& 
 
 }  // namespace
 
-ManifestArchive::ManifestArchive(ManifestHistory in_force) : in_force_(std::move(in_force)) {
-  for (ManifestVersion version = kFirstManifest; version <= in_force_.version(); ++version)
-    versions_.push_back(in_force_.at(version));
+ManifestArchive::ManifestArchive(ManifestHistory in_force)
+    : in_force_(std::move(in_force)), is_fence_awaited_(in_force_.newest()->awaits_fence()) {
+  std::optional<ManifestChange> revocation;
+  if (is_fence_awaited_) {
+    revocation = *in_force_.change_to(in_force_.version());
+    in_force_ = in_force_.up_to(in_force_.version() - 1);
+  }
+  versions_.assign(in_force_.versions().begin(), in_force_.versions().end());
+  if (revocation) INVARIANT(append(*std::move(revocation)));
 }
 
 Result<ManifestArchive> ManifestArchive::load(const fs::path& folder,
@@ -113,8 +119,8 @@ Result<> ManifestArchive::append(ManifestChange change) {
 }
 
 Result<> ManifestArchive::discard_after(ManifestVersion version) {
-  if (version < in_force_.version()) {
-    return fail("--after must be {} or more, since that version is in force", in_force_.version());
+  if (version < last_certain()) {
+    return fail("--after must be {} or more, since that version is in force", last_certain());
   }
   if (version > newest().version) {
     return fail(
@@ -132,6 +138,13 @@ Result<> ManifestArchive::discard_after(ManifestVersion version) {
 }
 
 Result<> ManifestArchive::put_in_force(const std::vector<StreamEnd>& fences) {
+  if (is_fence_awaited_ && (fences.empty() || later_.size() > 1)) {
+    return fail(
+        "version {} has revoked a controller, and waits for its fence. To set that, repeat its "
+        "--revoke with --fence and --after {}",
+        last_certain() - 1, last_certain());
+  }
+  is_fence_awaited_ = false;
   for (const ManifestChange& change : std::exchange(later_, {})) {
     if (change.revoked.empty() && in_force_.append(change)) continue;
     if (!fences.empty() && change.last_version() == newest().version) {

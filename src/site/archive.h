@@ -29,6 +29,11 @@ class ManifestArchive {
   const std::vector<ManifestPtr>& versions() const { return versions_; }
   const Manifest& newest() const { return *versions_.back(); }
   const Manifest& parent_of(const ManifestChange& change) const;
+  // Whether the first of the later changes is a revocation that nodes have, and that lacks its
+  // fence.
+  bool is_fence_awaited() const { return is_fence_awaited_; }
+  // The newest version that cannot be given up.
+  ManifestVersion last_certain() const { return in_force_.version() + (is_fence_awaited_ ? 2 : 0); }
   // Null if all the versions are known to be in force.
   const ManifestChange* last_change() const { return later_.empty() ? nullptr : &later_.back(); }
 
@@ -50,6 +55,7 @@ class ManifestArchive {
   ManifestHistory in_force_;
   std::vector<ManifestChange> later_;  // without the fence steps
   std::vector<ManifestPtr> versions_;  // from the first on
+  bool is_fence_awaited_ = false;
 };
 
 Result<ManifestChange> load_change(const std::filesystem::path& file);

@@ -5,8 +5,8 @@ import signal
 import unittest
 
 import manifests
-from faults import copy_folder, start, stop
-from harness import run, succeed
+from faults import copy_folder, start, stop, wipe
+from harness import run, succeed, wait_until
 from manifests import controller_setting, edit_inventory, setting
 from rekeying import KeysTest
 from test_site import INVENTORY
@@ -115,6 +115,51 @@ class OneHolder(FolderTest):
             succeed("toruscast", *command, "--base", saved)
             self.push(host)
             self.assertEqual({file: file.read_text() for file in secrets}, secrets)
+
+    def test_no_daemon_starts_on_another_first_version_once_that_has_been_changed(self):
+        self.forge()
+        self.sign_and_push(self.nodes[4], "--revoke", "cn0", nodes=self.rest)
+        stop(self.rest, signal.SIGTERM)
+        manifests.refound(self, setting(max_state_keys=8192))
+        self.assert_fails(run("toruscastd", "--config", self.reader.config), "would replace version 1")
+        manifests.give_manifest(self.reader, self.save("--config", self.reader.config).read_text())
+        self.reader.start()
+        self.assertEqual(manifests.manifest_version(self.reader), 3)
+
+    def test_a_wiped_node_tries_each_of_its_keys(self):
+        self.boot_until_ready()
+        file = self.reader.folder / "node.key"
+        self.make_keys(self.reader.folder, "node")
+        succeed("toruscast", "key", "make", "node", file)
+        self.sign_and_push(self.nodes[4])
+        self.reader.stop()
+        file.write_text("".join(file.read_text().splitlines(keepends=True)[1:]))
+        wipe(self.reader)
+        self.reader.start()
+        self.reader.wait_ready()
+
+
+class WaitingFence(FolderTest):
+    INVENTORY = FolderTest.INVENTORY.replace("3x3", "3x3x3").replace("0-8", "0-26").replace("1-9", "1-27")
+    NODES = 27
+
+    def test_it_can_be_set_in_a_stop(self):
+        fence = self.forge()
+        away = [self.nodes[n] for n in (2, 6, 9)]
+        stop(away)
+        change = manifests.sign(self, options=["--revoke", "cn0"])
+        push = "toruscast", "config", "push", change, "--timeout", 1, "--socket", self.nodes[4].socket
+        wait_until(lambda: run(*push).returncode and manifests.manifest_version(self.nodes[4]) == 2, "it is revoked")
+        saved = self.save("--socket", self.nodes[4].socket)
+        stop([node for node in self.rest if node not in away])
+        self.assert_fails(run("toruscast", "init", self.inventory, "--stopped", "--base", saved), "with --fence")
+        self.install_revocation(fence, "--base", saved)
+        wipe(self.nodes[0])
+        for node in self.nodes:
+            self.push(node)
+        start([*self.rest, self.nodes[0]])
+        self.nodes[0].wait_ready()
+        self.nodes[0].publish(b"clean", "--wait", "all")
 
 
 class TwoHolders(FolderTest):
