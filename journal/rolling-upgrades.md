@@ -40,7 +40,7 @@ So a vote now takes a second publication, which the controller makes only if the
 
 A lapsed choice is withdrawn by the existing path through doubt, which needs eight sentinels that name no such choice.
 So if nine or more of 16 have chosen it, it stays, and blocks other changes until it is pushed again. Letting each sentinel that has not voted simply forget would end that, but wiped sentinels and liars could then collect votes for two drafts.
-A design without this limit would have the manifest only *allow* a level, and a controller's signed word turn it on, which needs no vote since it has no rival. That was not built.
+A design without this limit would have the manifest only *allow* a level, and a controller's signed word turn it on, which needs no vote since it has no rival. That was not built. The limit was [ended in another way](bugs/cut-short-rise-blocks-changes.md).
 
 ## The order of restarts
 
