@@ -249,13 +249,55 @@ class ScriptTest(unittest.TestCase):
         with ThreadPoolExecutor(3) as pool:
             self.assertEqual(list(pool.map(install_many, "789")), [{0}] * 3)
 
+    def test_a_table_that_only_the_old_one_makes_valid_is_refused(self):
+        self.machine.ip("rule", "add", "lookup", "7")
+        for key in "table", "7":
+            self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"], key).returncode, 0)
+            before = self.kernel_table(self.machine)
+            done = self.install(["10.7.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.5.0.1"], key)
+            self.assertEqual(done.returncode, 1, done.stderr)
+            self.assertEqual(self.kernel_table(self.machine), before)
+            self.assertEqual(self.install(["10.7.0.0/16 via 10.1.0.1"], key).returncode, 0)
+
+    def test_a_gateways_direct_route_may_stand_on_a_later_line_also_after_a_boot(self):
+        for _ in range(2):
+            done = self.install(["10.8.0.0/16 via 192.168.5.1", "192.168.5.0/24 dev eth0"])
+            self.assertEqual(done.returncode, 0, done.stderr)
+            self.assertEqual(self.machine.routes(), {"10.8.0.0/16": "192.168.5.1"})
+
     def test_it_reports_no_failure_once_the_old_table_is_gone(self):
         self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
-        # Only the old table leads to the second gateway.
-        done = self.install(["10.7.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.5.0.1"])
+        failing_ip, ip = self.dir / "ip", shutil.which("ip")  # it fails in the middle of the last step
+        failing_ip.write_text(f'#!/bin/sh\n[ "$2" = -batch ] || exec {ip} "$@"\n'
+                              f'sed "/proto 177 10.9/s/via/nonsense/" | {ip} "$@"\n')
+        failing_ip.chmod(0o755)
+        with mock.patch.dict(os.environ, PATH=f"{self.dir}:{os.environ['PATH']}"):
+            done = self.install(["10.7.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.1.0.1"])
         self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn(b"nonsense", done.stderr)
+        self.assertNotEqual(self.install(["nonsense"]).returncode, 0)
         routes = self.machine.ip("route", "show", "root", "10.0.0.0/12").decode().splitlines()
         self.assertEqual([route.split()[0] for route in routes], ["10.1.0.0/16", "10.7.0.0/16", "10.9.0.0/16"])
+
+    def test_one_whole_table_is_in_force_after_a_kill_at_any_step_and_a_rejected_table(self):
+        old = {"10.7.0.0/16": "10.1.0.1", "10.8.0.0/16": "10.1.0.1"}
+        new = {"10.6.0.0/16": "10.1.0.2", "10.9.0.0/16": "10.1.0.2"}
+        calls, dying_ip, ip = self.dir / "calls", self.dir / "ip", shutil.which("ip")
+        dying_ip.write_text(f'#!/bin/sh\ncase $* in *show*) exec {ip} "$@"; esac\necho >>{calls}\n'
+                            f'[ $(wc -l <{calls}) = $STEP ] || exec {ip} "$@"\n'
+                            f'[ "$2" != -batch ] || head -n 1 | {ip} "$@"\nkill -9 0\n')
+        dying_ip.chmod(0o755)
+        outcomes = []
+        for step in range(1, 30):
+            self.assertEqual(self.install([f"{to} via {by}" for to, by in old.items()]).returncode, 0)
+            calls.write_text("")
+            with mock.patch.dict(os.environ, PATH=f"{self.dir}:{os.environ['PATH']}", STEP=str(step)):
+                if self.install([f"{to} via {by}" for to, by in new.items()]).returncode == 0:
+                    break
+            self.assertNotEqual(self.install(["nonsense"]).returncode, 0)
+            outcomes.append(self.machine.routes())
+            self.assertIn(outcomes[-1], (old, new), step)
+        self.assertEqual((outcomes[0], outcomes[-1]), (old, new))
 
     def test_it_fails_on_a_table_that_it_cannot_install_as_written(self):
         for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],

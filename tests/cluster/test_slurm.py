@@ -56,12 +56,24 @@ class Slurm(unittest.TestCase):
 
     def test_the_prolog_refuses_an_order_for_another_user(self):
         order = self.cluster.folder / "cn21.run/toruscast-slurm/9999"
-        order.write_text("job=9999\nuid=1000\n")
+        order.write_text("job=9999\nrestarts=0\nuid=1000\n")
         self.addCleanup(order.unlink)
         for uid, code in (1000, 0), (100, 1):
             prolog = self.cluster.on("cn21", "env", "-i", "SLURM_JOB_ID=9999", f"SLURM_JOB_UID={uid}",
-                                     "/etc/slurm/toruscast/hooks/await-order")
+                                     "SLURM_JOB_RESTART_COUNT=0", "/etc/slurm/toruscast/hooks/await-order")
             self.assertEqual(subprocess.run(prolog).returncode, code)
+
+    def test_the_prolog_of_a_requeued_job_waits_for_the_new_order(self):
+        order = self.cluster.folder / "cn21.run/toruscast-slurm/9998"
+        order.write_text("job=9998\nrestarts=0\nuid=0\n")
+        self.addCleanup(order.unlink)
+        with subprocess.Popen(self.cluster.on(
+                "cn21", "env", "-i", "SLURM_JOB_ID=9998", "SLURM_JOB_UID=0", "SLURM_JOB_RESTART_COUNT=1",
+                "/etc/slurm/toruscast/hooks/await-order")) as prolog:
+            self.assertRaises(subprocess.TimeoutExpired, prolog.wait, 2)
+            order.with_name("new").write_text("job=9998\nrestarts=1\nuid=0\n")
+            order.with_name("new").rename(order)
+            self.assertEqual(prolog.wait(), 0)
 
     def test_an_operators_drain_is_left_alone(self):
         host = HOSTS[22]
