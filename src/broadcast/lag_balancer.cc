@@ -30,18 +30,27 @@ void LagBalancer::track(Index next, Index head) {
     behind_since_.reset();
     // Nobody goes on waiting for a source that has caught up.
     if (context_.furthest_behind.source == controller_.source) context_.furthest_behind.lag = {};
-  } else if (!behind_since_) {
+    return;
+  }
+  if (!behind_since_) {
     behind_since_ = context_.now;
     first_lacked_ = next;
+    first_head_ = head;
+    arrivals_.clear();
   }
+  arrivals_.track(next, head, context_.now);
 }
 
-// Entries carry no time, so it takes those that it has lacked to have come at an even rate. Those
-// of an outage all count as newer than its end, which is equally wrong for every source.
 Duration LagBalancer::lag() const {
-  if (!behind_since_ || head_ < next_) return {};
-  const double lacking = 1.0 * (head_ - next_ + 1) / (head_ - first_lacked_ + 1);
-  return std::chrono::duration_cast<Duration>(lacking * (context_.now - *behind_since_));
+  return behind_since_ && next_ <= head_ ? context_.now - arrivals_.of(next_) : Duration();
+}
+
+// A guess at the age of the next entry. A node hears of all the entries of an outage at its end.
+// They count as spread over a time before it, so that the sources go through theirs side by side.
+Duration LagBalancer::age() const {
+  if (!behind_since_ || next_ > std::min(head_, first_head_)) return lag();
+  const double left = 1.0 * (first_head_ - next_) / (first_head_ - first_lacked_ + 1);
+  return lag() + std::chrono::duration_cast<Duration>(left * (context_.now - *behind_since_));
 }
 
 void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
@@ -51,16 +60,16 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
   if (!is_vacant && allowance_.available_at() <= context_.now) {
     allowance_.spend(entry.bytes().size(), context_.now);
   }
-  if (is_outpaced && (is_vacant || furthest.source == controller_.source || lag() > furthest.lag)) {
+  if (is_outpaced && (is_vacant || furthest.source == controller_.source || age() > furthest.lag)) {
     const Time stalled_at = context_.now + kStalledAfter + context_.round_trips.round_trip();
-    furthest = {controller_.source, controller_.weight, lag(), stalled_at};
+    furthest = {controller_.source, controller_.weight, age(), stalled_at};
   }
 }
 
 bool LagBalancer::must_wait() {
   const Context::FurthestBehind& furthest = context_.furthest_behind;
   return context_.now < furthest.until && controller_.weight <= furthest.weight &&
-         lag() + kLagTolerance < furthest.lag && context_.is_congested() &&
+         age() + kLagTolerance < furthest.lag && context_.is_congested() &&
          !context_.can_afford(allowance_);
 }
 

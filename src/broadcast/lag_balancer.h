@@ -1,6 +1,7 @@
 // Keeps a node that cannot keep up about equally far behind on all sources, in time.
 #pragma once
 
+#include "broadcast/arrival_times.h"
 #include "broadcast/context.h"
 
 namespace toruscast {
@@ -30,10 +31,14 @@ class LagBalancer {
   Duration lag() const;
 
  private:
+  Duration age() const;
+
   Context& context_;
   const Controller& controller_;
   std::optional<Time> behind_since_;  // it has lacked some entry ever since
   Index first_lacked_;                // at that time
+  Index first_head_;                  // likewise
+  ArrivalTimes arrivals_;
   Index next_;
   Index head_;
   RateLimit allowance_;
