@@ -224,10 +224,13 @@ void SegmentedLog::note_durable(Location end) {
 
 // Damage may have taken the last segment's record of a promise or a staged entry. The next opening
 // writes all of those again from memory. An expired segment is a reason only if it can then go.
+// Only an opening records the clock by which segments age, so a quiet log rolls too, for as long as
+// it has entries that are to expire.
 bool SegmentedLog::is_roll_due(WallTime now) const {
   return segments_.back().damaged || last_number_ < room_from_ ||
          (last_file_ && last_file_->header.node_key_tag != options_.node_key_tag) ||
-         (segments_.back().entries > 0 && retention_.has_spanned_its_share(began_, now)) ||
+         (retention_.has_spanned_its_share(began_, now) &&
+          std::ranges::any_of(segments_, [](const Segment& each) { return each.entries > 0; })) ||
          (retention_.has_expired_segment(segments_, now) && without_unsaved_state(1) > 0);
 }
 

@@ -149,8 +149,7 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
 
 // It looks a segment ahead, because a trim that is missed is made up only when the next one begins.
 void SegmentedLog::note_wait_for_state(WallTime now) {
-  const bool is_near = room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_);
-  const size_t due = is_near ? retention_.next_surplus(segments_, now) : 0;
+  const size_t due = retention_.next_surplus(segments_, now);
   const bool waited = std::exchange(waits_for_state_, without_unsaved_state(due) < due);
   // Those who found the log congested look again after a commit.
   if (waited && !waits_for_state_) wake_readers(streams_.begin()->first);

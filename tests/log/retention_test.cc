@@ -112,6 +112,18 @@ TEST_F(RetentionTest, RestartsInQuickSuccessionAgeTheLogOnlyByTheTimeThatPasses)
   EXPECT_FALSE(holds(kFar, 1));
 }
 
+TEST_F(RetentionTest, RestartsOfAQuietLogTakeBackNoneOfItsAge) {
+  options.limits.retain_age = 80s;
+  reopen();
+  fill(kFar, 2);
+  for (int second = 1; second <= 90; ++second) {
+    now += 1s;
+    commit();
+    if (second % 28 == 0) reopen();
+  }
+  EXPECT_FALSE(holds(kFar, 1));
+}
+
 TEST_F(RetentionTest, ADiskSmallerThanTheLimitOnBytesBecomesTheLimit) {
   disk.set_capacity(1 * MiB);
   fill(kFar, 1000);

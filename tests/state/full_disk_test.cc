@@ -123,9 +123,23 @@ TEST(SmallDisk, DoesNotFillWhileDeletionsHoldBackTheTrim) {
   EXPECT_TRUE(node.table().rows().empty());
 }
 
-TEST(SmallDisk, ARoomyDiskNeverWaitsForState) {
+TEST(SmallDisk, UnsavedStateDoesNotTakeALogPastItsLimit) {
   Author author;
   Holder node;
+  node.limits.retain_bytes = 1 * MiB;
+  node.open();
+  ASSERT_TRUE(offer(node, author.publish("routes", "a", "1")));
+  for (int i = 0; i < 500; ++i) {
+    ASSERT_TRUE(offer(node, author.publish("launch", "", kFiller)));
+    ASSERT_LE(node.log->disk_bytes(), node.limits.retain_bytes);
+  }
+  EXPECT_EQ(node.get("a"), "1");
+}
+
+TEST(SmallDisk, ALogWithRoomNeverWaitsForState) {
+  Author author;
+  Holder node;
+  node.limits.retain_bytes = 8 * MiB;
   node.disk.set_capacity(1024 * MiB);
   node.open();
   ASSERT_TRUE(offer(node, author.publish("routes", "a", "1")));
