@@ -88,6 +88,7 @@ void Machine::start() {
   adopt_saved_manifests();
   LogOptions options{settings_.cluster, id(), options_.log, {}, random_.next()};
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
+  options.on_old_entry = options.on_entry;
   const bool newly_blank = disk_.used_bytes() == 0;
   auto assembly = std::make_unique<Assembly>(settings_, disk_, options_.assembly);
   const Result<> opened = assembly->open_log(std::move(options), clock_.wall());

@@ -56,10 +56,11 @@ Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
 Result<> Assembly::open_log(LogOptions options, WallTime now) {
   const LogLimits limits = options.limits;
   if (options.limits.retain_bytes > 0 || options.limits.retain_age > 0s) keeper_->expect_trimming();
-  for (auto* callback : {&options.on_entry, &options.on_append}) {
-    *callback = [this, observer = std::move(*callback)](const Entry& entry) {
+  for (auto* callback : {&options.on_entry, &options.on_old_entry, &options.on_append}) {
+    const bool is_old = callback == &options.on_old_entry;
+    *callback = [this, is_old, observer = std::move(*callback)](const Entry& entry) {
       if (observer) observer(entry);
-      keeper_->apply(entry);
+      if (!is_old) keeper_->apply(entry);
       version_marks_.note(entry.header());
       if (large_values_) large_values_->note_entry(entry);
       if (quorum_) quorum_->note_logged(entry);
@@ -79,6 +80,10 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   };
   options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
+  options.on_recovered = [this](const TailDamage& damage) {
+    keeper_->discard_replaced_files();
+    return own_up_to(damage);
+  };
   describe_sources(settings_, options);
   options.node_key_tag = settings_.node_key_tag;
   TRY(LostDiskMark::find_or_make(disk_).map([this](bool is_there) { has_lost_disk_ = is_there; }));
@@ -99,6 +104,14 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   give_up_retired_holes();
   result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_);
   return keeper_->open(*log_);
+}
+
+// A log that cannot tell how far its streams had come is worth no more than an empty one.
+Result<> Assembly::own_up_to(const TailDamage& damage) {
+  if (!damage.is_found || std::exchange(has_lost_disk_, true)) return {};
+  quorum_options_.has_lost_disk = true;
+  quorum_options_.intact = damage.intact;
+  return with_advice(LostDiskMark::make(disk_));
 }
 
 void Assembly::start(Store& store, Links& links, Time now) {

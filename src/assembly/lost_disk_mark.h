@@ -1,5 +1,5 @@
-// A file that says that a sentinel began with an empty disk, and has yet to catch up. Without it, a
-// restart halfway would make the sentinel's disk look sound.
+// A file that says that a sentinel began with an empty disk, or without the end of its log, and has
+// yet to catch up. Without it, a restart halfway would make the sentinel's disk look sound.
 #pragma once
 
 #include "log/log.h"
@@ -18,9 +18,13 @@ class LostDiskMark final : public Commit {
     const auto listing = list_files(disk);
     TRY(listing);
     if (!listing->segments.empty()) return false;
+    return make(disk).map([] { return true; });
+  }
+
+  // The mark must not be there yet.
+  static Result<> make(Disk& disk) {
     TRY(disk.create(kName));
-    TRY(disk.sync_directory());
-    return true;
+    return disk.sync_directory();
   }
 
   // As a chore, it removes the mark.

@@ -48,10 +48,12 @@ void gather_ids(LogOptions& options, IdSnapshots& ids) {
   if (options.staging_for.empty() && !options.own_source) return;
   for (Source source : options.staging_for) ids.track(source);
   if (options.own_source) ids.track(*options.own_source);
-  options.on_entry = [&ids, show = std::move(options.on_entry)](const Entry& entry) {
-    ids.add(entry, SegmentNumber());
-    if (show) show(entry);
-  };
+  for (auto* callback : {&options.on_entry, &options.on_old_entry}) {
+    *callback = [&ids, show = std::move(*callback)](const Entry& entry) {
+      ids.add(entry, SegmentNumber());
+      if (show) show(entry);
+    };
+  }
 }
 
 // A start reads only the end of the log, and takes older ids from their file. A node that has just
@@ -65,7 +67,7 @@ Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recov
   }
   if (unread.empty()) return {};
   ids = {};
-  options.on_entry = nullptr;
+  options.on_entry = options.on_old_entry = nullptr;
   gather_ids(options, ids);
   TRY(recover(disk, &options, now, unread));
   ids.load(disk);
@@ -101,13 +103,15 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
   TRY(enter_epoch(disk, options, *recovered, now));
+  if (options.on_recovered)
+    TRY(options.on_recovered({recovered->all_in_doubt, recovered->continued}));
   undo_gaps_past_fences(*recovered, options);
   settle_acceptor_states(*recovered, options);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
   TRY(gather_older_ids(disk, options, *recovered, now, ids));
   const Listing listing = std::move(recovered->listing);
   const std::optional<SegmentHeader> resumable = recovered->resumable;
-  options.on_entry = nullptr;
+  options.on_entry = options.on_old_entry = nullptr;
   auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered),
                                             std::move(ids));
   TRY(log->start(listing, resumable, now));

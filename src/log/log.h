@@ -43,6 +43,14 @@ struct Fence {
   Generation generation;
 };
 
+// Whether records after the log's last checkpoint are lost. Nothing then says how far each stream
+// had come, and once the start has written its own checkpoint, nothing says that any were lost.
+struct TailDamage {
+  bool is_found = false;
+  // These streams went on after the last lost record, so their ends are known.
+  std::set<Source> intact;
+};
+
 struct LogOptions {
   ClusterId cluster{};
   NodeId self;
@@ -51,7 +59,8 @@ struct LogOptions {
   std::vector<Source> staging_for;
   uint64_t salt = 0;  // random
   // While the log is opened, it is shown the intact decided entries at the log's end, in the order
-  // they were logged. They include all from keep_from() on, and each source's newest.
+  // they were logged. They include all from keep_from() on, and each source's newest. Whatever is
+  // missing between two of them was missing when the log was written, or has been damaged since.
   std::function<void(const Entry&)> on_entry;
   // Shown each entry that is appended or restored after that.
   std::function<void(const Entry&)> on_append;
@@ -82,6 +91,11 @@ struct LogOptions {
   std::function<Result<>(const Entry&)> save_state;
   // Of the controllers that have been revoked.
   std::map<Source, Fence> fences;
+  // Shown, in place of on_entry, each other entry that a start comes across, such as a copy that
+  // retention has made. The entries that followed it may be shown before it, or never.
+  std::function<void(const Entry&)> on_old_entry;
+  // Called once all entries have been shown, and before the start writes anything.
+  std::function<Result<>(const TailDamage&)> on_recovered;
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.
@@ -212,8 +226,8 @@ class Log : public Store {
   virtual uint64_t disk_bytes() const = 0;
   // Whether the disk has too little room for `retain_bytes`, so that the log will keep less.
   virtual bool is_limited_by_disk() const = 0;
-  // Whether the disk is nearly full, and keep_from() holds back the next trim. All sources are
-  // congested() meanwhile, so the state should be saved at once.
+  // Whether keep_from() holds back the next trim. All sources are congested() meanwhile, so the
+  // state should be saved at once.
   virtual bool waits_for_state() const = 0;
   // Other files have been written beside the log, and this much was then free. If that leaves the
   // log too large for its disk, it trims early, and no more should be written until it has.

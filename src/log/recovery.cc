@@ -165,7 +165,12 @@ class Recovery {
         lose("Segments {} to {} are missing.", expected, number - 1);
       }
       expected = number + 1;
-      if (number != last || !last_unbegun_) TRY(replay_segment(number));
+      if (number == last && last_unbegun_) continue;
+      TRY(replay_segment(number));
+      has_passed_tail_opening_ = is_in_tail();
+      for (const auto& [source, stream] : out_.streams) {
+        if (!is_in_tail()) note_before_tail(source, stream.held().highest());
+      }
     }
     out_.last_number = last_unbegun_ ? last - 1 : last;
     if (last_name == closed_name(last))
@@ -315,7 +320,7 @@ class Recovery {
     if (options_ && options_->on_entry) {
       const EntryPtr entry = decided->decode();
       if (!entry) return false;
-      options_->on_entry(*entry);
+      show(*entry);
     }
     hold(decided->label, location);
     return true;
@@ -340,12 +345,41 @@ class Recovery {
       lose("The record that held entry {} of source {} is damaged.", index, source);
       return true;
     }
-    if (options_ && options_->on_entry) options_->on_entry(*place->entry);
+    if (options_ && options_->on_entry) show(*place->entry);
     hold(EntryLabel::of(*place->entry), place->location);
     return true;
   }
 
+  // Whether the segment that is being read belongs to the log's end. Nobody needs to be shown what
+  // lies before that, and it is scanned only if its summary is damaged or its trim was cut short.
+  bool is_in_tail() const {
+    return out_.segments.back().number >= std::max(out_.scan_from, trim_mark_);
+  }
+
+  // Call it before hold(). Retention copies old entries into the tail, without those that followed
+  // them. To replay such a copy would undo what they did, such as deleting its key.
+  void show(const Entry& entry) {
+    const Source source = entry.source();
+    const Index index = entry.index();
+    const EntryIndex& held = out_.streams[source].held();
+    const Index before_tail = last_before_tail_[source];
+    const bool is_newest = index >= std::max(before_tail, held.highest());
+    const bool fills_hole = index > before_tail && !held.holds(index);
+    if (is_in_tail() && (is_newest || fills_hole)) {
+      options_->on_entry(entry);
+      highest_shown_[source] = std::max(highest_shown_[source], index);
+    } else if (options_->on_old_entry) {
+      options_->on_old_entry(entry);
+    }
+  }
+
+  void note_before_tail(Source source, Index index) {
+    last_before_tail_[source] = std::max(last_before_tail_[source], index);
+  }
+
   void hold(const EntryLabel& label, Location location) {
+    if (label.index > out_.streams[label.source].held().highest())
+      out_.continued.insert(label.source);
     forget_older_copies(label.source, label.index, label.index + 1);
     out_.streams[label.source].hold(label, location);
     ++out_.segments.back().entries;
@@ -358,6 +392,8 @@ class Recovery {
     auto checkpoint = parse_checkpoint(record.payload);
     if (!checkpoint) return false;
     out_.all_in_doubt = false;
+    // After a loss it may also count entries that were in the tail, and have been fetched again.
+    const bool opens_tail = !has_passed_tail_opening_ && !met_checkpoint_ && !out_.damaged;
     met_checkpoint_ = true;
     for (auto& [source, stream] : out_.streams) stream.drop_staged();
     for (auto& [source, newest, facts] : *checkpoint) {
@@ -366,6 +402,7 @@ class Recovery {
       facts.acceptor = trusted(facts.acceptor, header);
       out_.streams[source].restore(std::move(facts));
       checkpointed_newest_[source] = newest;
+      if (opens_tail) note_before_tail(source, newest);
       if (is_at_trim_mark) newest_at_trim_mark_[source] = newest;
     }
     return true;
@@ -391,7 +428,7 @@ class Recovery {
         const auto location = stream.held().find(index);
         if (location) newest = reader_.read(out_.segments, *location, source, index);
         const SegmentNumber segment = stream.held().segment_of(index);
-        if (newest && summarized_.contains(segment) && options_->on_entry) {
+        if (newest && options_ && options_->on_entry && highest_shown_[source] < index) {
           options_->on_entry(*newest);
         }
         if (!newest && !suspect(segment)) {
@@ -436,6 +473,7 @@ class Recovery {
   void lose(fmt::format_string<Args...> format, Args&&... args) {
     note(format, std::forward<Args>(args)...);
     out_.damaged = out_.all_in_doubt = true;
+    out_.continued.clear();
   }
 
   Disk& disk_;
@@ -445,6 +483,9 @@ class Recovery {
   std::set<SegmentNumber>& suspects_;
   std::set<SegmentNumber> summarized_;
   bool met_checkpoint_ = false;  // in the segment that is being scanned
+  bool has_passed_tail_opening_ = false;
+  SourceMap<Index> last_before_tail_;
+  SourceMap<Index> highest_shown_;
   Recovered out_;
   SegmentNumber first_;
   bool last_unbegun_ = false;  // the last file is only prepared, and counts for nothing

@@ -32,6 +32,7 @@ struct Recovered {
   bool in_doubt(Source source) const { return all_in_doubt || lost_newest.contains(source); }
   bool all_in_doubt = false;
   std::set<Source> lost_newest;
+  std::set<Source> continued;  // The streams whose next entry was found after the last loss.
 };
 
 // It scans the end of the log, and takes the older segments from their summaries. Without options

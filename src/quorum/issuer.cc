@@ -11,7 +11,8 @@ constexpr Duration kOnTheBeat = 20ms;
 }  // namespace
 
 Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
-               Gossip& gossip, uint64_t era, bool has_lost_disk, Time now)
+               Gossip& gossip, uint64_t era, bool has_lost_disk, const std::set<Source>& intact,
+               Time now)
     : self_(self),
       store_(store),
       quorum_(quorum),
@@ -22,15 +23,16 @@ Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Qu
       version_{.era = era} {
   const ShortDigest random = secrets_.next();
   Reader{random}(version_.run);
-  add_streams(has_lost_disk);
+  add_streams(has_lost_disk, intact);
 }
 
-void Issuer::add_streams(bool has_lost_disk) {
+void Issuer::add_streams(bool has_lost_disk, const std::set<Source>& intact) {
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
     if (positions_.contains(source)) continue;
     const bool has_lost_end = store_.next(source) < store_.high_water_mark(source);
-    positions_[source] = {.source = source, .in_doubt = has_lost_disk || has_lost_end};
+    positions_[source] = {.source = source,
+                          .in_doubt = (has_lost_disk && !intact.contains(source)) || has_lost_end};
     // All of a stream is durable before this run appends to it, and a later step may find newer
     // entries that are not.
     if (const EntryPtr newest = store_.newest(source)) positions_[source].last = newest->id();

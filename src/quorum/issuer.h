@@ -1,6 +1,8 @@
 // A sentinel's own part: it decides what to state, and when.
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "ports/store.h"
@@ -14,7 +16,8 @@ class Issuer {
  public:
   // `era` should differ from start to start, and rise.
   Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
-         Gossip& gossip, uint64_t era, bool has_lost_disk, Time now);
+         Gossip& gossip, uint64_t era, bool has_lost_disk, const std::set<Source>& intact,
+         Time now);
 
   // The settings have changed. It takes up their new streams, and speaks at once.
   void adopt();
@@ -46,7 +49,7 @@ class Issuer {
   uint64_t time_us(Time now) const { return (now - started_) / 1us; }
 
  private:
-  void add_streams(bool has_lost_disk);
+  void add_streams(bool has_lost_disk, const std::set<Source>& intact = {});
   bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
   bool refresh(Position& position, Time now);

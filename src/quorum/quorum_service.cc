@@ -40,7 +40,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   add_streams();
   if (self_) {
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
-                    now);
+                    options.intact, now);
   }
 }
 

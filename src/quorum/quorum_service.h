@@ -35,6 +35,7 @@ struct QuorumStatus {
 struct QuorumOptions {
   uint64_t era = 0;  // see Version
   bool has_lost_disk = false;
+  std::set<Source> intact{};  // The streams that are known to have lost no end even so.
 };
 
 // What a sentinel's newest statement says about the version after this node's.

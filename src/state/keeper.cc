@@ -52,6 +52,7 @@ void Keeper::note_newest(const Entry& entry, Shown& shown) {
   shown.had_gap = (log_ ? is_filling_gap(source) : shown.had_gap) || follows_gap;
   shown.first_seq = entry.header().first_seq;
   const Index before = std::exchange(shown.last, entry.index());
+  if (follows_gap) shown.after_gap = entry.index();
 
   // What lies before the first entry that a start finds has been trimmed, and not missed.
   if (!follows_gap || (!log_ && before == Index())) return;
@@ -65,6 +66,7 @@ void Keeper::note_if_whole(Source source) {
   Table& table = tables_.at(source);
   if (!table.is_proven()) return;
   if (!found_) table.note_proven();
+  searches_.erase(source);
   if (checkpoint(source)) return;
   // A table that has been built from every entry of its stream rests on no stamp.
   const Shown& shown = shown_[source];
@@ -104,7 +106,7 @@ Table::OnChange Keeper::tracker(Source source) {
       agendas_[source].unsaved.erase({before->seq, slot});
       agendas_[source].lacking.erase(slot);
       const Shelf::Label label{source, before->hash};
-      if (shelf_.has(label)) superseded_.push_back({label, slot});
+      if (shelf_.has(label)) supersede({label, slot});
     }
     if (after) enlist(source, slot, *after);
   };
@@ -194,11 +196,17 @@ Result<> Keeper::open(Store& log) {
     if (const EntryPtr newest = log.newest(source)) apply(*newest);
     agenda.settled = table(source).at();
   }
-  for (auto& [slot, file] : *found_) take_file(std::move(file));
+  // The newest go first, so that stale files cannot fill the table before the current ones.
+  std::vector<File*> files;
+  for (auto& [slot, file] : *found_) files.push_back(&file);
+  std::ranges::stable_sort(files, std::greater(), [](const File* file) { return file->row.seq; });
+  for (File* file : files) take_file(std::move(*file));
   found_.reset();
 
   for (auto& [source, table] : tables_) {
     std::ignore = table.fingerprint();
+    if (!table.is_proven()) drop_rows_deleted_in_gaps(source);
+    if (!table.is_proven()) begin_search(source);
     note_if_whole(source);
   }
   return {};
@@ -217,13 +225,19 @@ void Keeper::take_file(File file) {
 Time Keeper::step(Time now, bool is_log_waiting) {
   if (tables_.empty()) return Time::max();
   if (!std::exchange(has_recorded_limit_, true)) shelf_.record_limit(max_keys_);
-  const Duration round = is_log_waiting ? kHurriedRound : kRound;
+  const Time search_at = search_for_deletions() ? now + kReadWait : Time::max();
+  const Time round_at = run_round(now, is_log_waiting ? kHurriedRound : kRound);
+  remove_superseded();
+  return std::min(search_at, round_at);
+}
+
+Time Keeper::run_round(Time now, Duration round) {
   if (now < last_round_ + round) return last_round_ + round;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
   const bool are_files_gone = shelf_.is_idle();
-  clear_out();
+  release_strays();
   for (const auto& [source, table] : tables_) {
     if (expects_trimming_ && !shelve_settled(source)) return Time::max();
   }
@@ -233,7 +247,6 @@ Time Keeper::step(Time now, bool is_log_waiting) {
     removed = std::min(std::exchange(superseded, std::exchange(newest, kNoIndex)),
                        are_files_gone ? kNoIndex : removed);
   }
-  to_remove_ = std::exchange(superseded_, {});
   round_lsn_ = log_->written();
   last_round_ = now;
   return now + round;
@@ -271,13 +284,22 @@ bool Keeper::shelve_settled(Source source) {
   return true;
 }
 
-// A file goes in the second round after it was superseded. By then its successor is on disk.
-void Keeper::clear_out() {
-  for (const File& file : std::exchange(to_remove_, {})) {
+void Keeper::supersede(File file) {
+  superseded_.emplace_back(log_ ? log_->written() : Lsn(), std::move(file));
+}
+
+// It waits for no value to be written or fetched, since those may need the room that it frees.
+void Keeper::remove_superseded() {
+  for (; !superseded_.empty() && superseded_.front().first <= log_->durable();
+       superseded_.pop_front()) {
+    const File& file = superseded_.front().second;
     const Rows& rows = table(file.label.first).rows();
     const auto row = rows.find(file.slot);
     if (row == rows.end() || row->second.hash != file.label.second) shelf_.remove(file.label);
   }
+}
+
+void Keeper::release_strays() {
   for (const auto& [source, table] : tables_) {
     Agenda& agenda = agendas_[source];
     if (agenda.strays.empty() || !agenda.lacking.empty() || !table.is_proven()) continue;
@@ -285,7 +307,7 @@ void Keeper::clear_out() {
     for (auto stray = agenda.strays.begin(); stray != end; stray = agenda.strays.erase(stray)) {
       File& file = stray->second;
       if (!file.is_damaged()) {
-        superseded_.push_back(std::move(file));
+        supersede(std::move(file));
       } else if (!shelf_.has(file.label)) {
         shelf_.remove(file.label);
       }
@@ -362,6 +384,7 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
     }
   }
   if (!news->empty()) shelf_.set_checkpoint(source, shown_[source].first_seq);
+  if (tables_.contains(source)) note_if_whole(source);
   return true;
 }
 

@@ -1,6 +1,8 @@
 // One node's current state: a table for each controller that keeps any, and the values.
 #pragma once
 
+#include <deque>
+
 #include "broadcast/settings.h"
 #include "state/shelf.h"
 #include "state/table.h"
@@ -22,6 +24,8 @@ class Keeper {
   // And these two only then, if the disk is full.
   std::set<Index> unsaved_entries(Source source);
   Result<> save_now(const Entry& entry);
+  // Once it has shown all its entries. That frees room before the log needs any.
+  void discard_replaced_files();
   // Once the log is open.
   Result<> open(Store& log);
 
@@ -41,6 +45,8 @@ class Keeper {
   uint64_t gaps() const { return gaps_; }
   // Whether the table is unproven since such entries. If it is so without them, its stamp is false.
   bool is_filling_gap(Source source) const;
+  // Whether the files and the log gave a table without its fingerprint, and it still lacks that.
+  bool is_unproven_since_start(Source source) const { return searches_.contains(source); }
   // Nothing while the table is not whole after a gap. See checkpoint.h.
   std::optional<Seq> checkpoint(Source source) const { return shelf_.checkpoint(source); }
   // An empty one if the source keeps nothing.
@@ -90,11 +96,26 @@ class Keeper {
     Index last;
     bool had_gap = false;  // since the table was last seen to be proven
     Seq first_seq;         // of the last entry
+    Index after_gap;       // The first of the unbroken run of entries that ends at the last.
     // The entry before a gap that has voided the checkpoint. The log keeps it until that is on
     // disk, so that a start after a crash finds the gap again.
     std::optional<Index> before_gap;
   };
 
+  // The entries from `next` up to `last` have yet to be searched for deletions.
+  struct Search {
+    Index next;
+    Index last;
+  };
+
+  // These are in keeper_repair.cc.
+  void drop_rows_deleted_in_gaps(Source source);
+  void begin_search(Source source);
+  bool search_for_deletions();
+
+  Time run_round(Time now, Duration round);
+  void supersede(File file);
+  void remove_superseded();
   void note_newest(const Entry& entry, Shown& shown);
   void note_deletions(const Entry& entry);
   void discard_found_files(Source source, const Slot& slot, Seq deleted_at);
@@ -106,7 +127,7 @@ class Keeper {
   void take_file(File file);
   const Row* first_unsaved(Source source);
   bool shelve_settled(Source source);
-  void clear_out();
+  void release_strays();
 
   Store* log_ = nullptr;
   Shelf shelf_;
@@ -120,8 +141,9 @@ class Keeper {
   bool has_recorded_limit_;
 
   std::optional<std::multimap<Slot, File>> found_;  // on the shelf, until the log is open
-  std::vector<File> superseded_;                    // since the last round
-  std::vector<File> to_remove_;                     // superseded before it
+  // Files that no row names. Each goes once the log is durable up to the entry that proves that.
+  std::deque<std::pair<Lsn, File>> superseded_;
+  std::map<Source, Search> searches_;  // For each table that is unproven since the start.
   Lsn round_lsn_;
   Time last_round_ = Time::min();
 };

@@ -188,6 +188,8 @@ Result<> Shelf::save_now(const Label& label, ByteSpan value) {
 }
 
 void Shelf::remove(const Label& label) {
+  if (const auto waiting = unsaved_.extract(label))
+    unsaved_bytes_ -= kBlockBytes + waiting.mapped()->size();
   saved_.erase(label);
   unwanted_.push_back(label);
 }
@@ -224,8 +226,10 @@ std::unique_ptr<Commit> Shelf::begin_chore() {
 std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   const auto& finished = static_cast<const Chore&>(*chore);
   for (const auto& [label, value] : finished.to_write) {
+    const auto waiting = unsaved_.find(label);
+    if (waiting == unsaved_.end() || waiting->second != value) continue;  // It has been removed.
     unsaved_bytes_ -= kBlockBytes + value->size();
-    unsaved_.erase(label);
+    unsaved_.erase(waiting);
     saved_.insert(label);
   }
   for (const auto& [source, seq] : finished.checkpoints) {

@@ -52,7 +52,7 @@ class Shelf {
   void add(const Label& label, Bytes value);
   // Writes the file on the caller's thread. Only for a start, before there are any chores.
   Result<> save_now(const Label& label, ByteSpan value);
-  // The file need not be intact. It must not be waiting to be written.
+  // The file need not be intact, and may still be waiting to be written.
   void remove(const Label& label);
 
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a

@@ -62,8 +62,10 @@ std::optional<std::string> cached(std::string_view key) {
 void Table::apply(const Entry& entry, const OnChange& on_change) {
   if (entry.index() > at_) {
     // The entries that it has not been shown may have deleted keys that it never had.
-    if (entry.index() > at_ + 1)
+    if (entry.index() > at_ + 1) {
       tombstones_.note_missed(entry.index() - 1, entry.header().first_seq - 1);
+      last_missed_ = entry.index() - 1;
+    }
     at_ = entry.index();
     last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());
@@ -104,8 +106,11 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change) {
 
 void Table::note_key(const Slot& slot, std::string_view key) { rows_.at(slot).key = cached(key); }
 
+// Until it is proven after a gap, every row that it had may be of a key that was deleted meanwhile.
+// Those must not take the room of the keys that have come since.
 bool Table::would_take(const Slot& slot, const Row& row) const {
-  return is_news(slot, row) && (rows_.size() < max_keys_ || rows_.contains(slot));
+  const size_t room = last_missed_ > proven_at_ ? 2 * max_keys_ : max_keys_;
+  return is_news(slot, row) && (rows_.size() < room || rows_.contains(slot));
 }
 
 bool Table::is_news(const Slot& slot, const Row& row) const {

@@ -90,7 +90,9 @@ class Table {
   // It hashes only the paths to the rows that have changed since the last call.
   Digest fingerprint() const { return subtree_digest(0, 0, {}); }
   // Whether these are exactly the rows that the controller had at().
-  bool is_proven() const { return topics().empty() || fingerprint() == stamp_.fingerprint; }
+  bool is_proven() const {
+    return topics().empty() || (rows_.size() <= max_keys_ && fingerprint() == stamp_.fingerprint);
+  }
   // Whether it would be proven after putting these rows, each of which is news. The cost
   // depends on them, and not on the size of the table.
   bool would_be_proven_by(const Rows& news) const;
@@ -108,6 +110,7 @@ class Table {
   size_t max_keys_;
   Index at_;
   Index proven_at_;
+  Index last_missed_;  // The end of the latest gap in the entries that were applied.
   Seq last_seq_;
   ManifestVersion manifest_ = kFirstManifest;
   Stamp stamp_;

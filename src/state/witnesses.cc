@@ -21,6 +21,12 @@ bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& ro
   std::optional<Rows> news = keeper_.proving_rows(source, rows);
   if (!news && heard_on == 0) withdraw_hearsay(source, port);
   if (!news) return false;
+  // Witnesses guard against rows that no entry held, and removals bring none. A table that came
+  // from the disk with deleted keys may do so on nearly every node, and find no second witness.
+  if (keeper_.is_unproven_since_start(source) &&
+      std::ranges::all_of(*news | std::views::values, &Row::is_removal)) {
+    return keeper_.offer_rows(source, *news);
+  }
 
   const Shape& shape = settings_.shape;
   const NodeId neighbour = shape.neighbour(settings_.self, port);

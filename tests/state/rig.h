@@ -89,6 +89,11 @@ struct Holder {
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
     options.unsaved_entries = [this](Source source) { return keeper->unsaved_entries(source); };
     options.save_state = [this](const Entry& entry) { return keeper->save_now(entry); };
+    options.on_recovered = [this](const TailDamage&) {
+      keeper->discard_replaced_files();
+      return Result<>();
+    };
+    options.settled = settled;
     auto opened = Log::open(disk, options, wall);
     TRY(opened);
     log = std::move(*opened);
@@ -99,6 +104,10 @@ struct Holder {
   Result<> deliver(const EntryPtr& entry) {
     log->skip_to(kKeeping, entry->index());
     log->append(entry);
+    return commit();
+  }
+
+  Result<> commit() {
     while (true) {
       if (auto chore = log->begin_chore(wall)) {
         TRY(chore->run());
@@ -132,6 +141,7 @@ struct Holder {
   LogLimits limits{.retain_bytes = 128 * KiB, .retain_age = 1h};
   std::vector<Source> staging_for;
   std::vector<std::pair<Source, SourceRate>> rates;
+  std::function<Index(Source)> settled;
   size_t max_keys = kDefaultStateKeys;
   std::optional<Keeper> keeper;
   std::unique_ptr<Log> log;
