@@ -1,5 +1,7 @@
 #include "log/retention.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/log/fixture.h"
 
 namespace toruscast {
@@ -149,6 +151,22 @@ TEST_F(RetentionTest, CommitsThatAreLargerThanASegmentDoNotFillASmallDisk) {
     ASSERT_TRUE(do_chores(*log, now));
   }
   EXPECT_GT(subscribe(kFar).size() * data_bytes, log->least_history_bytes() / 2);
+}
+
+TEST_F(RetentionTest, KnownIssueOfCommitsThatAreLargerThanASegment) {
+  options.limits = {.retain_bytes = 12 * MiB};
+  data_bytes = 60'000;
+  reopen();
+  uint64_t most_bytes = 0;
+  for (int commits = 0; commits < 40; ++commits) {
+    while (!log->congested(kFar)) log->append(entry(kFar, log->next(kFar).value));
+    auto commit = log->begin_commit(now);
+    ASSERT_TRUE(commit->run());
+    log->finish_commit(std::move(commit));
+    most_bytes = std::max(most_bytes, log->disk_bytes());
+    ASSERT_TRUE(do_chores(*log, now));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_bytes, 12 * MiB) << "past its limit", "past its limit");
 }
 
 // The backstop counts three blocks for each entry, and so then stays within the limit on entries.

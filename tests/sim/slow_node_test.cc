@@ -1,6 +1,7 @@
 // Nodes whose links carry only half of the load. They should use what they have, harm nobody, fall
 // behind on all sources alike, and say how long they have left. All times are simulated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/sim/campaigns.h"
 
@@ -61,6 +62,29 @@ TEST_F(SlowNode, FallsBehindOnAllSourcesAlike) {
   EXPECT_GT(lag_ms(kBusy), 5000);
   EXPECT_NEAR(lag_ms(kMiddling), lag_ms(kBusy), 1500);
   EXPECT_NEAR(lag_ms(kLight), lag_ms(kBusy), 1500);
+}
+
+TEST_F(SlowNode, FallsNoFurtherBehindOnASourceThatIsQuietAfterABurst) {
+  set_rate(kSlowBytesPerS);
+  for (int i = 0; i < 2400; ++i, world.run_for(kGap)) {
+    publish(kBusy);
+    if (i >= 200 && i < 600) publish(kLight, 1000);
+    if (i >= 600 && i % 10 == 0) publish(kLight);
+  }
+  EXPECT_GT(lag_ms(kBusy), 5000);
+  EXPECT_LT(lag_ms(kLight), lag_ms(kBusy) + 1500);
+}
+
+// Nothing tells a node when in its outage an entry was sent, so retention may take it first.
+TEST_F(SlowNode, KnownIssueOfMessagesFromEarlyInAnOutage) {
+  slow.lose_power();
+  for (int i = 0; i < 1200; ++i, world.run_for(kGap)) publish(i < 200 ? kLight : kBusy);
+  set_rate(kSlowBytesPerS);
+  slow.start();
+  world.run_for(12s);
+  ASSERT_GT(slow.delivered(kBusy), Seq(100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_ms(kLight), lag_ms(kBusy) + 1500) << "the oldest wait",
+                          "the oldest wait");
 }
 
 TEST_F(SlowNode, CatchesUpOnAllSourcesAlikeAfterAnOutage) {
