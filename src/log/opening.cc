@@ -148,8 +148,12 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
 }
 
 // It looks a segment ahead, because a trim that is missed is made up only when the next one begins.
+// A single commit can double a log that is smaller than the backlog, so to hold up deliveries would
+// not keep such a log to its limit. It waits only if its disk is nearly full.
 void SegmentedLog::note_wait_for_state(WallTime now) {
-  const size_t due = retention_.next_surplus(segments_, now);
+  const bool may_wait = disk_bytes() > kLogBacklogBytes ||
+                        (room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_));
+  const size_t due = may_wait ? retention_.next_surplus(segments_, now) : 0;
   const bool waited = std::exchange(waits_for_state_, without_unsaved_state(due) < due);
   // Those who found the log congested look again after a commit.
   if (waited && !waits_for_state_) wake_readers(streams_.begin()->first);

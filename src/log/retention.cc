@@ -56,6 +56,10 @@ void Retention::fit_to_disk(uint64_t room_bytes) {
   target_bytes_ = std::clamp(to_spare, least_limit(), limits_.retain_bytes);
 }
 
+bool Retention::is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const {
+  return bytes + 3 * segment_bytes_ + kOverrunBytes > room_bytes;
+}
+
 bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const {
   // With a long chain staged, a new segment could be full as soon as it opened.
   const uint64_t room = std::max<uint64_t>(segment_bytes_, 2 * opening_bytes);

@@ -34,6 +34,8 @@ class Retention {
   bool exceeds_disk_limit(uint64_t bytes) const {
     return limits_.retain_bytes < configured_bytes_ && bytes > limits_.retain_bytes;
   }
+  // Whether files of this size could outgrow that room if only one or two trims were missed.
+  bool is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const;
 
   // Whether the last segment, which opened with `opening_bytes` and has just taken a group of
   // `group_bytes`, should be closed.

@@ -126,20 +126,20 @@ TEST(SmallDisk, DoesNotFillWhileDeletionsHoldBackTheTrim) {
 TEST(SmallDisk, UnsavedStateDoesNotTakeALogPastItsLimit) {
   Author author;
   Holder node;
-  node.limits.retain_bytes = 1 * MiB;
+  node.limits.retain_bytes = 8 * MiB;
   node.open();
   ASSERT_TRUE(offer(node, author.publish("routes", "a", "1")));
+  const std::string order(60'000, 'x');
   for (int i = 0; i < 500; ++i) {
-    ASSERT_TRUE(offer(node, author.publish("launch", "", kFiller)));
+    ASSERT_TRUE(offer(node, author.publish("launch", "", order)));
     ASSERT_LE(node.log->disk_bytes(), node.limits.retain_bytes);
   }
   EXPECT_EQ(node.get("a"), "1");
 }
 
-TEST(SmallDisk, ALogWithRoomNeverWaitsForState) {
+TEST(SmallDisk, ARoomyDiskNeverWaitsForState) {
   Author author;
   Holder node;
-  node.limits.retain_bytes = 8 * MiB;
   node.disk.set_capacity(1024 * MiB);
   node.open();
   ASSERT_TRUE(offer(node, author.publish("routes", "a", "1")));
