@@ -21,6 +21,8 @@ void Receipts::sign(bool is_stored) {
 bool Receipts::take(Port port, const Receipt& receipt) {
   if (receipt.sentinel >= settings_->sentinels.size()) return false;
   if (ticket_ == 0 || receipt.ticket != ticket_) return true;
+  // The receipt was signed under the earlier version, whose keys this node may no longer have.
+  if (version_ != settings_->manifest) return true;
   const uint32_t bit = 1U << receipt.sentinel;
   Neighbour& neighbour = neighbours_[port.value];
   neighbour.has |= bit;

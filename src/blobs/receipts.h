@@ -13,7 +13,10 @@ class Receipts {
  public:
   // The settings must outlive it. With a ticket of 0 there is no offer, and it takes no receipt.
   Receipts(const Settings& settings, const BlobId& id, uint64_t ticket)
-      : settings_(&settings), id_(id), ticket_(under_present_keys(ticket)) {}
+      : settings_(&settings),
+        id_(id),
+        version_(settings.manifest),
+        ticket_(under_present_keys(ticket)) {}
 
   // False once the offer or the version of the manifest is another. The receipts are then made
   // anew.
@@ -54,6 +57,7 @@ class Receipts {
 
   const Settings* settings_;
   BlobId id_;
+  ManifestVersion version_;
   uint64_t ticket_;
   std::map<uint8_t, Signed> signed_;  // by sentinel
   uint32_t mask_ = 0;                 // a bit for each of those

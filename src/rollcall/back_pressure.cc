@@ -118,7 +118,7 @@ bool BackPressure::may_admit() {
 }
 
 bool BackPressure::may_send_value() {
-  const bool has_room = values_.may_send(slow_minority());
+  const bool has_room = values_.may_send(slow_minority(), hidden_position_);
   has_refused_value_ |= !has_room;
   wants_round_ |= !has_room;
   return has_room;
@@ -363,6 +363,10 @@ void BackPressure::update_backstops() {
   backstops_ = {.cluster = all[std::min(slow_minority(), all.size() - 1)],
                 .slowest = all.front(),
                 .nearby = nearby == all.end() ? UINT64_MAX : *nearby};
+  if (hidden_position_) {
+    const Follower hidden{.decided = *hidden_position_, .round = last_round_};
+    backstops_.slowest = std::min(backstops_.slowest, backstop_of(hidden));
+  }
 }
 
 // The history window knows neither what was logged before this controller's start, nor its age.

@@ -93,6 +93,9 @@ class BackPressure final : public AdmissionControl {
   bool wants_round() const { return wants_round_; }
   // The controller's log no longer has the messages up to `trimmed`.
   void begin_round(Time now, Seq trimmed);
+  // Call before end_round(), with the lowest position of the nodes that too few trees reach to be
+  // believed. A liar may have made it up, so it denies only what exceeds the site's rate.
+  void note_hidden_position(std::optional<Seq> lowest) { hidden_position_ = lowest; }
   // By node, the latest that is known of it. False if many reports were late, or many missing.
   bool end_round(std::span<const std::optional<Position>> positions, Time now);
 
@@ -198,6 +201,7 @@ class BackPressure final : public AdmissionControl {
 
   uint64_t cluster_limit_ = 0;  // the pace-setter's limit or a trial's, within backstops_.cluster
   Backstops backstops_;
+  std::optional<Seq> hidden_position_;
   HistoryWindow history_;
   // What all but a slow minority have. Nothing, if the history window cannot speak for them.
   std::optional<uint64_t> cluster_position_ = 0;

@@ -19,6 +19,8 @@ constexpr uint64_t kLeastShareBytes = 1 * MiB;
 // backlog.
 constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
+// A report that is more rounds old than this says nothing of where its node is now.
+constexpr uint32_t kRecentRounds = 8;
 constexpr Duration kGivenUpInterval = 5s;
 
 std::string_view describe(BackPressure::GivenUp reason) {
@@ -247,9 +249,21 @@ void Clerk::finish_positions(Time now) {
   positions_.finished = positions_.begun;
   const Seq committed = reporter_.decided(own_->source);
   std::vector<std::optional<Position>> positions;
+  const Seq trimmed = reporter_.trimmed(own_->source);
+  std::optional<Seq> hidden;
+  std::array<Position, kMaxLinks> room;
   for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
-    positions.push_back(position_of(node, committed));
+    const std::span<Position> versions = positions_of(node, committed, room);
+    const std::optional<Position> believed =
+        positions.emplace_back(believe(versions, enough(node)));
+    if (believed && believed->rounds_ago <= kRecentRounds) continue;
+    // Behind a plane that is off, a healthy node is reached by only one or two trees.
+    for (const Position& version : versions) {
+      if (version.rounds_ago <= kRecentRounds && version.decided >= trimmed)
+        hidden = std::min(version.decided, hidden.value_or(version.decided));
+    }
   }
+  back_pressure_->note_hidden_position(hidden);
   if (!back_pressure_->end_round(positions, now)) {
     positions_.patience = std::min(positions_.patience * 2, Branch::kMostPatience);
   } else if (now - positions_.begun_at < positions_.patience * levels_ / 2) {
@@ -257,9 +271,13 @@ void Clerk::finish_positions(Time now) {
   }
 }
 
-std::optional<Position> Clerk::position_of(NodeId node, Seq committed) const {
-  if (node == settings_.self) return Position{0, committed};
-  std::array<Position, kMaxLinks> room;
+// What each tree has said of the node's position.
+std::span<Position> Clerk::positions_of(NodeId node, Seq committed,
+                                        std::array<Position, kMaxLinks>& room) const {
+  if (node == settings_.self) {
+    room[0] = {0, committed};
+    return std::span(room).first(1);
+  }
   size_t count = 0;
   for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
     const ByteSpan reports = positions_.calls->branches[tree]->reports();
@@ -268,7 +286,7 @@ std::optional<Position> Clerk::position_of(NodeId node, Seq committed) const {
     if (report.is_filled())
       room[count++] = {positions_.begun - report.round, report.seq_near(committed)};
   }
-  return believe(std::span(room).first(count), enough(node));
+  return std::span(room).first(count);
 }
 
 Round Clerk::ask(Seq seq) {

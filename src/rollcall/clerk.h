@@ -109,7 +109,8 @@ class Clerk final : public Service {
   bool try_to_begin(Rounds& rounds, Question question, Time now);
   void finish_positions(Time now);
   Time tell_given_up(Time now);
-  std::optional<Position> position_of(NodeId node, Seq committed) const;
+  std::span<Position> positions_of(NodeId node, Seq committed,
+                                   std::array<Position, kMaxLinks>& room) const;
   uint32_t place_of(NodeId node, size_t tree) const {
     return places_[tree * settings_.shape.nodes() + node.value];
   }

@@ -79,9 +79,10 @@ std::vector<NodeId> ValueBackstop::laggards() const {
   return nodes;
 }
 
-bool ValueBackstop::may_send(size_t slow_minority) const {
+bool ValueBackstop::may_send(size_t slow_minority, std::optional<Seq> hidden) const {
   if (guarantee_.has_tokens()) return true;
   const bool is_paid = own_debt_ <= rates_.site_bytes_per_s * rates_.own_part;
+  if (!is_paid && hidden && bytes_after(*hidden) > share_.bytes) return false;
   return laggards().size() <= (is_paid ? slow_minority : 0);
 }
 

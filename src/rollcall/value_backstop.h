@@ -1,6 +1,8 @@
 // The part of back-pressure that holds large values back. See docs/design/back-pressure.md.
 #pragma once
 
+#include <optional>
+
 #include "rollcall/byte_offsets.h"
 #include "rollcall/shared_rate.h"
 
@@ -46,7 +48,8 @@ class ValueBackstop {
   // The bytes of the values after this seq, where a small one counts for its place in the share.
   uint64_t bytes_after(Seq position) const { return sent_.end() - sent_.after(position); }
 
-  bool may_send(size_t slow_minority) const;
+  // `hidden` is the position of a further node, which never counts as more than a minority.
+  bool may_send(size_t slow_minority, std::optional<Seq> hidden = {}) const;
   // The nodes that lack all that they may.
   std::vector<NodeId> laggards() const;
 

@@ -42,6 +42,19 @@ TEST(Spreading, GoesOnIfTheSentinelsKeysChangeWhileTheirReceiptsAreUnderWay) {
   for (const Member& member : torus.members) EXPECT_EQ(member.bad_frames, 0);
 }
 
+TEST(Spreading, AReceiptThatComesJustAfterItsKeyWasReplacedIsNoBadFrame) {
+  Torus torus("3x3");
+  const BlobId id{Source(0), Value(MiB, 1).ref};
+  Settings& settings = torus[1].settings;
+  Receipts sender(torus[0].settings, id, /*ticket=*/1), receiver(settings, id, /*ticket=*/1);
+  sender.sign(/*is_stored=*/true);
+  sender.note_status(Port(0), {.ticket = receiver.ticket()});
+  ++settings.manifest;
+  for (Sentinel& sentinel : settings.sentinels)
+    sentinel.keys = {std::make_shared<NodeSeal>(sentinel.node + 100)};
+  EXPECT_TRUE(receiver.take(Port(1), sender.next_for(Port(0)).value()));
+}
+
 TEST(Spreading, EveryNodeSendsEachByteAboutOnce) {
   Torus torus("3x3x3");
   const Value value(8 * MiB, 1);

@@ -1,0 +1,51 @@
+// A plane that is off hides the next one from most trees of the controller's roll call.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "lab/sim/world.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr Source kSource(0);
+constexpr NodeId kHidden(42);
+constexpr size_t kMessageBytes = 20'000;
+constexpr uint64_t kSlowBytesPerS = 500'000;
+constexpr uint64_t kRetainBytes = 6 * MiB;
+
+// How many bytes the hidden node lacks after 8 s at four times its rate.
+uint64_t lag_behind_a_dead_plane(uint64_t site_bytes_per_s, bool is_its_plane_slow) {
+  World world({.shape = *Shape::parse("4x4x4"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = kRetainBytes}},
+               .site_bytes_per_s = site_bytes_per_s});
+  EXPECT_TRUE(world.settle(5s));
+  for (const NodeId node : world.nodes()) {
+    const uint32_t plane = node.value / 16;
+    world.machine(node).set_paused(plane == 1);
+    if (node == kHidden || (plane == 2 && is_its_plane_slow))
+      world.network().set_receive_rate(node, kSlowBytesPerS);
+  }
+  for (Duration passed{}; passed < 8s; passed += 10ms) {
+    if (world.controller(kSource).publisher()->waiting() < 10)
+      world.publish(kSource, kMessageBytes, false, Content::kPooled);
+    world.run_for(10ms);
+  }
+  return (world.controller(kSource).delivered(kSource) -
+          world.machine(kHidden).delivered(kSource)) *
+         kMessageBytes;
+}
+
+TEST(HiddenPlane, ANodeThatTakesTheDeclaredRateIsWaitedFor) {
+  EXPECT_LT(lag_behind_a_dead_plane(kSlowBytesPerS / 5, /*is_its_plane_slow=*/false),
+            kRetainBytes / 2);
+}
+
+// See journal/bugs/dead-plane-hides-slow-nodes.md.
+TEST(KnownIssueOfAHiddenPlane, ItIsNotWaitedForBelowTheDeclaredRate) {
+  const uint64_t lag = lag_behind_a_dead_plane(kDefaultSiteBytesPerS, /*is_its_plane_slow=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag, kRetainBytes / 2), "lag");
+}
+
+}  // namespace
+}  // namespace toruscast::lab
