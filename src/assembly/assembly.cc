@@ -5,6 +5,7 @@
 #include "assembly/disk_probe.h"
 #include "assembly/lost_disk_mark.h"
 #include "assembly/stream_end.h"
+#include "manifest/former_ids.h"
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
 
@@ -102,7 +103,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   log_ = std::move(*log);
   if (large_values_) large_values_->note_log(*log_, limits);
   give_up_retired_holes();
-  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_);
+  auto of_results = results::ResultFile::for_results();
+  if (options_.manifests)
+    of_results.former_ids =
+        former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
+  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_, of_results);
   return keeper_->open(*log_);
 }
 

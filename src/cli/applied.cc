@@ -70,7 +70,7 @@ Result<uint64_t> choose_seq(const AppliedOptions& options) {
   if (options.topic.empty()) return fail("give the message's seq, or --topic and --key");
   const NodeStatus node(options.socket);
   for (const Json& source : node.json.at("sources")) {
-    if (source.at("node") != node.self.value) continue;
+    if (source.at("node") != node.self.value || source.at("removed") == true) continue;
     const auto value = client::get(options.socket, options.topic, options.key,
                                    source.at("source").get<uint32_t>());
     if (value) return value->seq;

@@ -365,13 +365,7 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
       cursor->places[stream.source].begin =
           from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
   }
-  // The witnesses of an earlier epoch are gone. A cursor that has seen its end needs none of them.
-  for (const StreamDescription& stream : description.streams) {
-    if (cursor->is_of_earlier_epoch() &&
-        cursor->places[stream.source].passed < stream.earlier_epoch_end)
-      cursor->places[stream.source].in_doubt_until =
-          std::max(cursor->places[stream.source].in_doubt_until, stream.earlier_epoch_end);
-  }
+  if (cursor->is_of_earlier_epoch()) doubt_earlier_epochs(*cursor, description);
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
   Result<HeldKeys> held = HeldKeys::open(cursor->path());

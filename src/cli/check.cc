@@ -218,6 +218,7 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
 
   std::set<NodeId> stalled;
   for (const Json& source : node.json.at("sources")) {
+    if (source.at("removed") == true) continue;
     const NodeId root(source.at("node").get<uint32_t>());
     const std::string but =
         fmt::format("{}, but the controller {}", all_clear, node.hosts.name(root));

@@ -99,6 +99,13 @@ class CursorFile {
   // That of another node has passed this one's orders, and so is not loaded.
   bool is_new() const { return origin_ == Origin::kMissing || origin_ == Origin::kOfAnotherNode; }
   bool is_of_earlier_epoch() const { return is_of_earlier_epoch_; }
+  uint64_t epoch() const { return owner_.epoch; }
+  // The torus has been renumbered while the cursor was open.
+  void enter_epoch(uint64_t epoch, uint32_t node) {
+    owner_.epoch = epoch;
+    owner_.node = node;
+    is_witnessed = false;
+  }
   const std::filesystem::path& path() const { return file_; }
   // While any process holds this open, the next `apply` with this cursor waits.
   int lock() const { return lock_.get(); }

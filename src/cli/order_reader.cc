@@ -31,6 +31,7 @@ OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor,
       stream_check_(options.socket) {
   queue_.set_waiting_aside();  // they come again, once their stream has been checked
   for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
+  restore_check_.follow_epoch();
 }
 
 // While the connection is open, all answers have come from its daemon, and so from its streams.

@@ -1,5 +1,6 @@
 #include "cli/restore_check.h"
 
+#include "cli/node_status.h"
 #include "cli/output.h"
 #include "client/state_keys.h"
 
@@ -15,6 +16,23 @@ constexpr Duration kReportEvery = 100ms;
 constexpr uint64_t kVersionLeap = uint64_t{1} << 32;
 
 }  // namespace
+
+void doubt_earlier_epochs(CursorFile& cursor, const reply::Streams& description) {
+  for (const StreamDescription& stream : description.streams) {
+    Place& place = cursor.places[stream.source];
+    if (place.passed < stream.earlier_epoch_end)
+      place.in_doubt_until = std::max(place.in_doubt_until, stream.earlier_epoch_end);
+  }
+}
+
+void RestoreCheck::follow_epoch() {
+  const NodeStatus node(options_.socket);
+  if (node.json.at("epoch") == cursor_.epoch()) return;
+  // Once the check is done, this process knows what has run, and needs no witnesses.
+  if (!is_done_)
+    doubt_earlier_epochs(cursor_, client::describe_topics(options_.socket, options_.topics));
+  cursor_.enter_epoch(node.json.at("epoch"), node.self.value);
+}
 
 Result<> RestoreCheck::advance() {
   if (is_done_) return {};

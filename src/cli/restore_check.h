@@ -7,6 +7,9 @@
 
 namespace toruscast::cli {
 
+// The witnesses of an earlier epoch are gone. A cursor that has seen its end needs none of them.
+void doubt_earlier_epochs(CursorFile& cursor, const reply::Streams& description);
+
 // No order is read until the cursor's witnesses have spoken, or the user has spoken for it. From
 // then on this process knows what has run, and only reports. See docs/design/cursors.md.
 //
@@ -16,6 +19,8 @@ class RestoreCheck {
   RestoreCheck(const ApplyOptions& options, CursorFile& cursor)
       : options_(options), cursor_(cursor) {}
 
+  // Call it for each new connection, since the daemon may have come back in another epoch.
+  void follow_epoch();
   // Asks the node, unless the check is done. If the cursor is old or in doubt, it changes its
   // places.
   Result<> advance();

@@ -16,6 +16,10 @@ size_t batch_bytes(ByteSpan records) {
   return whole_blocks(encoded_bytes(kFormat, Digest(), records)) * kBlockBytes;
 }
 
+Digest owner_of(const Settings& settings, uint64_t epoch, NodeId node) {
+  return sha256(FixedBuffer<44>(settings.cluster, epoch, node).bytes());
+}
+
 Digest checksum(const Digest& owner, ByteSpan records) {
   return sha256(FixedBuffer<64>(owner, sha256(records)).bytes());
 }
@@ -64,18 +68,22 @@ ResultFile::ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
     : disk_(disk),
       store_(store),
       options_(std::move(options)),
-      owner_(sha256(FixedBuffer<44>(settings.cluster, settings.epoch, settings.self).bytes())) {
+      owner_(owner_of(settings, settings.epoch, settings.self)) {
   const auto file = disk.open(options_.name);
   if (!file) return;
   Bytes content(std::min((*file)->size().value_or(0), kMaxReadBytes));
   content.resize((*file)->read(0, content).value_or(0));
+  std::vector<Digest> owners{owner_};
+  for (const auto& [epoch, node] : options_.former_ids)
+    owners.push_back(owner_of(settings, epoch, node));
   for (size_t offset = 0; offset < content.size();) {
     Reader in(ByteSpan(content).subspan(offset));
     uint32_t format = 0;
     Digest hash{};
     ByteSpan records;
     in(format, hash, records);
-    if (!in.ok() || format != kFormat || hash != checksum(owner_, records)) return;
+    const auto has_written = [&](const Digest& owner) { return hash == checksum(owner, records); };
+    if (!in.ok() || format != kFormat || std::ranges::none_of(owners, has_written)) return;
     store.replay(records);
     offset += batch_bytes(records);
   }

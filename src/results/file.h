@@ -21,12 +21,17 @@ class ResultFile {
     uint64_t max_bytes;  // or twice the snapshot, if that is more
     // A lone change is saved at once, and a stream of them costs the disk this much.
     int64_t syncs_per_s;
+    // The epoch and id that this host had before each renumbering, if its file of then still
+    // counts.
+    std::vector<std::pair<uint64_t, NodeId>> former_ids;
   };
 
-  // Replays the file into the store, unless it was written by another node or in another epoch. A
+  static Options for_results() { return {"results", kMaxFileBytes, 10}; }
+
+  // Replays the file into the store, unless it was written by another host. A
   // data folder may have been copied from a neighbour, whose results are not this node's.
   ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
-             Options options = {"results", kMaxFileBytes, 10});
+             Options options = for_results());
 
   // When begin_chore() will have something to write.
   Time due_at() const;
