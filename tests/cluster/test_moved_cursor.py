@@ -4,7 +4,7 @@ import os
 import shutil
 import unittest
 
-from harness import PATIENCE_S, wait_until
+from harness import PATIENCE_S, known_issue, wait_until
 from test_orders import OrdersTest, order
 from test_other_users import USER, OtherUserTest
 
@@ -19,7 +19,7 @@ class MovedCursorTest(OrdersTest):
         wait_until(lambda: "old copy" in self.said.read_text() or len(self.handed()) > 2, "it has decided")
         self.send(order("new"))
         self.wait_for("new")
-        self.assertEqual(self.handed(), ["before", "since", "new"])
+        self.assertEqual(self.handed(), ["before", "since", "new"], "an order ran again")
 
 
 class Paths(MovedCursorTest):
@@ -40,6 +40,14 @@ class Paths(MovedCursorTest):
         self.cursor.unlink()
         self.cursor = self.dir / "elsewhere"
         self.cursor.write_bytes(self.backup)
+        self.assert_nothing_runs_again()
+
+    @known_issue("an order ran again")
+    def test_a_backup_from_before_a_move_that_left_the_original_behind(self):
+        self.cursor = shutil.copy(self.cursor, self.dir / "copy")
+        self.run_order("since")
+        self.cursor.unlink()
+        self.cursor = self.first_path
         self.assert_nothing_runs_again()
 
     def test_a_copy_does_not_make_its_original_old(self):
