@@ -77,7 +77,8 @@ class Rollback(RolloutTest):
 class AfterARenumbering(RenumberingTest):
     def test_the_withdrawal_of_a_trial_is_not_called_confirmed(self):
         controller, canary = self.at(0, 4)
-        self.spawn("apply", "--socket", canary.socket, "--topic", "routes", "--cursor", self.dir / "cursor", "--", "true")
+        self.spawn("apply", "--socket", canary.socket, "--topic", "routes", "--cursor", self.dir / "cursor",
+                   "--", "true")
         wait_status(canary, lambda status: [each["state"] for each in status["appliers"]] == ["well"], "it applies")
         Running(self, value("new"), "--exclude", "cn[0-3,5-26]", "--soak", "1h", *LONG).until("soaking").kill()
         self.end_epoch()
