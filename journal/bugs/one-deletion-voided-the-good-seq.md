@@ -10,8 +10,14 @@
 
 We did not make that successor seal nothing until the operator decides, since its orders would wait too. It repeats the revoked stamp until it has the table, and begins empty if the seq is withdrawn before then.
 
-**Cost.** An attacker's deletions stand, like its replacements, and `get` says that the attacker may have removed the key. An `apply` that was away is not told of them while its node can tell them from the successor's.
-Once the node has lost track of the successor's deletions too, after a gap or a start on a trimmed log, `apply` is told. The alternative was never to tell it of the clean deletion of an inherited key, which takes no attacker.
+**Cost.** An attacker's deletions stand, like its replacements, and `get` and `list` say that the attacker may have removed keys. An `apply` that was away is not told of them.
+
+**What is left.** After a gap or a start on a trimmed log, a node cannot tell the attacker's deletion of a good key from the successor's. An `apply` that was away is then told of neither, and keeps the value.
+The first fix told it of both, and an independent tester had it run an attacker's deletion after one restart. To tell them apart, `apply` would have to record which of its keys it has seen in the table after the fence.
+`KnownIssueOfADeletionAfterAFence` in `tests/state/deletion_test.cc` shows it.
+
+That tester also found that a successor with a failed seq owned its topic in the eyes of new nodes alone, so a standby of 0.2.0 took it over empty. At level 1 such an owner now renews its term before it takes a publish.
+And a takeover from it needs `--accept-risk` while all its keys wait for a good seq.
 
 After a false last stamp, a successor with a named seq publishes no state until the operator withdraws that seq. Checkpoints that 0.2.0 has moved stay where they are, and its sentinels still judge by the old rule.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Both the rollback and a rollout's saved copy cleared the expiry.
 
-**Fix.** Both keep it. An expired value is restored only by its seq, without an expiry, and `history` notes that.
+**Fix.** Both keep it. An expired value is restored only by its seq, without an expiry, and `history` notes that. A value with an expiry is not restored in stages, since it could expire on trial.
 
 **Cost.** Copies that 0.2.0 has saved have lost their expiry.
 

@@ -14,6 +14,19 @@ constexpr auto kReadTimeout = 30s;
 constexpr uint64_t kFirstWindowSeqs = 4096;
 constexpr Seq kEnd{UINT64_MAX};
 
+// Whether the log has an unbroken chain of entries around that seq, and none has it. The successor
+// of a revoked controller has then left it out, with all up to the next message.
+bool was_left_out(const VersionedKey& key, Seq seq) {
+  const auto next = find_entry(key.socket, {key.source, Index(), seq});
+  if (!next || next->first_seq <= seq) return false;
+  for (Index index = next->index - 1; index > Index(); index = index - 1) {
+    const auto found = find_entry(key.socket, {key.source, index});
+    if (!found || found->index != index) return false;
+    if (found->first_seq <= seq) return true;
+  }
+  return false;
+}
+
 // Calls `visit` for each value of the key that the log has after seq `after`, and up to `last`.
 // Returns the last seq there at which the key may have had a value that is not shown, or 0.
 Seq read_log(const VersionedKey& key, Seq after, Seq last,
@@ -36,7 +49,8 @@ Seq read_log(const VersionedKey& key, Seq after, Seq last,
     } else if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
       if (gap->source != key.source) continue;
       after = gap->last;
-      if (gap->first <= last) unseen = std::min(gap->last, last);
+      const Seq end = std::min(gap->last, last);
+      if (gap->first <= last && !was_left_out(key, gap->first)) unseen = end;
     } else {
       const auto frame = expect<reply::Delivery>(connection, *reply);
       after = frame.seq;
@@ -126,8 +140,9 @@ std::optional<Delivery> find_previous_version(const VersionedKey& key) {
 
   // A rollout saves the value that it replaces, so no log is needed to tell which that was.
   const Revision* known = record.find(current);
+  if (!known && stat.publish_id == record.trial.keep_id()) known = &record.candidate;
   const bool was_rolled_out =
-      (known && known->status == Version::kKept) || stat.publish_id == record.trial.keep_id();
+      known && known->status != Version::kPublished && !known->note.ends_with(kAfterDeletion);
   // A takeover lists an earlier owner's saved values under the seqs of their copies.
   const bool is_of_earlier_owner = !logged && saved.seq == saved.copy.seq;
   if (!was_rolled_out && (unseen > found || is_of_earlier_owner)) {

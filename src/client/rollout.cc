@@ -200,7 +200,11 @@ class Driver {
     lease_->update([&](Record& changed) { changed.note_copy(revision); });
   }
 
-  Seq save_new_value(const std::string& note) {
+  Seq save_new_value(std::string note) {
+    const Record record = lease_->stored().record;
+    if (record.trial.base == Seq() &&
+        std::ranges::any_of(record.revisions, [](const auto& each) { return bool(each.copy); }))
+      note.append(note.empty() ? "" : ", ").append(kAfterDeletion);
     if (value_.size() > kMaxDataBytes && plan_.on_progress)
       plan_.on_progress({.kind = RolloutProgress::kSending, .total = value_.size()});
     const rollout::Copy copy =
@@ -355,6 +359,9 @@ RolloutResult rollback(const std::string& socket, const std::string& topic, cons
     value->expires_unix_ms = 0;
     note += ", which had expired";
   }
+  if (value->expires_unix_ms != 0 && !plan.stages.empty())
+    throw Error(
+        "that value has an expiry, which a value on trial cannot have; roll back without stages");
   return Driver(versions, std::move(node), plan, std::move(*value))
       .run(/*has_trial=*/!plan.stages.empty(), note);
 }

@@ -58,8 +58,9 @@ Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Tim
 
 // A publish that is read and cannot be answered would tie up its buffer.
 bool Session::goes_out_of_turn(Progress ahead, Time now) {
-  if (ahead == Progress::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
-  const bool is_hold_over = ahead == Progress::kNotReady && now >= *hold_until_;
+  if (ahead == Progress::kNotReady && hold_until_ == Time::max())
+    hold_until_ = now + kRecoveryPatience;
+  const bool is_hold_over = ahead == Progress::kNotReady && now >= hold_until_;
   return (is_out_of_patience(now) || is_hold_over) && can_answer();
 }
 
@@ -171,6 +172,7 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     if (progress != Progress::kTaken) return progress;
   }
   if (publish && publish->value_bytes.is_set()) end_large_publish(*publish);
+  publish_asked_at_ = Time::max();
   socket_.consume(bytes);
   if (socket_.queued_bytes() > 0) socket_.flush(now);
   return Progress::kTaken;
@@ -204,8 +206,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   standby::StandbyService* standby = core_.assembly().standby();
   const auto& [names_source, source] = request.if_source.value;
   const auto if_source = names_source ? std::optional(source) : std::nullopt;
+  if (publish_asked_at_ == Time::max()) publish_asked_at_ = core_.time_for_answer();
   const std::optional<Refusal> not_owner =
-      standby ? standby->check_publish(message, if_source) : std::nullopt;
+      standby ? standby->check_publish(message, if_source, publish_asked_at_) : std::nullopt;
   if (not_owner && not_owner->kind == Refusal::kInvalid)
     return turn_down(request, not_owner->reason);
   if (request.value_bytes.is_set() && !not_owner) {
@@ -254,16 +257,21 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     if (unanswered_.back().must_settle) core_.node().mark_awaited();
     has_published_ = true;
     socket_.make_urgent();
-    hold_until_.reset();
+    hold_until_ = Time::max();
     refuse_at_ = Time::max();
     return Progress::kTaken;
   }
   const auto& [kind, reason, first_seq] = seq.error();
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
-  // One wait serves a whole pipeline, not one for each of its messages.
-  if (kind == Refusal::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
-  if (kind == Refusal::kNotReady && ((may_wait && now < *hold_until_) || !can_answer())) {
+  // A condition may need statements from after it was sent, so each has a wait of its own.
+  if (not_owner && !message.transaction.empty() && !standby->takeover(message.topic) &&
+      !core_.node().is_recovering())
+    hold_until_ = publish_asked_at_ + kRecoveryPatience;
+  // Otherwise one wait serves a whole pipeline, not one for each of its messages.
+  if (kind == Refusal::kNotReady && hold_until_ == Time::max())
+    hold_until_ = now + kRecoveryPatience;
+  if (kind == Refusal::kNotReady && ((may_wait && now < hold_until_) || !can_answer())) {
     // Otherwise only this topic is held, or only publishes with ids, and the others must pass.
     return core_.node().is_recovering() ? Progress::kNotReady : Progress::kWaiting;
   }
@@ -330,7 +338,7 @@ Time Session::end_turn(Time now) {
     if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;
   }
   if (lacks_memory_ || waits_for_entry_) return now + kLookAgainAfter;
-  return std::min({progress_at, hold_until_ > now ? *hold_until_ : Time::max(),
+  return std::min({progress_at, hold_until_ > now ? hold_until_ : Time::max(),
                    refuse_at_ > now ? refuse_at_ : Time::max(),
                    results_ && can_answer() ? results_->wake_at() : Time::max()});
 }

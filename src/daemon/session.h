@@ -174,9 +174,10 @@ class Session {
 
   FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one
   std::vector<Unanswered> unanswered_;     // oldest first
-  std::optional<Time> hold_until_;         // while the controller is not ready
+  Time hold_until_ = Time::max();          // while the controller is not ready
   std::optional<std::chrono::duration<uint32_t, std::milli>> longest_wait_;  // if it has set one
   Time refuse_at_ = Time::max();
+  Time publish_asked_at_ = Time::max();  // when the publish at the front was first looked at
   std::optional<Subscription> subscription_;
   RollRequests roll_;
   GetRequests get_;

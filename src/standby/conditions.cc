@@ -6,9 +6,9 @@
 namespace toruscast::standby {
 namespace {
 
-// Whether this node has the other controller's table, with all that had settled when it started.
-bool has_caught_up(const ControllerParts& parts, Source other) {
-  return parts.quorum.fresh_as_of(other) && parts.keeper.table(other).is_proven();
+// Whether this node has the other controller's table, with all that had settled by that time.
+bool has_caught_up(const ControllerParts& parts, Source other, Time time) {
+  return parts.quorum.fresh_as_of(other) >= time && parts.keeper.table(other).is_proven();
 }
 
 Refusal behind_on(Source other) {
@@ -47,14 +47,15 @@ std::optional<Refusal> check_earlier_owners(const ControllerParts& parts,
   return std::nullopt;
 }
 
-std::optional<Refusal> check_other_keepers(const ControllerParts& parts,
-                                           const MessageView& message) {
+std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const MessageView& message,
+                                           Time asked_at) {
   const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
   if (!transaction || transaction->conditions.empty()) return std::nullopt;
   for (const Controller& other : parts.settings.controllers) {
     const state::Table& table = parts.keeper.table(other.source);
     if (other.source == parts.own || state::has_unchecked_stamp(other, table)) continue;
-    if (other.right(message.topic) == TopicRight::kState && !has_caught_up(parts, other.source))
+    if (other.right(message.topic) == TopicRight::kState &&
+        !has_caught_up(parts, other.source, asked_at))
       return behind_on(other.source);
     if (!state::keeps_topic(other, table, message.topic)) continue;
     for (const auto& [key, seq] : transaction->conditions) {

@@ -12,7 +12,7 @@ std::optional<Refusal> check_earlier_owners(const ControllerParts& parts,
                                             const MessageView& message);
 
 // For a topic without standbys, which other controllers may keep too.
-std::optional<Refusal> check_other_keepers(const ControllerParts& parts,
-                                           const MessageView& message);
+std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const MessageView& message,
+                                           Time asked_at);
 
 }  // namespace toruscast::standby

@@ -129,6 +129,7 @@ std::optional<LoggedRecord> Owners::presumed_record(std::string_view topic, Sour
     if (member != group_of(topic).first_owner) return std::nullopt;
     record = LoggedRecord{{.keys = TermRecord::kWhole, .may_lack_keys = true}};
   }
+  record->is_presumed = true;
   // An attacker may have written any of these.
   record->claimed = record->held = highest_claim(topic, member);
   record->copied_after = std::min(record->copied_after, record->seq);
@@ -191,6 +192,7 @@ Result<std::optional<LoggedRecord>> Owners::written_record(std::string_view topi
     if (fence && !(is_kept && table.topics().find(topic)->second <= *fence)) return std::nullopt;
     LoggedRecord first{{claimed, TermRecord::kWhole, claimed}};
     first.may_lack_keys = has_unkept_past(controller, table, topic);
+    first.is_presumed = fence && state::good_state_until(controller) == Seq();
     return first;
   }
   const auto row = is_kept ? table.rows().find(cache_of(topic).slot) : table.rows().end();

@@ -13,6 +13,8 @@ namespace toruscast::standby {
 struct LoggedRecord : TermRecord {
   Index index;
   Seq seq;
+  // It is a revoked member's, and nodes of release 0.2.0 take it for worthless.
+  bool is_presumed = false;
 
   Source source() const { return claimed.source; }
   bool operator==(const LoggedRecord&) const = default;

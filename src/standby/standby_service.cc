@@ -71,15 +71,22 @@ Takeover* StandbyService::takeover(std::string_view topic) {
 }
 
 std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
-                                                     std::optional<Source> if_source) {
+                                                     std::optional<Source> if_source,
+                                                     Time asked_at) {
   if (if_source.value_or(parts_.own) != parts_.own) {
     return Refusal{
         Refusal::kInvalid,
         fmt::format("a condition does not hold: it names source {}, and this is source {}",
                     *if_source, parts_.own)};
   }
-  if (!takeover(message.topic))
-    return if_source ? std::nullopt : check_other_keepers(parts_, message);
+  if (!takeover(message.topic)) {
+    auto refusal = if_source ? std::nullopt : check_other_keepers(parts_, message, asked_at);
+    if (refusal && refusal->kind == Refusal::kNotReady && asked_at > challenged_for_) {
+      challenged_for_ = asked_at;
+      parts_.quorum.challenge();
+    }
+    return refusal;
+  }
   if (touches_term_record(message)) return Refusal{Refusal::kInvalid, "that key is reserved"};
   if (parts_.node.is_recovering()) return std::nullopt;  // The node then holds it, and says why.
   const Result<Ownership> ownership = parts_.owners.ownership(message.topic);
@@ -89,6 +96,8 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     const bool is_coming = ownership->is_claimed_by(parts_.own);
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
+  if (newest.source == parts_.own && needs_new_record(*ownership->owner(), parts_.settings))
+    return Refusal{Refusal::kNotReady, "this controller is renewing its term; see its status"};
   if (newest.source == parts_.own)
     return if_source ? std::nullopt : check_earlier_owners(parts_, message);
   return Refusal{Refusal::kInvalid, fmt::format("source {} owns this topic; publish there, or run "

@@ -22,9 +22,10 @@ class StandbyService {
   // Null unless the topic has standbys, and this controller may own it.
   Takeover* takeover(std::string_view topic);
 
-  // Ask this before each publish of a client. `if_source` is whose seqs its conditions name.
+  // Ask this before each publish of a client. `if_source` is whose seqs its conditions name,
+  // and `asked_at` is when this was first asked about it.
   std::optional<Refusal> check_publish(const MessageView& message,
-                                       std::optional<Source> if_source = {});
+                                       std::optional<Source> if_source = {}, Time asked_at = {});
 
   // Stands for the topic of a publish that has just been admitted, in 15 bits.
   using Ticket = uint16_t;
@@ -52,6 +53,7 @@ class StandbyService {
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;
+  Time challenged_for_;  // the latest publish for which the sentinels have been asked
   std::vector<Membership> memberships_;  // It only grows, so tickets stay good.
 };
 

@@ -106,7 +106,7 @@ Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) co
   } else if (ownership.being_copied > held) {
     doubt = fmt::format("source {} has owned the topic, and this node lacks the keys of that time",
                         ownership.being_copied->source);
-  } else if (const auto member = holder ? std::nullopt : find_member_with_keys()) {
+  } else if (const auto member = find_member_with_keys(holder)) {
     doubt = fmt::format(
         "source {} has keys of the topic, and nothing shows that they are the newest good ones",
         *member);
@@ -119,13 +119,17 @@ Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) co
                     : "without any keys");
 }
 
-std::optional<Source> Takeover::find_member_with_keys() const {
+std::optional<Source> Takeover::find_member_with_keys(
+    const std::optional<LoggedRecord>& holder) const {
   for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
     const Controller* controller = parts_.settings.controller(source);
     if (!controller) continue;
     const state::Table& table = parts_.keeper.table(source);
     const bool may_yet_hold =
         state::named_good_seq(*controller) > state::good_state_until(*controller);
+    // A successor that has published nothing holds only the keys that wait for a good seq.
+    if (holder && (holder->source() != source || has_keys_in_force(*controller, table, topic_)))
+      continue;
     if (may_yet_hold ? count_keys(table, topic_) > 0
                      : has_keys_in_force(*controller, table, topic_))
       return source;
@@ -193,7 +197,8 @@ bool Takeover::must_renew(const Ownership& ownership, Time now) const {
     return controller && left_at(*controller, topic_) > ownership.newest.version;
   };
   return ownership.owner() && ownership.newest.source == parts_.own &&
-         std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since) &&
+         (needs_new_record(*ownership.owner(), parts_.settings) ||
+          std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since)) &&
          check_fences() && parts_.owners.age(topic_, now) <= kFreshFor;
 }
 

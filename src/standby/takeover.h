@@ -18,6 +18,12 @@ struct ControllerParts {
   BlobParts blobs;
 };
 
+// At the first level a standby may be of a release that sees no owner here, and would take the
+// topic over without its keys. So this owner renews its term before it takes a publish.
+inline bool needs_new_record(const LoggedRecord& owner, const Settings& settings) {
+  return owner.is_presumed && settings.level == kFirstLevel;
+}
+
 // A takeover is three records in the controller's own table:
 //
 //   1. It claims a term above all that it knows of, and waits until that entry is uncontested.
@@ -52,8 +58,8 @@ class Takeover {
   Result<Ownership> current_ownership();
   tl::expected<Term, Refusal> claim_above(const Ownership& ownership, bool accepts_risk);
   Result<> check_donor(const Ownership& ownership, bool accepts_risk) const;
-  // A member whose keys a takeover without a donor would leave behind.
-  std::optional<Source> find_member_with_keys() const;
+  // A member whose keys a takeover would leave behind, to begin with none.
+  std::optional<Source> find_member_with_keys(const std::optional<LoggedRecord>& holder) const;
   Result<> check_fences() const;
   Result<> check_room(const std::optional<LoggedRecord>& donor) const;
   Result<> check_room_for_blobs(Source donor) const;

@@ -30,12 +30,10 @@ std::optional<Tombstone> find_deletion(const Controller& controller, const Table
     return is_distrusted(controller, known->index, known->seq) ? std::nullopt
                                                                : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
-  // A good key has gone, and the node knows all that the successor has deleted.
-  if (kept->second <= controller.fence() && held.seq <= good_state_until(controller) &&
-      table.tombstones().forgotten_seq() > good_state_until(controller) &&
-      table.tombstones().forgotten_index() <= controller.fence()) {
+  // A key from before the attack may have gone by the attacker's deletion.
+  const Seq good = good_state_until(controller);
+  if (kept->second <= controller.fence() && (good == Seq() || held.seq <= good))
     return std::nullopt;
-  }
   return Tombstone{.slot = slot, .topic = std::string(topic)};
 }
 

@@ -212,10 +212,14 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   if (all->revoked) return refuse_unusable(*all->revoked);
   WholeTopic whole{all->ready};
   if (question.copy_may_lack_keys == true) whole.warning = kIncompleteCopy;
-  if (question.copy_may_lack_keys.has_value()) return whole;
   for (const Source source : all->ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
-    if (since <= Index(1)) continue;
+    if (since <= controller_of(settings, source).fence()) {
+      whole.warning =
+          fmt::format("source {} was revoked, and the attacker may have removed keys", source);
+      break;
+    }
+    if (since <= Index(1) || question.copy_may_lack_keys.has_value()) continue;
     whole.warning = fmt::format(
         "source {} began to keep the topic at entry {}, and has no key that was last published "
         "before",

@@ -88,7 +88,10 @@ bool has_distrusted_changes(const Controller& controller, const Table& table,
   const auto is_distrusted_deletion = [&](const Tombstone& gone) {
     return gone.topic == topic && is_distrusted(controller, gone.index, gone.seq);
   };
-  return !withheld_slots(controller, table, topic).empty() ||
+  const bool may_have_forgotten_one =
+      table.topics().find(topic)->second <= controller.fence() &&
+      table.tombstones().forgotten_seq() > good_state_until(controller);
+  return may_have_forgotten_one || !withheld_slots(controller, table, topic).empty() ||
          std::ranges::any_of(table.tombstones().by_seq() | std::views::values,
                              is_distrusted_deletion);
 }

@@ -17,6 +17,14 @@ import toruscast  # noqa: E402
 KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
 
 
+def is_acknowledged(pending):
+    try:
+        pending.result(PATIENCE_S)
+    except toruscast.Refused:
+        return False
+    return True
+
+
 class Conditions(ClusterTest):
     def setUp(self):
         super().setUp()
@@ -54,24 +62,27 @@ class Conditions(ClusterTest):
         self.second.command("txn", "locks", "--put", "other=-", "--if", "other=0")
         self.second.command("txn", "locks", "--put", "k=-", "--if", "k=4:0")
 
+    def test_nor_is_it_for_a_controller_that_was_paused_meanwhile(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
+        publisher = self.enterContext(toruscast.Publisher(self.second.socket))
+        for key in map(str, range(8)):
+            publisher.publish("launch", "k", b"")
+            send_signal([self.second], signal.SIGSTOP)
+            try:
+                self.first.publish(b"held", topic="locks", key=key)
+                pending = publisher.send("locks", key, b"mine", only_if={key: 0})
+            finally:
+                send_signal([self.second], signal.SIGCONT)
+            self.assertFalse(is_acknowledged(pending))
+
     @known_issue("both have taken the lock")
     def test_two_controllers_do_not_take_one_lock_at_the_same_moment(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
         keepers = (self.first, self.second)
         publishers = [self.enterContext(toruscast.Publisher(node.socket)) for node in keepers]
-        for number, publisher in enumerate(publishers):
-            publisher.publish("locks", str(number), b"", only_if={str(number): 0})
-        others = [node for node in self.nodes if node not in keepers]
-        send_signal(others, signal.SIGSTOP)
-        try:
-            pending = [publisher.send("locks", "k", b"mine", only_if={"k": 0}) for publisher in publishers]
-            for node in keepers * 3:
-                node.status()  # By then it has read the earlier request.
-        finally:
-            send_signal(others, signal.SIGCONT)
-        with self.assertRaises(toruscast.Refused, msg="both have taken the lock"):
-            for each in pending:
-                each.result(PATIENCE_S)
+        for key in map(str, range(300)):
+            pending = [publisher.send("locks", key, b"mine", only_if={key: 0}) for publisher in publishers]
+            self.assertLess(sum(map(is_acknowledged, pending)), 2, "both have taken the lock")
 
     def test_a_reimaged_owner_does_not_take_an_earlier_owners_seq_for_its_own(self):
         begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]),

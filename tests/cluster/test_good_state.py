@@ -11,7 +11,9 @@ from test_site import INVENTORY
 
 
 class GoodState(KeysTest):
-    INVENTORY = (INVENTORY.replace('"policy"]', '"policy", "routes"]') + 'state_topics = ["policy", "routes"]\n'
+    # The first level, where nodes of 0.2.0 may take part, has one more rule.
+    INVENTORY = ("level = 1" + INVENTORY.replace('"policy"]', '"policy", "routes"]') +
+                 'state_topics = ["policy", "routes"]\n'
                  '[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstandby_topics = ["routes"]\n')
 
     def setUp(self):
@@ -41,6 +43,10 @@ class GoodState(KeysTest):
         self.controller.wait_ready()
         self.put("launch", b"the successor has begun")
 
+    def withdraw_the_good_seq(self):
+        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
+        self.sign_and_push(self.standby, "--state-of", "cn0", "--good-state-until", 0, "--base", self.dir / "base")
+
     def assert_serves(self, topic, data, key="k"):
         self.assertEqual(wait_until(lambda: self.node.try_command("get", topic, key).stdout, "it has a value"), data)
 
@@ -49,6 +55,7 @@ class GoodState(KeysTest):
         self.put("launch", b"every node has the deletion")
         self.revoke()
         self.assert_serves("policy", b"good")
+        wait_until(lambda: b"may have removed keys" in self.node.try_command("list", "routes").stderr, "list warns")
 
     def test_nor_does_a_start_on_whole_logs_that_have_no_checkpoint(self):
         self.put("routes", b"evil")
@@ -74,18 +81,29 @@ class GoodState(KeysTest):
     def test_withdrawing_the_good_seq_leaves_the_successors_keys(self):
         self.revoke()
         self.put("routes", b"clean", "new")
-        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
-        self.sign_and_push(self.standby, "--state-of", "cn0", "--good-state-until", 0, "--base", self.dir / "base")
+        self.withdraw_the_good_seq()
         self.assert_serves("routes", b"clean", "new")
         self.standby.command("take-over", "routes")
         self.assert_serves("routes", b"clean", "new")
         self.assertEqual(self.node.try_command("get", "routes", "k").stdout, b"")
+
+    def test_at_the_first_level_the_successor_then_writes_a_term_record(self):
+        self.revoke()
+        seq = self.put("routes", b"clean", "new")
+        self.withdraw_the_good_seq()
+        self.assertEqual(self.put("routes", b"newer", "new"), seq + 3, "a claim and its beginning come between")
 
     def test_also_if_the_topic_has_changed_hands(self):
         for owner in (self.standby, self.controller):
             owner.command("take-over", "routes")
         self.good = self.put("routes", b"good")
         self.test_withdrawing_the_good_seq_leaves_the_successors_keys()
+
+    def test_the_seqs_that_the_successor_leaves_out_do_not_stop_a_rollback(self):
+        self.revoke()
+        self.put("policy", b"clean")
+        self.assert_fails(self.controller.try_command("rollback", "policy", "k"), "the rollback is published")
+        self.assert_serves("policy", b"good")
 
     def test_history_and_rollback_hand_over_no_withheld_value(self):
         evil = self.put("policy", b"evil")

@@ -45,6 +45,12 @@ class Rollback(RolloutTest):
         self.roll_back(first, *self.ONLY_NODE_4)
         self.assertEqual(self.get(), value("first"))
 
+        second = self.put(value("deleted"))
+        self.nodes[0].command("delete", "routes", "table")
+        self.roll_out(value("fourth"), *self.ONLY_NODE_4, code=0)
+        wait_until(has_lost_it, "the log has turned over")
+        self.assert_fails(self.try_to_roll_back(), "may have had others")
+
     def test_it_revives_an_expired_value_only_by_its_seq(self):
         seq = self.nodes[0].publish(value("brief"), "--expires-in", "1s", topic="routes", key="table")["seq"]
         self.begin_with_old([4])
@@ -62,6 +68,7 @@ class Rollback(RolloutTest):
         before = expiry()
         self.roll_out(value("new"), *self.ONLY_NODE_4, code=0)
         self.assertNotEqual(expiry(), before)
+        self.assert_fails(self.try_to_roll_back("--stage", 4), "has an expiry")
         self.roll_back(*self.ONLY_NODE_4)
         self.assertEqual(expiry(), before)
 

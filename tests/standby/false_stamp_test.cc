@@ -1,4 +1,4 @@
-// A revoked controller has left a stamp of a table that nobody has.
+// The operator has named a good seq that the sentinels cannot vouch for.
 #include "state/revocation.h"
 #include "tests/standby/standby_fixture.h"
 
@@ -43,6 +43,31 @@ TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdraw
   ASSERT_TRUE(world.becomes_ready());
   ASSERT_EQ(world.take_over(a), "");
   EXPECT_EQ(read(), (Keys{{"key", "new"}}));
+}
+
+using ReimagedSentinels = StandbyWithShortLogs;
+
+TEST_F(ReimagedSentinels, CannotVouchForTheGoodSeqAndNoTakeoverDropsItsKeysUnasked) {
+  ASSERT_TRUE(world.put(a, "key", "good"));
+  const Seq good = at(a).keeper().table(a).last_seq();
+  for (int order = 0; order < 100; ++order) {
+    world.publish(a, 50'000);
+    world.run_for(50ms);
+  }
+  for (const NodeId node : world.nodes()) {
+    world.kill(node);
+    world.machine(node).wipe_disk();
+    world.machine(node).start();
+    ASSERT_TRUE(world.becomes_ready());
+  }
+  revoke(a, good);
+  ASSERT_EQ(state::good_state_until(*at(b).settings().controller(a)), Seq());
+  EXPECT_THAT(world.take_over(b), HasSubstr("--accept-risk"));
+  start_successor(a);
+  world.publish(a);
+  world.run_for(1s);
+  EXPECT_TRUE(has_row(a, "key"));
+  EXPECT_THAT(world.take_over(b), HasSubstr("--accept-risk"));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "state/changes.h"
 #include "state/inquiry.h"
@@ -179,6 +180,31 @@ TEST_F(Deletion, ByAnAttackerIsNotHandedOverAndLeavesTheOtherKeysGood) {
       {.starts_after = author_.last->id(), .good_state_until = Seq(2)});
   EXPECT_FALSE(deletion_of("a", 1));
   EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
+}
+
+TEST_F(Deletion, ByAnAttackerIsNotInferredOnceTheNodeHasForgottenIt) {
+  for (const EntryPtr& entry : {put("a"), put("b"), remove("a")}) ASSERT_TRUE(node_.deliver(entry));
+  author_.controller.keys.push_back(
+      {.starts_after = author_.last->id(), .good_state_until = Seq(2)});
+  pass_seconds(4);
+  fill_the_log();
+  node_.open();
+  EXPECT_FALSE(deletion_of("a", 1));
+}
+
+using KnownIssueOfADeletionAfterAFence = Deletion;
+
+// See journal/bugs/one-deletion-voided-the-good-seq.md.
+TEST_F(KnownIssueOfADeletionAfterAFence, ItIsInferredOnceTheNodeHasForgottenIt) {
+  for (const EntryPtr& entry : {put("a"), put("b")}) ASSERT_TRUE(node_.deliver(entry));
+  author_.controller.keys.push_back(
+      {.starts_after = author_.last->id(), .good_state_until = Seq(2)});
+  ASSERT_TRUE(node_.deliver(remove("a")));
+  ASSERT_TRUE(deletion_of("a", 1));
+  pass_seconds(4);
+  fill_the_log();
+  node_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deletion_of("a", 1)), "deletion_of");
 }
 
 TEST(Tombstones, AreBoundedInNumberAndInBytes) {
