@@ -6,7 +6,7 @@
 
 **Cause.** Saved versions that did not fit the file were passed over, and nothing compared version 1.
 
-**Fix.** A node refuses another version 1 if it has had any version after its own. `config show --config` gives the true history from its copy.
+**Fix.** A node refuses another version 1 if it has had any version after its own. `config show --config` gives the true history from its copy. At first a node that could not write that copy did not start, which two tests of the manifest caught. It now warns, since the refusal does not need the copy.
 
 **Cost.** A node that has never started under this release has no such copy. It refuses too, and needs its earlier file.
 

@@ -10,6 +10,6 @@ But a fence takes three holders, or two liars could invent one. And a neighbour 
 
 **Fix.** None. Such a neighbour could fetch the entry without taking a lock on it. That needs a place on disk beside the staged chain, since it may be locked on a rival.
 
-**Cost.** Later changes of the manifest wait. Bring the silent neighbour back, or run `force-fence`.
+**Cost.** Later changes of the manifest wait. Bring the silent neighbour back, run `force-fence`, or [set the fence in a stop](no-stop-while-a-fence-waits.md).
 
 **Test.** `KnownIssueOfAFenceWithTwoHolders` in `tests/keys/revocation_test.cc` is expected to fail.

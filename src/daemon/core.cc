@@ -85,8 +85,12 @@ Result<> Core::open() {
   TRY(find_blobs());
   TRY(open_log());
   // Not before: a node whose log refuses a renumbering may go back to its old files.
-  TRY(reconfig::record_installed_history(manifests_.history().up_to(manifests_.installed_version()),
-                                         disk_));
+  const ManifestHistory installed = manifests_.history().up_to(manifests_.installed_version());
+  if (const Result<> recorded = reconfig::record_installed_history(installed, disk_); !recorded) {
+    // A first version is guarded by the file of the second, so its copy only serves to restore it.
+    if (installed.version() > kFirstManifest) return fail("{}", recorded.error());
+    spdlog::warn("cannot keep a copy of the manifest file: {}", recorded.error());
+  }
 
   MeshOptions mesh_options = make_mesh_options(config_, manifest(), keys());
   mesh_options.manifests = &assembly_.manifests();
