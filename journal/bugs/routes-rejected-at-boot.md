@@ -8,6 +8,7 @@
 
 **Fix.** Direct routes are installed first, and the trial leaves the old table out. Not copying it was too little, since the kernel falls back on its rules for a gateway.
 So the trial table gets a last route of type `multicast`, which fits every gateway and is valid for none.
+An independent test broke the first form twice: each device needs such a route, and it must not hide the tables that the site's own rules name.
 
 **Cost.** A table whose gateway only the old table leads to is now refused.
 

@@ -259,6 +259,14 @@ class ScriptTest(unittest.TestCase):
             self.assertEqual(self.kernel_table(self.machine), before)
             self.assertEqual(self.install(["10.7.0.0/16 via 10.1.0.1"], key).returncode, 0)
 
+    def test_the_trial_hides_the_old_table_on_every_device_and_no_other_table(self):
+        self.machine.ip(*"rule add lookup 200".split())
+        self.machine.ip(*"route add 10.7.0.0/24 dev eth0 table 200".split())
+        lines = ["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.7.0.1", "10.9.0.0/16 via 10.6.0.1 dev wall"]
+        for _ in range(2):
+            self.assertEqual(self.install([*lines, "10.6.0.0/24 dev wall"]).returncode, 0)
+        self.assertEqual(self.install(lines).returncode, 1)
+
     def test_a_gateways_direct_route_may_stand_on_a_later_line_also_after_a_boot(self):
         for _ in range(2):
             done = self.install(["10.8.0.0/16 via 192.168.5.1", "192.168.5.0/24 dev eth0"])
