@@ -9,6 +9,9 @@
 **Fix.** Recovery reports whether records after the last checkpoint are lost, and the node then writes the mark before it writes anything else.
 A stream that goes on after the last lost record is not put in doubt. Otherwise one flipped bit on each of many sentinels would take the quorum from a busy controller.
 
-**Cost.** No format. If nine sentinels lose part of their last segment at once, the quiet streams need `force-quorum`, as after nine lost disks.
+The first form stalled seed 1590, in which about 30 of 48 disks are wiped or rot at once: too few sentinels were sound to end anybody's doubt. So a log that has kept some entries also ends its doubt once it has all that *every* sentinel has.
+For that to be wrong, each honest holder of a settled entry must have lost that very entry. Damage to a last write cannot be seen at all, so no rule covers that case.
+
+**Cost.** No format. If nine sentinels lose part of their last segment at once, the quiet streams wait for all 16, or for `force-quorum`. After another restart in that doubt they count as empty disks.
 
 **Test.** `tests/cluster/test_blank_logs.py`.

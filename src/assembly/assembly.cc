@@ -98,9 +98,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   version_marks_file_ = std::make_unique<results::ResultFile>(
       disk_, version_marks_, settings_,
       results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
+  const bool had_lost_disk = has_lost_disk_;
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
+  quorum_options_.is_loss_partial = has_lost_disk_ && !had_lost_disk && !log_->sources().empty();
   if (large_values_) large_values_->note_log(*log_, limits);
   give_up_retired_holes();
   auto of_results = results::ResultFile::for_results();

@@ -39,6 +39,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   }
   add_streams();
   if (self_) {
+    is_loss_partial_ = options.is_loss_partial;
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
                     options.intact, now);
   }
@@ -282,6 +283,10 @@ Time QuorumService::update_streams(Time now) {
 // honest member of every quorum. It may also have forgotten a version of the manifest, so only
 // those count whose version it has. And they must have spoken after its own last word from
 // before the loss has expired everywhere, since until then that word can help to settle an entry.
+//
+// A log that has lost only some records needs no sound ones once it has all that every sentinel
+// has. An entry could then be missing only if each of its holders had lost that very entry, and
+// damage to their last writes could do as much unseen.
 Time QuorumService::end_doubts(Time now) {
   if (!doubters_[*self_]) return Time::max();
   // planted: doubt-ends-while-the-old-word-counts
@@ -300,7 +305,8 @@ Time QuorumService::end_doubts(Time now) {
     all[*self_] = Time::max();
     others[*self_] = Time::min();
     // planted: doubters-end-each-others-doubts
-    const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) >= expiry;
+    const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) >= expiry ||
+                            (is_loss_partial_ && reached_by(count, all) >= expiry);
     if (!has_enough || reached_by(quorum(), all) < expiry) continue;
     issuer_->end_doubt(source);
     has_work_ = true;

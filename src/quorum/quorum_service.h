@@ -35,7 +35,8 @@ struct QuorumStatus {
 struct QuorumOptions {
   uint64_t era = 0;  // see Version
   bool has_lost_disk = false;
-  std::set<Source> intact{};  // The streams that are known to have lost no end even so.
+  std::set<Source> intact{};     // The streams that are known to have lost no end even so.
+  bool is_loss_partial = false;  // This start has found the loss, in a log that still has entries.
 };
 
 // What a sentinel's newest statement says about the version after this node's.
@@ -204,6 +205,7 @@ class QuorumService final : public Service, public Quorum {
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`
   SentinelSet amnesiacs_;  // They are in doubt about all streams, and so about the version too.
   SentinelSet doubters_;   // in any stream
+  bool is_loss_partial_ = false;
   Time challenged_in_doubt_at_ = Time::min();
   PortSet up_;
   std::optional<Time> connected_at_;  // since when a majority of the links are up
