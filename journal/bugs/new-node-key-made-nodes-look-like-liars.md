@@ -9,6 +9,6 @@ One cause is mended, and the rest is **open**.
 **Cause.** Between adopting a version and its next step, a node checked receipts of the old version with the new keys.
 
 **Fix.** It passes those over. In two runs since, the same load still made one or two neighbours of the rekeyed node count a bad frame from it, after three and four changes, and `check` warned there.
-A guess was that it signs a receipt before it has read its new secret. The second run had a guard against that, so there is another cause, which has not been traced. By reading, its ballots may be signed with the old key too, and `BallotGossip` counts a bad signature against the link.
+A guess was that it signs a receipt before it has read its new secret. The second run had a guard against that, so there is another cause, which has not been traced.
 
 **Test.** `Spreading.AReceiptThatComesJustAfterItsKeyWasReplacedIsNoBadFrame`. What remains has no test.
