@@ -96,10 +96,9 @@ Time Allocator::step(Time now) {
                        id->source));
     return try_at_;
   }
-  if (!store_.find(*id)->is_state() &&
-      (total_.history > excess(store_.limits().retain_bytes, id->ref.size) ||
-       total_.history_count >= kMaxHistoryBlobs)) {
-    evict();
+  const bool lacks_bytes = total_.history > excess(store_.limits().retain_bytes, id->ref.size);
+  if (!store_.find(*id)->is_state() && (lacks_bytes || total_.history_count >= kMaxHistoryBlobs)) {
+    evict(lacks_bytes ? BlobStore::Shortage::kBytes : BlobStore::Shortage::kCount);
     return try_at_;
   }
   // The blobs have at most half if no more than the log and what stays free have together.
@@ -141,7 +140,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (total_.history > 0 && most >= size) {
-    evict();
+    evict(BlobStore::Shortage::kBytes);
   } else {
     refuse(id,
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
@@ -174,7 +173,9 @@ void Allocator::review(uint64_t free_bytes) {
   }
 }
 
-void Allocator::evict() { try_at_ = store_.evict_next() ? now_ : now_ + kRetryInterval; }
+void Allocator::evict(BlobStore::Shortage shortage) {
+  try_at_ = store_.evict_next(shortage) ? now_ : now_ + kRetryInterval;
+}
 
 void Allocator::refuse(const BlobId& id, std::string reason) {
   cancel(id);

@@ -51,7 +51,7 @@ class Allocator {
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
-  void evict();
+  void evict(BlobStore::Shortage shortage);
   void refuse(const BlobId& id, std::string reason);
 
   BlobStore& store_;

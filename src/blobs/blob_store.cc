@@ -176,25 +176,25 @@ bool BlobStore::is_young(const Blob& blob) const {
   return blob.phase == Blob::kStored && now_ < blob.used_at + kLeastRetention;
 }
 
-std::optional<BlobId> BlobStore::next_to_evict() const {
+std::optional<BlobId> BlobStore::next_to_evict(Shortage shortage) const {
   struct History {
-    uint64_t bytes = 0;
+    uint64_t amount = 0;
     const Blobs::value_type* oldest = nullptr;
   };
   std::map<Source, History> sources;
   for (const Blobs::value_type& each : blobs_) {
     const auto& [id, blob] = each;
     if (blob.phase != Blob::kStored || !blob.is_history()) continue;
-    auto& [bytes, oldest] = sources[id.source];
-    bytes += id.ref.size;
+    auto& [amount, oldest] = sources[id.source];
+    amount += shortage == Shortage::kBytes ? id.ref.size : 1;
     if (!oldest || eviction_rank(blob) < eviction_rank(oldest->second)) oldest = &each;
   }
   if (sources.empty()) return std::nullopt;
-  return std::ranges::max(sources | std::views::values, {}, &History::bytes).oldest->first;
+  return std::ranges::max(sources | std::views::values, {}, &History::amount).oldest->first;
 }
 
-bool BlobStore::evict_next() {
-  const std::optional<BlobId> id = next_to_evict();
+bool BlobStore::evict_next(Shortage shortage) {
+  const std::optional<BlobId> id = next_to_evict(shortage);
   if (!id || is_young(blobs_.at(*id))) return false;
   evict(*id);
   return true;
@@ -273,13 +273,15 @@ void BlobStore::trim_history() {
   for (auto& [source, newest_first] : history) {
     std::ranges::sort(newest_first, std::greater(),
                       [](Blobs::iterator blob) { return eviction_rank(blob->second); });
-    // A blob that the source's later ones would displace is not worth fetching.
+    // A blob that the source's later ones would displace is not worth fetching. But the other
+    // nodes keep even that one while it is new, and this node's readers are owed the same.
     uint64_t later_bytes = 0;
     std::erase_if(newest_first, [&](Blobs::iterator blob) {
       const bool is_newest = later_bytes == 0;
       later_bytes += blob->first.ref.size;
-      const bool is_surplus =
-          !is_newest && later_bytes > limits_.retain_bytes && blob->second.phase == Blob::kAbsent;
+      const bool is_surplus = !is_newest && later_bytes > limits_.retain_bytes &&
+                              blob->second.phase == Blob::kAbsent &&
+                              now_ >= blob->second.used_at + kLeastRetention;
       if (is_surplus) give_up(blob->first);
       return is_surplus;
     });

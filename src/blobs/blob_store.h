@@ -107,11 +107,13 @@ class BlobStore {
   // Stops wanting a blob that is lacking. Its readers see a gap.
   void give_up(BlobId id);
 
-  // The stored blob that is the first to give way: of the source with the most bytes of history,
-  // the one with the lowest seq.
-  std::optional<BlobId> next_to_evict() const;
+  // What has run short: room for more bytes, or for more values.
+  enum class Shortage { kBytes, kCount };
+  // The stored blob that is the first to give way: of the source whose history takes the most of
+  // what is short, the one with the lowest seq.
+  std::optional<BlobId> next_to_evict(Shortage shortage = Shortage::kBytes) const;
   // Deletes that blob for good. False if there is none, or if its readers have not had their time.
-  bool evict_next();
+  bool evict_next(Shortage shortage = Shortage::kBytes);
 
   // Call it at least once a second.
   void step(Time now);

@@ -110,6 +110,47 @@ TEST(Eviction, APublishWaitsForAnyTimeWhileItsNeighboursWaitForRoom) {
   EXPECT_EQ(outgoing->error, "");
 }
 
+TEST(Eviction, AtTheLimitOnTheirNumberTheSourceWithTheMostValuesGivesWay) {
+  MemoryDisk disk;
+  FakeHost host;
+  BlobStore store({}, disk, host);
+  const BlobId only{Source(0), {kMaxValueBytes}}, next{Source(1), {MiB}};
+  store.restore({only, Seq(1), 1h});
+  for (uint64_t seq = 1; seq < kMaxHistoryBlobs; ++seq)
+    store.restore({{Source(1), {100'000 + seq}}, Seq(seq), 1h});
+  Time now = Time() + 24h;
+  store.start([](Source) { return Seq(kMaxHistoryBlobs); }, now);
+  store.hold(next);
+  Allocator allocator(store, disk, host);
+  allocator.request(next);
+  for (int step = 0; step < 10; ++step, disk.run()) allocator.step(now += 100ms);
+  EXPECT_EQ(store.find(next)->phase, Blob::kAllocated);
+  EXPECT_NE(store.find(only), nullptr);
+}
+
+TEST(Eviction, ANodeThatIsLateGetsAllTheNewValuesThatTheOthersKeepPastTheLimit) {
+  Torus torus("3x3", {.retain_bytes = MiB});
+  torus[4].is_paused = true;
+  ASSERT_EQ(torus.publish(0, Value(MiB, 1)), "");
+  torus.run(8s);
+  torus[4].is_paused = false;
+  const std::array values{Value(MiB, 2), Value(MiB, 3)};
+  {
+    const std::array both{torus[0].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now),
+                          torus[0].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now)};
+    ASSERT_TRUE(torus.run(1min, [&] { return both[1]->phase == Outgoing::kUploading; }));
+    for (const size_t each : {0, 1}) {
+      torus[0].disk.files.at(both[each]->id) = values[each].files;
+      torus[0].outbox->finish_upload(both[each], values[each].ref);
+    }
+    torus.run(1s);
+    for (const auto& outgoing : both) torus.log_message(outgoing->id);
+    torus.tick();
+  }
+  torus.run(kLeastRetention * 3 / 4);
+  for (const Value& value : values) EXPECT_TRUE(torus.all_hold(id_of(value)));
+}
+
 TEST(StateLimit, OrdersThatAreUnderWayDoNotCount) {
   Torus torus("3x3", {.max_state_bytes = MiB});
   const auto order = torus.upload(0, Value(2 * MiB, 1));
