@@ -37,6 +37,8 @@ constexpr uint64_t kPartBeforeReport = 8;
 constexpr Duration kFirstReportWait = 1s;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr int kPartOfRetainAge = 4;
+// No node is left lacking more than this part of what the controller's log still has of its stream.
+constexpr float kSafePartOfRetention = 0.625;
 // The padding is averaged over this part of a source's share of the logs.
 constexpr float kPaddingSamples = 8;
 // The window grows with the time that a round takes, up to this multiple of the usual.
@@ -56,6 +58,14 @@ float seconds(Duration time) { return std::chrono::duration<float>(time).count()
 uint64_t excess(uint64_t of, uint64_t over) { return of - std::min(of, over); }
 
 unsigned bit_of(BackPressure::GivenUp reason) { return 1U << static_cast<unsigned>(reason); }
+
+// A node that returns at the edge of retention, as after a skip, would lose more at each trim. So
+// until it is clear of that edge, half of what it takes goes to shorten its lag.
+float clear_of_the_edge(float allowed_lag, float lag, float taken, float retained) {
+  const float safe_lag = kSafePartOfRetention * retained;
+  if (allowed_lag <= safe_lag) return allowed_lag;
+  return std::max(safe_lag, std::clamp(allowed_lag - taken / 2, lag - taken / 2, lag + taken / 2));
+}
 
 ValueBackstop::Rates rates_of(const BackPressure::Options& options) {
   return {double(options.guaranteed_bytes_per_s), double(options.site_bytes_per_s),
@@ -494,6 +504,7 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
   const bool has_advanced = decided > node.decided;
+  const bool is_moving = has_advanced && earlier && !node.is_silent;
   const bool has_lost_its_log = std::exchange(node.decided, decided) > decided;
   const auto lag = float(excess(round->committed, position));
 
@@ -511,10 +522,20 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   const bool has_lost_much = excess(before, position) > kLogBacklogBytes;
   node.allowed_lag =
       node.is_gone || has_lost_much ? lag_with_slack : std::min(node.allowed_lag, lag_with_slack);
+  const auto retained = float(excess(round->committed, admitted_.after(round->trimmed)));
+  // The sizes of the messages from before this controller's start are not known.
+  if (round->trimmed >= first_admitted_)
+    node.allowed_lag = clear_of_the_edge(node.allowed_lag, lag, node.is_gone ? 0 : taken, retained);
   if (decided < round->trimmed) {
-    // Retention has passed it, so a wait would save nothing.
+    // Retention has passed it, so a wait would save nothing, unless it moves on just behind this
+    // log's edge. Then it has skipped, or its neighbours keep more.
     node.is_away = true;
-    give_up(node, GivenUp::kPastRetention);
+    if (has_advanced) node.waited_s = 0;
+    if (lag > 2 * retained || node.waited_s >= seconds(kRateSpan)) {
+      give_up(node, GivenUp::kPastRetention);
+    } else if (is_moving) {
+      node.is_gone = false;
+    }
   } else if (has_advanced || lag == 0) {
     node.waited_s = 0;
     node.is_away = node.is_gone = false;
