@@ -10,7 +10,8 @@ namespace {
 auto incomplete() {
   return fail(
       "another line of this line's transaction is missing or refused, so none of it is published; "
-      R"(give all its lines in a row, or remove "transaction" to publish this key alone)");
+      "give all its lines in a row, as `subscribe --deletions` prints them, "
+      R"(or remove "transaction" to publish this key alone)");
 }
 
 }  // namespace
@@ -18,8 +19,8 @@ auto incomplete() {
 void LineGrouper::add(Result<MessageLine> line) {
   if (!line || line->part != next_part_ || line->message.topic != transaction_.topic) finish();
   if (line && line->part) return add_part(std::move(*line));
-  emit({LineKind::kMessage},
-       std::move(line).map([](MessageLine whole) { return std::move(whole.message); }));
+  sink_({LineKind::kMessage},
+        std::move(line).map([](MessageLine whole) { return std::move(whole.message); }));
 }
 
 void LineGrouper::add_blank() {
@@ -28,17 +29,14 @@ void LineGrouper::add_blank() {
 }
 
 void LineGrouper::finish() {
-  if (!lines_.empty()) emit(std::exchange(lines_, {}), incomplete());
+  if (!lines_.empty()) sink_(std::exchange(lines_, {}), incomplete());
 }
 
 void LineGrouper::add_part(MessageLine line) {
   const TransactionPart part = *line.part;
   client::Message& message = line.message;
   if (lines_.empty()) {
-    // The deletions come first, and `subscribe` prints them only if it is asked to. So the lines
-    // may begin late, unless the one before them is refused, and may have been one of them.
-    if (part.seq != part.first_seq && has_just_refused_)
-      return emit({LineKind::kMessage}, incomplete());
+    if (part.seq != part.first_seq) return sink_({LineKind::kMessage}, incomplete());
     transaction_ = client::transaction(message.topic, {});
   }
   lines_.push_back(LineKind::kMessage);
@@ -48,12 +46,7 @@ void LineGrouper::add_part(MessageLine line) {
   transaction_.id = std::move(message.id);
   next_part_ = part;
   ++next_part_.seq;
-  if (part.seq == part.last_seq) emit(std::exchange(lines_, {}), std::exchange(transaction_, {}));
-}
-
-void LineGrouper::emit(std::vector<LineKind> lines, Result<client::Message> request) {
-  has_just_refused_ = !request;
-  sink_(std::move(lines), std::move(request));
+  if (part.seq == part.last_seq) sink_(std::exchange(lines_, {}), std::exchange(transaction_, {}));
 }
 
 }  // namespace toruscast::cli

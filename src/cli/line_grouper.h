@@ -23,14 +23,12 @@ class LineGrouper {
 
  private:
   void add_part(MessageLine line);
-  void emit(std::vector<LineKind> lines, Result<client::Message> request);
 
   Sink sink_;
   // The transaction that is being gathered, which has no lines if there is none.
   std::vector<LineKind> lines_;
   client::Message transaction_;
   TransactionPart next_part_;
-  bool has_just_refused_ = false;
 };
 
 }  // namespace toruscast::cli

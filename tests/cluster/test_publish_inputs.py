@@ -43,12 +43,13 @@ class Inputs(ClusterTest):
         for before, after in zip(*map(json_lines, map(b"".join, (first, self.subscribed(4, 4, "--deletions"))))):
             moved = {"transaction": [5, 7]} if before["seq"] < 4 else {}
             self.assertEqual(after, before | moved | {"seq": before["seq"] + 4})
-        self.assertEqual([answer["seq"] for answer in self.node.publish_lines(self.subscribed(0, 2))], [9, 10])
+        without_its_deletion = b"".join(self.subscribed(0, 2))
+        self.assert_fails(self.node.try_command("publish", "--jsonl", input=without_its_deletion), "--deletions")
 
     def test_no_part_of_a_broken_transaction_is_published(self):
         self.publisher.transact("routes", dict.fromkeys("abc", b""))
         a, b, c = self.subscribed(0, 3)
-        for lines in [a, b], [a, c], [a, b"{\n", c], [b"{\n", b, c], [a, b.replace(b"routes", b"policy"), c]:
+        for lines in [a, b], [a, c], [b, c], [a, b"{\n", c], [a, b.replace(b"routes", b"policy"), c]:
             done = self.node.try_command("publish", "--jsonl", input=b"".join(lines))
             self.assertEqual([answer.get("outcome") for answer in json_lines(done.stdout)], ["refused"] * len(lines))
             self.assertIn(b"transaction is missing or refused", done.stdout)
