@@ -5,6 +5,7 @@
 #include "assembly/disk_probe.h"
 #include "assembly/lost_disk_mark.h"
 #include "assembly/stream_end.h"
+#include "consensus/id_sync.h"
 #include "manifest/former_ids.h"
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
@@ -25,7 +26,7 @@ uint8_t find_troubles(const state::Courier& courier, const results::ResultStore&
 }
 
 void describe_sources(const Settings& settings, LogOptions& options) {
-  const Controller* own = settings.own_controller();
+  const Controller* own = hosted_controller(settings);
   options.own_source = own ? std::optional(own->source) : std::nullopt;
   options.staging_for.clear();
   for (const Controller& controller : settings.controllers) {

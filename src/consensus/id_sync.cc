@@ -4,6 +4,12 @@
 
 namespace toruscast {
 
+const Controller* hosted_controller(const Settings& settings) {
+  if (const Controller* own = settings.own_controller()) return own;
+  const auto removed = std::ranges::find(settings.controllers, settings.self, &Controller::node);
+  return removed == settings.controllers.end() ? nullptr : &*removed;
+}
+
 IdSync::IdSync(Context& context, const Controller& controller)
     : context_(context),
       controller_(controller),

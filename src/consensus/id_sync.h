@@ -6,6 +6,10 @@
 
 namespace toruscast {
 
+// The controller whose ids this node keeps as its host, or null. It may be one that has been
+// removed, since that goes on with its ids if it is added again.
+const Controller* hosted_controller(const Settings& settings);
+
 // A controller asks all its neighbours, and a neighbour asks the controller. Each record is checked
 // against a hash that the asker already has, so one honest peer is enough however many lie. A
 // request stands until it can be answered, so there are no timers.

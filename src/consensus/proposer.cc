@@ -120,7 +120,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     if (auto refusal = stamper_->check(message.topic, **transaction))
       return tl::unexpected(std::move(*refusal));
   }
-  const uint64_t content_hash = has_id ? hash_content(message) : 0;
+  const auto hash = context_.settings.level > kFirstLevel ? hash_content : hash_as_sent;
+  const uint64_t content_hash = has_id ? hash(message) : 0;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
   const size_t body_before = batch_.body.size();
   for (const MessageView& each : messages) {
@@ -338,7 +339,9 @@ void Proposer::propose(EntryPtr entry) {
 void Proposer::commit() {
   const bool closing = stream_.next() <= closing_;
   const Index last = closing ? replicator_->settled() : replicator_->committed();
+  if (stream_.next() <= last) commit_awaited_since_.reset();
   for (; stream_.next() <= last; proposed_.pop_front()) stream_.accept(proposed_.front());
+  if (!proposed_.empty() && !commit_awaited_since_) commit_awaited_since_ = context_.now;
   if (closing) recovered_at_ = context_.store.written();
 }
 

@@ -67,6 +67,10 @@ class Proposer {
                ? std::min(replicator_->durably_committed(), context_.store.delivered(source()))
                : std::min(end_of_epoch().value_or(Seq()), context_.store.delivered(source()));
   }
+  // For how long it has had entries to commit, and has committed none.
+  Duration commit_wait() const {
+    return context_.now - commit_awaited_since_.value_or(context_.now);
+  }
   bool is_restarting() const { return !check_.may_publish(); }
   bool is_forked() const {
     return replicator_ && (replicator_->is_forked() || check_.is_outvoted());
@@ -104,7 +108,8 @@ class Proposer {
   size_t unsealed_bytes_ = 0;   // the most that those and `drafts_` may come to as entries
   Digest last_sealed_{};
   std::deque<EntryPtr> proposed_;  // not yet in the log
-  Bytes scratch_;                  // for compress(): at most twice kMaxDataBytes
+  std::optional<Time> commit_awaited_since_;
+  Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
   RestartCheck check_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;

@@ -119,7 +119,8 @@ void Node::Parts::begin_source(const Controller& controller) {
   const bool is_own = &controller == context.settings.running_controller();
   if (is_own) proposer = std::make_unique<Proposer>(context, stream, context.now);
   if (stream.source_port()) acceptors.add(context, stream);
-  if (is_own || stream.source_port()) id_syncs.emplace_back(context, controller);
+  if (&controller == hosted_controller(context.settings) || stream.source_port())
+    id_syncs.emplace_back(context, controller);
 }
 
 // To its neighbours, a controller that no longer runs has died. So they finish what it has left.

@@ -6,7 +6,6 @@
 #include "wire/transaction.h"
 
 namespace toruscast {
-namespace {
 
 uint64_t hash_as_sent(const MessageView& message) {
   Bytes fields;
@@ -20,8 +19,6 @@ uint64_t hash_as_sent(const MessageView& message) {
   return std::max<uint64_t>(hash, 1);
 }
 
-}  // namespace
-
 uint64_t hash_content(const MessageView& message) {
   std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
   if (!transaction) return hash_as_sent(message);
@@ -34,7 +31,6 @@ uint64_t hash_content(const MessageView& message) {
   return hash_as_sent(sorted);
 }
 
-// Release 0.2.0 stored the hash of a transaction with its keys in the order in which they came.
 bool has_content_hash(const MessageView& message, uint64_t stored) {
   return stored == hash_content(message) ||
          (!message.transaction.empty() && stored == hash_as_sent(message));

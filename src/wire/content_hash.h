@@ -10,6 +10,8 @@ namespace toruscast {
 // each try. The order of a transaction's keys and conditions does not count either. It is never 0,
 // which stands for a message that was stored without one.
 uint64_t hash_content(const MessageView& message);
+// The same, but the order does count. Release 0.2.0 knows only this one, so level 1 stores it.
+uint64_t hash_as_sent(const MessageView& message);
 // Whether `message` has the content of a first try that was stored with this hash.
 bool has_content_hash(const MessageView& message, uint64_t stored);
 
