@@ -6,9 +6,9 @@
 
 **Cause.** The parser did not know the member `transaction`.
 
-**Fix.** Passing that member over would have replayed a transaction in pieces. `LineGrouper` gathers its lines into one request, and each line is answered with its own seq. If a line in the middle or at the end is missing or refused, all are refused.
-The first lines may be missing, since `subscribe` leaves deletions out unless it is asked for them.
+**Fix.** Passing that member over would have replayed a transaction in pieces. `LineGrouper` gathers its lines into one request, and each line is answered with its own seq. If any line is missing or refused, all are refused.
+A first version let the first lines be missing, since `subscribe` leaves deletions out unless it is asked for them. An independent test then had it publish two puts of three, from input that was cut.
 
-**Cost.** Input that was cut inside a transaction's beginning cannot be told from that, and the rest of the transaction is published.
+**Cost.** A transaction with deletions can be replayed only from `subscribe --deletions`. The refusal says so.
 
 **Test.** `test_subscribed_transactions_and_deletions_are_published_again_as_such` and `test_no_part_of_a_broken_transaction_is_published` in `tests/cluster/test_publish_inputs.py`.
