@@ -55,6 +55,7 @@ class ReconnectingPublisher(Publisher):
 
     def __init__(self, path: SocketPath = None, *, give_up_after: float = 60,
                  wait: Literal["settled"] | None = None) -> None:
+        self._recent_seq, self._recent_at = 0, -math.inf
         self._learn_seq(path, math.inf)
         super().__init__(path, wait=wait)
         self._give_up_after = give_up_after
@@ -82,12 +83,16 @@ class ReconnectingPublisher(Publisher):
             connection, self._keeps_order = super()._connect(timeout), False
         return connection
 
-    def _learn_seq(self, path: SocketPath, deadline: float) -> None:
+    def _learn_seq(self, path: SocketPath, deadline: float) -> Error | None:
+        """A recovering controller may have lost its log, so its seq is of no use. This then returns the obstacle."""
         node = status(path, min(5, deadline - time.monotonic()))
         own = [source["delivered"] for source in node["sources"] if source["node"] == node["node"]]
         if not own:
             raise Refused(f"node {node['node']} is not a controller")
+        if node["state"] == "recovering":
+            return Error(node["reason"])
         self._recent_seq, self._recent_at = own[0], time.monotonic()
+        return None
 
     def _is_full(self) -> bool:
         return self._kept_bytes >= _MAX_KEPT_BYTES or super()._is_full()
@@ -120,7 +125,8 @@ class ReconnectingPublisher(Publisher):
         request, tail = kept.request, kept.request.tail
         if not kept.may_be_admitted:
             if time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
-                self._learn_seq(self._path, deadline)
+                if obstacle := self._learn_seq(self._path, deadline):
+                    raise obstacle
             kept.tried_after = self._recent_seq
             kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
         if request.id and self._keeps_order:

@@ -43,17 +43,20 @@ struct Kept {
 }  // namespace
 
 struct ReconnectingPublisher::Parts {
-  void learn_seq() {
+  // A recovering controller may have lost its log, so its seq is of no use. This then returns why
+  // it is recovering.
+  std::optional<std::string> learn_seq() {
     const auto node = nlohmann::json::parse(status(socket));
     for (const auto& source : node.at("sources")) {
       if (source.at("node") != node.at("node")) continue;
+      if (node.at("state") == "recovering") return node.at("reason").get<std::string>();
       recent_seq = Seq(source.at("delivered").get<uint64_t>());
       std::random_device random;
       id_prefix = "after:" + std::to_string(recent_seq.value) + ":" +
                   std::to_string(uint64_t{random()} << 32 | random()) + "-";
       ids_given = 0;
       seq_learned_at = steady_clock::now();
-      return;
+      return std::nullopt;
     }
     throw Error("node " + node.at("node").dump() + " is not a controller");
   }
@@ -72,7 +75,9 @@ struct ReconnectingPublisher::Parts {
 
   void send(Kept& kept) {
     if (!kept.may_be_admitted) {
-      if (steady_clock::now() > seq_learned_at + kSeqIsRecentFor) learn_seq();
+      if (steady_clock::now() > seq_learned_at + kSeqIsRecentFor) {
+        if (const auto obstacle = learn_seq()) throw Error(*obstacle);
+      }
       kept.tried_after = recent_seq;
       if (!kept.has_callers_id) kept.message.id = id_prefix + std::to_string(ids_given++);
     }

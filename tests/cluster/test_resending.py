@@ -86,10 +86,12 @@ class EitherClient:
         self.assertEqual(publisher.call("publish routes table -"), "1")
         self.nodes[0].stop()
         with self.recovering():
-            self.assertEqual(publisher.call(f"publish launch {'k' * 2000} -"), "refused")
-            publisher.call("send routes table -")
+            publisher.begin(f"publish launch {'k' * 2000} -")
+            publisher.begin("send routes table -")
+            time.sleep(0.5)  # so that any hold on that message ends before the next one's
             later = self.nodes[0].try_command("publish", "--topic", "launch", "--id", "later", "--json")
             self.assertIn(b'"unknown"', later.stdout)
+        self.assertEqual([publisher.reply() for _ in range(2)], ["refused", "sent"])
         publisher.call("send routes table -")
         self.nodes[0].wait_delivered(0, 2)
         self.assertEqual([publisher.call("answer") for _ in range(2)], ["2", "3"])
@@ -117,6 +119,8 @@ class EitherClient:
         with self.recovering():
             publisher.begin("publish launch next -")
             time.sleep(1)  # so that it makes its first try, which nothing outside it shows
+            self.nodes[0].stop()
+            self.nodes[0].start()
         self.assertEqual(publisher.reply(), str(MORE_THAN_REMEMBERED + 2))
 
     def test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message(self):
