@@ -11,4 +11,4 @@ A start still evicts nothing before the log is open, because until then it canno
 
 **Cost.** Another writer that fills the disk now costs old orders' values, as it costs the log's history.
 
-**Test.** `Eviction.GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf`.
+**Test.** `Eviction.GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf`. tests/cluster/test_value_room.py has the start, which is still open, and is expected to fail.

@@ -47,5 +47,36 @@ TEST(KnownIssueOfAHiddenPlane, ItIsNotWaitedForBelowTheDeclaredRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag, kRetainBytes / 2), "lag");
 }
 
+// Whether the hidden plane goes on after retention has passed it, while that other plane stays off.
+bool passes_its_gap(uint32_t dead_plane) {
+  World world({.shape = *Shape::parse("4x4x4"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.retain_bytes = MiB}},
+               .skip_gaps = true});
+  EXPECT_TRUE(world.settle(5s));
+  for (const NodeId node : world.nodes()) {
+    if (node.value / 16 == 2) world.machine(node).lose_power();
+  }
+  const auto offer = [&](int messages, Duration gap) {
+    for (int sent = 0; sent < messages; ++sent, world.run_for(gap))
+      world.publish(kSource, kMessageBytes, false, Content::kPooled);
+  };
+  offer(300, 50ms);
+  const Seq missed = world.controller(kSource).delivered(kSource);
+  for (const NodeId node : world.nodes()) {
+    if (node.value / 16 == dead_plane) world.machine(node).lose_power();
+    if (node.value / 16 == 2) world.machine(node).start();
+  }
+  offer(30, 1s);
+  return world.machine(kHidden).delivered(kSource) > missed;
+}
+
+// See journal/bugs/plane-behind-a-dead-plane-cannot-skip.md.
+TEST(KnownIssueOfAHiddenPlane, ItCannotPassAGap) {
+  EXPECT_TRUE(passes_its_gap(/*dead_plane=*/3));
+  const bool has_passed = passes_its_gap(/*dead_plane=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
+}
+
 }  // namespace
 }  // namespace toruscast::lab
