@@ -14,6 +14,8 @@ void Receipts::sign(bool is_stored) {
   const auto own = std::ranges::find(sentinels, settings_->self, &Sentinel::node);
   const auto place = static_cast<uint8_t>(own - sentinels.begin());
   if (ticket_ == 0 || own == sentinels.end() || signed_.contains(place)) return;
+  // A neighbour that is still on the earlier version would check it with this node's earlier key.
+  if (version_ != settings_->manifest) return;
   signed_[place] = {is_stored, settings_->node_signer->sign(statement(place, is_stored))};
   mask_ |= 1U << place;
 }

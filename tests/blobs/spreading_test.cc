@@ -55,6 +55,16 @@ TEST(Spreading, AReceiptThatComesJustAfterItsKeyWasReplacedIsNoBadFrame) {
   EXPECT_TRUE(receiver.take(Port(1), sender.next_for(Port(0)).value()));
 }
 
+TEST(Spreading, ASentinelSignsNoReceiptOfAnEarlierVersionWithItsNewKey) {
+  Torus torus("3x3");
+  Settings& settings = torus[0].settings;
+  Receipts receipts(settings, {Source(0), Value(MiB, 1).ref}, /*ticket=*/1);
+  ++settings.manifest;
+  settings.node_signer = std::make_shared<NodeSeal>(NodeId(100));
+  receipts.sign(/*is_stored=*/true);
+  EXPECT_EQ(receipts.mask(), 0);
+}
+
 TEST(Spreading, EveryNodeSendsEachByteAboutOnce) {
   Torus torus("3x3x3");
   const Value value(8 * MiB, 1);
