@@ -12,6 +12,6 @@ A stream that goes on after the last lost record is not put in doubt. Otherwise 
 The first form stalled seed 1590, in which about 30 of 48 disks are wiped or rot at once: too few sentinels were sound to end anybody's doubt. So a log that has kept some entries also ends its doubt once it has all that *every* sentinel has.
 For that to be wrong, each honest holder of a settled entry must have lost that very entry. Damage to a last write cannot be seen at all, so no rule covers that case.
 
-**Cost.** No format. If nine sentinels lose part of their last segment at once, the quiet streams wait for all 16, or for `force-quorum`. After another restart in that doubt they count as empty disks.
+**Cost.** No format. If nine sentinels lose part of their last segment at once, the quiet streams wait for all 16, or for `force-quorum`. After another restart in that doubt, the busy streams do too. An independent test showed that they then waited for good, so such damage has a mark of its own.
 
 **Test.** `tests/cluster/test_blank_logs.py`.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "assembly/disk_probe.h"
-#include "assembly/lost_disk_mark.h"
 #include "assembly/stream_end.h"
 #include "consensus/id_sync.h"
 #include "manifest/former_ids.h"
@@ -82,13 +81,15 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   };
   options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
-  options.on_recovered = [this](const TailDamage& damage) {
-    keeper_->discard_replaced_files();
-    return own_up_to(damage);
-  };
   describe_sources(settings_, options);
   options.node_key_tag = settings_.node_key_tag;
-  TRY(LostDiskMark::find_or_make(disk_).map([this](bool is_there) { has_lost_disk_ = is_there; }));
+  const Result<LostDiskMark::Loss> marked = LostDiskMark::find_or_make(disk_);
+  TRY(marked);
+  has_lost_disk_ = *marked == LostDiskMark::Loss::kWhole;
+  options.on_recovered = [this, marked = *marked](const TailDamage& damage) {
+    keeper_->discard_replaced_files();
+    return own_up_to(damage, marked);
+  };
   if (std::ranges::count(settings_.sentinels, settings_.self, &Sentinel::node) > 0) {
     quorum_options_ = {static_cast<uint64_t>(now.time_since_epoch() / 1s), has_lost_disk_};
   }
@@ -99,11 +100,9 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   version_marks_file_ = std::make_unique<results::ResultFile>(
       disk_, version_marks_, settings_,
       results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
-  const bool had_lost_disk = has_lost_disk_;
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
-  quorum_options_.is_loss_partial = has_lost_disk_ && !had_lost_disk && !log_->sources().empty();
   if (large_values_) large_values_->note_log(*log_, limits);
   give_up_retired_holes();
   auto of_results = results::ResultFile::for_results();
@@ -115,11 +114,15 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
 }
 
 // A log that cannot tell how far its streams had come is worth no more than an empty one.
-Result<> Assembly::own_up_to(const TailDamage& damage) {
-  if (!damage.is_found || std::exchange(has_lost_disk_, true)) return {};
-  quorum_options_.has_lost_disk = true;
-  quorum_options_.intact = damage.intact;
-  return with_advice(LostDiskMark::make(disk_));
+Result<> Assembly::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked) {
+  using enum LostDiskMark::Loss;
+  LostDiskMark::Loss loss = marked;
+  if (damage.is_found) loss = std::max(marked, damage.has_spared_entries ? kPartial : kWhole);
+  has_lost_disk_ = quorum_options_.has_lost_disk = loss != kNone;
+  quorum_options_.is_loss_partial = loss == kPartial;
+  // After an earlier loss, a stream may have gone on only because the node was catching up.
+  if (marked == kNone) quorum_options_.intact = damage.intact;
+  return loss == marked ? Result<>() : with_advice(LostDiskMark::make(disk_, loss));
 }
 
 void Assembly::start(Store& store, Links& links, Time now) {

@@ -4,6 +4,7 @@
 
 #include "assembly/cursor_witnesses.h"
 #include "assembly/large_values.h"
+#include "assembly/lost_disk_mark.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
 #include "assembly/version_marks.h"
@@ -91,7 +92,7 @@ class Assembly {
   }
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
-  Result<> own_up_to(const TailDamage& damage);
+  Result<> own_up_to(const TailDamage& damage, LostDiskMark::Loss marked);
   void own_up_to_lost_pledges(ManifestVersion known);
   void give_up_retired_holes();
 

@@ -9,21 +9,23 @@ namespace toruscast {
 
 class LostDiskMark final : public Commit {
  public:
-  // Call it before the log is opened. It makes the mark if there is no log, and returns whether the
-  // mark is there.
-  static Result<bool> find_or_make(Disk& disk) {
+  enum class Loss { kNone, kPartial, kWhole };
+
+  // Call it before the log is opened. It makes the mark if there is no log, and returns what the
+  // mark says.
+  static Result<Loss> find_or_make(Disk& disk) {
     const auto names = disk.list();
     TRY(names);
-    if (std::ranges::count(*names, kName) > 0) return true;
+    if (std::ranges::count(*names, name_of(Loss::kWhole)) > 0) return Loss::kWhole;
     const auto listing = list_files(disk);
     TRY(listing);
-    if (!listing->segments.empty()) return false;
-    return make(disk).map([] { return true; });
+    if (listing->segments.empty()) return make(disk, Loss::kWhole).map([] { return Loss::kWhole; });
+    return std::ranges::count(*names, name_of(Loss::kPartial)) > 0 ? Loss::kPartial : Loss::kNone;
   }
 
-  // The mark must not be there yet.
-  static Result<> make(Disk& disk) {
-    TRY(disk.create(kName));
+  // That mark must not be there yet.
+  static Result<> make(Disk& disk, Loss loss) {
+    TRY(disk.create(name_of(loss)));
     return disk.sync_directory();
   }
 
@@ -32,12 +34,16 @@ class LostDiskMark final : public Commit {
 
   // A mark that stays or comes back costs only another comparison at the next start.
   Result<> run() override {
-    if (disk_.remove(kName)) std::ignore = disk_.sync_directory();
+    for (const Loss loss : {Loss::kPartial, Loss::kWhole}) {
+      if (disk_.remove(name_of(loss))) std::ignore = disk_.sync_directory();
+    }
     return {};
   }
 
  private:
-  static constexpr const char* kName = "catching-up";
+  static const char* name_of(Loss loss) {
+    return loss == Loss::kWhole ? "catching-up" : "catching-up-after-damage";
+  }
 
   Disk& disk_;
 };

@@ -103,8 +103,10 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
   TRY(enter_epoch(disk, options, *recovered, now));
+  const bool has_entries = std::ranges::any_of(
+      recovered->streams, [](const auto& each) { return each.second.newest() != nullptr; });
   if (options.on_recovered)
-    TRY(options.on_recovered({recovered->all_in_doubt, recovered->continued}));
+    TRY(options.on_recovered({recovered->all_in_doubt, recovered->continued, has_entries}));
   undo_gaps_past_fences(*recovered, options);
   settle_acceptor_states(*recovered, options);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));

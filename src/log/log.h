@@ -49,6 +49,7 @@ struct TailDamage {
   bool is_found = false;
   // These streams went on after the last lost record, so their ends are known.
   std::set<Source> intact;
+  bool has_spared_entries = false;
 };
 
 struct LogOptions {

@@ -36,7 +36,7 @@ struct QuorumOptions {
   uint64_t era = 0;  // see Version
   bool has_lost_disk = false;
   std::set<Source> intact{};     // The streams that are known to have lost no end even so.
-  bool is_loss_partial = false;  // This start has found the loss, in a log that still has entries.
+  bool is_loss_partial = false;  // The loss was damage, which has left some of the log's entries.
 };
 
 // What a sentinel's newest statement says about the version after this node's.

@@ -4,12 +4,10 @@ import os
 import time
 import unittest
 
-from faults import FaultTest, start, stop, wait_status
+from faults import FaultTest, flip_a_bit_in, start, stop, wait_status
 
 
 class BlankLogs(FaultTest):
-    CONTROLLERS = (0,)
-
     def test_they_make_nobody_fresh_until_they_have_caught_up(self):
         holders, blank, stale = self.nodes[:9], self.nodes[9:18], self.nodes[18:]
         self.nodes[0].publish(b"old", "--wait", "all", topic="routes")
@@ -34,6 +32,22 @@ class BlankLogs(FaultTest):
         for node in self.nodes:
             node.wait_ready()
             self.assertEqual(node.command("get", "routes", "k"), b"new")
+
+    def test_damage_to_most_logs_costs_only_the_wait_for_every_sentinel(self):
+        self.nodes[0].publish(b"value", "--wait", "all", topic="routes")
+        self.publish(20, source=26)
+        for node in self.nodes:
+            node.wait_delivered(26, 20)
+        stop(self.nodes)
+        damaged = self.others(self.neighbours(self.nodes[0]) + self.neighbours(self.nodes[26]))
+        for node, payload in zip(damaged, self.sent[26]):
+            flip_a_bit_in(node, payload)
+        start(damaged)
+        stop(damaged)
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
+            self.assertEqual(node.command("get", "routes", "k"), b"value")
 
 
 if __name__ == "__main__":
