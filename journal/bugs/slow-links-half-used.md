@@ -16,6 +16,6 @@ The queue is mended. The rate has risen to about 72%, and is still **open** agai
 | A controller that was held back made an entry of each message, so packet headers took a sixth of the bytes. | A small batch waits for the earlier ones. | 76 to 83% |
 
 Two of these trials went too far. A path can really grow longer, so a link is now drained and timed anew after 256 slow answers. And only a batch that has been held back waits: a longer wait, for every batch of a pulled stream, delayed lone messages.
-As built, three seeds give 71 to 74%. Four shards with no pulls gave 85%, but [lose where several sources overload the links](../storms.md).
+As built, three seeds gave 71 to 74%. Since [lags are dated](quiet-source-looks-young.md), seeds 1 to 6 give 77, 74, 77, 72, 78 and 69%. Four shards with no pulls gave 85%, but [lose where several sources overload the links](../storms.md).
 
-**Test.** `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` asks for 75%, and is expected to fail.
+**Test.** `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` asks for 75% on seed 6, and is expected to fail. Seed 1 must reach it.

@@ -1,6 +1,7 @@
 """Sentinels whose logs are destroyed must vouch for no more than sentinels with empty disks."""
 
 import os
+import signal
 import time
 import unittest
 
@@ -38,8 +39,8 @@ class BlankLogs(FaultTest):
         self.publish(20, source=26)
         for node in self.nodes:
             node.wait_delivered(26, 20)
-        stop(self.nodes)
         damaged = self.others(self.neighbours(self.nodes[0]) + self.neighbours(self.nodes[26]))
+        stop(self.nodes, signal.SIGTERM)
         for node, payload in zip(damaged, self.sent[26]):
             flip_a_bit_in(node, payload)
         start(damaged)

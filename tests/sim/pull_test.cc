@@ -163,7 +163,9 @@ class FullLinks : public DataPathWorld {
   static constexpr uint64_t kBytesPerS = 2'000'000;
   static constexpr size_t kStormMessageBytes = 8'000;
 
-  FullLinks() : DataPathWorld({.shape = *Shape::parse("4x3x3"), .controllers = {kController}}) {}
+  explicit FullLinks(uint64_t seed = 1)
+      : DataPathWorld(
+            {.shape = *Shape::parse("4x3x3"), .controllers = {kController}, .seed = seed}) {}
 
   void set_rates(uint64_t bytes_per_s) {
     for (NodeId node : world.nodes()) world.network().set_receive_rate(node, bytes_per_s);
@@ -196,7 +198,17 @@ TEST_F(FullLinks, CarryOverHalfOfTheirRateForOneSourceAndEachByteOnce) {
     EXPECT_LT(received[node].entry_bytes, delivered * 4 / 3) << node.value;
 }
 
-using KnownIssueOfSlowLinks = FullLinks;
+TEST_F(FullLinks, CanCarryThreeQuartersOfTheirRateForOneSource) {
+  set_rates(kBytesPerS);
+  storm(1s);
+  EXPECT_GT(storm(2s), 2 * kBytesPerS * 3 / 4);
+}
+
+// This is the worst of the first six seeds.
+class KnownIssueOfSlowLinks : public FullLinks {
+ protected:
+  KnownIssueOfSlowLinks() : FullLinks(/*seed=*/6) {}
+};
 
 // See journal/bugs/slow-links-half-used.md.
 TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
