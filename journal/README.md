@@ -144,10 +144,22 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
+- [dead-plane-hides-slow-nodes.md](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
+- [heavy-controllers-starve-a-light-one.md](bugs/heavy-controllers-starve-a-light-one.md): Busy controllers of a high weight push a slow node past retention on a light one
+- [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
+- [links-turn-slow-in-a-flood.md](bugs/links-turn-slow-in-a-flood.md): A node whose links turn slow in a flood falls past retention
+- [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
+- [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
+- [old-large-order-filled-the-disk.md](bugs/old-large-order-filled-the-disk.md): An old large order filled the disk as the state grew
+- [one-deletion-voided-the-good-seq.md](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
+- [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
+- [plane-cannot-pass-its-gap.md](bugs/plane-cannot-pass-its-gap.md): A plane behind a dead plane cannot pass its gap
+- [quiet-source-looks-young.md](bugs/quiet-source-looks-young.md): A connected node fell past retention on a source that was quiet after a burst
+- [sign-announces-a-deletion-that-it-does-not-make.md](bugs/sign-announces-a-deletion-that-it-does-not-make.md): `config sign` announces a deletion that the change does not make
+- [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
 - [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
-- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
@@ -165,6 +177,108 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Fixed**
 
+- [abort-after-second-renumbering.md](bugs/abort-after-second-renumbering.md): No daemon started after a second renumbering
+- [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
+- [apply-kept-the-epoch-of-its-start.md](bugs/apply-kept-the-epoch-of-its-start.md): `apply` ran orders again if the epoch changed under it
+- [apply-without-its-grant-was-dead.md](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
+- [backlog-of-large-orders-stopped-jobs.md](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
+- [base-refused-after-a-stop.md](bugs/base-refused-after-a-stop.md): `--base` was refused after a revocation in a stop
+- [blank-line-fails-a-publish.md](bugs/blank-line-fails-a-publish.md): A blank line made `publish --jsonl` exit 1 although every message was published
+- [blank-logs-vouch.md](bugs/blank-logs-vouch.md): Sentinels with destroyed logs vouched, so `get` gave a replaced value
+- [burst-passed-retain-age.md](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
+- [canary-went-back-to-a-rejected-value.md](bugs/canary-went-back-to-a-rejected-value.md): A canary that had rejected the current value kept a failed rollout's
+- [check-ok-while-a-job-blocked-apply.md](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
+- [check-ok-while-apply-could-not-start.md](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
+- [commands-counted-a-removed-controller.md](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
+- [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
+- [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
+- [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
+- [deletion-applied-before-the-rival-ran.md](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
+- [deletion-missed-across-owners.md](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
+- [dropped-keys-came-back-through-history.md](bugs/dropped-keys-came-back-through-history.md): A dropped topic's keys came back through `history` and `rollback`
+- [dropped-stream-runs-again.md](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
+- [each-kill-let-a-slow-node-fall-further.md](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind
+- [emptied-owner-stopped-answering.md](bugs/emptied-owner-stopped-answering.md): An owner without keys stopped answering once it had lost its topic
+- [ended-job-unsaved-beside-a-paused-daemon.md](bugs/ended-job-unsaved-beside-a-paused-daemon.md): A job that had ended was launched again if the daemon was paused
+- [failed-rollout-deleted-a-working-value.md](bugs/failed-rollout-deleted-a-working-value.md): A failed rollout deleted the canary's working value
+- [first-init-ignores-revoke.md](bugs/first-init-ignores-revoke.md): The first `init` ignored `--revoke`
+- [folders-draft-cannot-be-cosigned.md](bugs/folders-draft-cannot-be-cosigned.md): The folder's copy of a change could be neither pushed nor cosigned
+- [full-tables-hid-an-apply.md](bugs/full-tables-hid-an-apply.md): Full tables hid a stuck run, or a whole `apply`
+- [gap-that-was-never-missed.md](bugs/gap-that-was-never-missed.md): A subscriber that had missed nothing was told of a gap
+- [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
+- [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
+- [host-named-like-a-range.md](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
+- [id-ages-during-an-upload.md](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
+- [id-from-a-recovering-controller.md](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
+- [inventory-refuses-ipv6.md](bugs/inventory-refuses-ipv6.md): `init` refused IPv6 addresses
+- [inventory-slips-accepted.md](bugs/inventory-slips-accepted.md): `init` accepted values that could not have been meant
+- [job-signalled-applys-group.md](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
+- [large-orders-escaped-back-pressure.md](bugs/large-orders-escaped-back-pressure.md): Large orders escaped back-pressure, so a slow node lost them
+- [large-publish-refused-under-load.md](bugs/large-publish-refused-under-load.md): A large publish was refused while its neighbours only waited for room
+- [large-state-counted-twice.md](bugs/large-state-counted-twice.md): Large state that fitted its limit was refused
+- [large-value-skipped-after-a-reimage.md](bugs/large-value-skipped-after-a-reimage.md): A subscriber passed over a large value that its reimaged node was about to fetch
+- [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
+- [left-out-line-deletes-state.md](bugs/left-out-line-deletes-state.md): A line that was left out of the inventory deleted a topic's keys
+- [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
+- [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
+- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
+- [moved-cursor-vouched-for-its-backup.md](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
+- [no-stop-while-a-fence-waits.md](bugs/no-stop-while-a-fence-waits.md): Nothing could be installed in a stop while a fence waited
+- [node-without-room-gave-a-large-order-up.md](bugs/node-without-room-gave-a-large-order-up.md): A node that had no room for a large order gave it up, though its neighbours had it
+- [old-folder-overwrites-a-key.md](bugs/old-folder-overwrites-a-key.md): A site folder from a backup overwrote a host's only secret
+- [old-folder-undoes-a-revocation.md](bugs/old-folder-undoes-a-revocation.md): A site folder from a backup undid a revocation that was installed in a stop
+- [one-pipe-for-two-keys.md](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
+- [part-of-a-changing-file.md](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
+- [paused-node-never-caught-up-on-large-orders.md](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
+- [plane-behind-a-dead-plane-cannot-skip.md](bugs/plane-behind-a-dead-plane-cannot-skip.md): A plane that is past retention behind a dead plane cannot skip its gap
+- [plane-waited-for-an-evicted-large-value.md](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
+- [postinst-with-existing-group.md](bugs/postinst-with-existing-group.md): The package did not install where its group existed
+- [publish-returns-anothers-answer.md](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
+- [readers-cursors-displaced-roots.md](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt
+- [readers-of-a-large-value-stalled-apply.md](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
+- [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
+- [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
+- [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
+- [removed-controller-loses-its-ids.md](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
+- [renewal-stopped-reads.md](bugs/renewal-stopped-reads.md): A topic could not be read if its owner died as a standby left
+- [renewed-term-hid-the-good-keys.md](bugs/renewed-term-hid-the-good-keys.md): A takeover from a revoked owner copied nothing, once a standby had left
+- [renumbering-drops-removed-streams.md](bugs/renumbering-drops-removed-streams.md): A node that was down for a renumbering never got a removed controller's settled orders
+- [renumbering-forgot-a-dead-apply.md](bugs/renumbering-forgot-a-dead-apply.md): A renumbering forgot a dead `apply`
+- [requeued-job-on-former-order.md](bugs/requeued-job-on-former-order.md): A requeued Slurm job started on its former order
+- [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
+- [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
+- [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
+- [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
+- [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
+- [restored-cursor-after-renumbering.md](bugs/restored-cursor-after-renumbering.md): A host that was restored after a renumbering ran its orders again
+- [result-lost-at-a-clean-stop.md](bugs/result-lost-at-a-clean-stop.md): A job that had run was `not-begun`
+- [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
+- [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
+- [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
+- [rollback-skipped-the-previous-value.md](bugs/rollback-skipped-the-previous-value.md): `rollback` restored an older value than the previous one
+- [rollback-succeeded-unconfirmed.md](bugs/rollback-succeeded-unconfirmed.md): `rollback` exited 0 although nobody had confirmed it
+- [routes-rejected-at-boot.md](bugs/routes-rejected-at-boot.md): A routing table that had passed its rollout was rejected at the next boot
+- [saved-up-site-rate-passed-retention.md](bugs/saved-up-site-rate-passed-retention.md): A saved-up second of the declared rate was more than the logs kept
+- [second-container-went-unheard.md](bugs/second-container-went-unheard.md): `--wait applied` missed a failure in a second container
+- [second-revoke-only-rotates.md](bugs/second-revoke-only-rotates.md): A second `--revoke` signed only a rotation of the keys
+- [short-pause-lost-large-orders.md](bugs/short-pause-lost-large-orders.md): A short pause made a node give up large orders that all the others had
+- [signed-revocation-discarded.md](bugs/signed-revocation-discarded.md): `init --signed` exited 0 and discarded a signed revocation
+- [skipped-node-stays-at-the-edge.md](bugs/skipped-node-stays-at-the-edge.md): A node that had skipped went on losing new orders
+- [source-number-used-again.md](bugs/source-number-used-again.md): A source number was used again after a renumbering, so one seq had two contents
+- [spare-key-locks-a-node-out.md](bugs/spare-key-locks-a-node-out.md): A wiped node got no links if its key file ended in a key that was never signed
+- [stale-rows-fill-the-table.md](bugs/stale-rows-fill-the-table.md): A node that was past retention never regained the state while keys were updated
+- [start-replays-old-copies.md](bugs/start-replays-old-copies.md): Two restarts brought deleted keys back, and left a controller's whole state unreadable
+- [stopped-controller-says-ok.md](bugs/stopped-controller-says-ok.md): A controller whose stream had stopped said `ready`
+- [subscribed-deletions-refused.md](bugs/subscribed-deletions-refused.md): `publish --jsonl` refused the line that `subscribe` prints for a deletion
+- [subscribed-transactions-refused.md](bugs/subscribed-transactions-refused.md): `publish --jsonl` refused the lines that `subscribe` prints for a transaction
+- [successor-deleted-the-good-state.md](bugs/successor-deleted-the-good-state.md): A successor deleted all the good state if one topic had left its lists
+- [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
+- [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
+- [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state
+- [unread-answers-dropped.md](bugs/unread-answers-dropped.md): A `ReconnectingPublisher` threw away answers that had arrived
+- [wait-confirmed-a-value-that-was-given-up.md](bugs/wait-confirmed-a-value-that-was-given-up.md): `--wait all` confirmed a node that had never had a large order
+- [waiting-job-dropped-at-a-reconnection.md](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
+- [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
 - [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
 - [unsettled-hole-beside-a-dead-node.md](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [word-outlasts-the-disk.md](bugs/word-outlasts-the-disk.md): A sentinel's word outlasted its disk
