@@ -1,14 +1,12 @@
 # Replacing a node key beside large values made healthy nodes look like liars
 
-One cause is mended, and the rest is **open**.
-
 **Found by** an independent check of clients' requests against the promises.
 
 **How it showed.** A sentinel's key was replaced during a partition of 1.5 s. Honest nodes counted bad frames, `torus` named liars, and `check` was CRITICAL.
 
-**Cause.** Between adopting a version and its next step, a node checked receipts of the old version with the new keys.
+**Cause.** An offer's receipts belong to one version of the manifest, but used the keys of the present one. After adopting a version, a node checked old receipts with the new keys, and the rekeyed sentinel signed an old one with its new key.
 
-**Fix.** It passes those over. In two runs since, the same load still made one or two neighbours of the rekeyed node count a bad frame from it, after three and four changes, and `check` warned there.
-A guess was that it signs a receipt before it has read its new secret. The second run had a guard against that, so there is another cause, which has not been traced.
+**Fix.** Receipts of an earlier version are neither checked nor signed.
+With only the first half, the load still failed after three to six changes. A wrong guess was that the sentinel had yet to read its new secret, and a guard against that did not help.
 
-**Test.** `Spreading.AReceiptThatComesJustAfterItsKeyWasReplacedIsNoBadFrame`. What remains has no test.
+**Test.** `Spreading.AReceiptThatComesJustAfterItsKeyWasReplacedIsNoBadFrame`, and `Spreading.ASentinelSignsNoReceiptOfAnEarlierVersionWithItsNewKey`.
