@@ -149,11 +149,9 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
 - [links-turn-slow-in-a-flood.md](bugs/links-turn-slow-in-a-flood.md): A node whose links turn slow in a flood falls past retention
 - [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
-- [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
 - [old-large-order-filled-the-disk.md](bugs/old-large-order-filled-the-disk.md): An old large order filled the disk as the state grew
 - [one-deletion-voided-the-good-seq.md](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
 - [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
-- [plane-cannot-pass-its-gap.md](bugs/plane-cannot-pass-its-gap.md): A plane behind a dead plane cannot pass its gap
 - [quiet-source-looks-young.md](bugs/quiet-source-looks-young.md): A connected node fell past retention on a source that was quiet after a burst
 - [sign-announces-a-deletion-that-it-does-not-make.md](bugs/sign-announces-a-deletion-that-it-does-not-make.md): `config sign` announces a deletion that the change does not make
 - [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
@@ -177,6 +175,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Fixed**
 
+- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
+- [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
 - [abort-after-second-renumbering.md](bugs/abort-after-second-renumbering.md): No daemon started after a second renumbering
 - [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
 - [apply-kept-the-epoch-of-its-start.md](bugs/apply-kept-the-epoch-of-its-start.md): `apply` ran orders again if the epoch changed under it
@@ -221,7 +221,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [left-out-line-deletes-state.md](bugs/left-out-line-deletes-state.md): A line that was left out of the inventory deleted a topic's keys
 - [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
 - [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
-- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [moved-cursor-vouched-for-its-backup.md](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
 - [no-stop-while-a-fence-waits.md](bugs/no-stop-while-a-fence-waits.md): Nothing could be installed in a stop while a fence waited
 - [node-without-room-gave-a-large-order-up.md](bugs/node-without-room-gave-a-large-order-up.md): A node that had no room for a large order gave it up, though its neighbours had it
