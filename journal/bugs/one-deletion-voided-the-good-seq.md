@@ -17,7 +17,7 @@ The first fix told it of both, and an independent tester had it run an attacker'
 `KnownIssueOfADeletionAfterAFence` in `tests/state/deletion_test.cc` shows it.
 
 That tester also found that a successor with a failed seq owned its topic in the eyes of new nodes alone, so a standby of 0.2.0 took it over empty. At level 1 such an owner now renews its term before it takes a publish.
-And a takeover from it needs `--accept-risk` while all its keys wait for a good seq.
+And a takeover from it needs `--accept-risk` while all its keys wait for a good seq. That also holds up the renewal, so at level 1 such a successor refuses the topic until the operator sets a seq or takes the topic over.
 
 After a false last stamp, a successor with a named seq publishes no state until the operator withdraws that seq. Checkpoints that 0.2.0 has moved stay where they are, and its sentinels still judge by the old rule.
 

@@ -2,12 +2,13 @@
 
 import base64
 import hashlib
+import os
 import signal
 import subprocess
 import unittest
 
-from faults import start_rogue, wipe
-from harness import run, succeed, wait_until
+from faults import configure, start_rogue, wipe
+from harness import message_line, run, succeed, wait_until
 from manifests import sign
 from rekeying import KeysTest
 from test_site import INVENTORY
@@ -135,6 +136,26 @@ class RevokedState(KeysTest):
         self.assertEqual(self.receipt(self.node, 2), receipt)
         self.fence = later
         self.assert_fails(self.ask(self.node, 2), "this node's last entry of source 0 is")
+
+    def test_nor_can_a_node_vouch_that_has_neither_a_checkpoint_nor_its_whole_log(self):
+        unsure = self.nodes[4]
+        unsure.stop(signal.SIGTERM)
+        configure(unsure, log={"retain_bytes": 10 << 20})  # so that it soon turns over
+        unsure.start()
+
+        def has_turned_over():
+            answers = self.controller.publish_lines(message_line(os.urandom(60_000)) for _ in range(40))
+            unsure.wait_delivered(0, answers[-1]["seq"])
+            return all(line["source"] != 0 or line["seq"] > 3 for line in unsure.dump())
+
+        wait_until(has_turned_over, "its log has lost the first entries")
+        unsure.stop(signal.SIGTERM)
+        for checkpoint in unsure.data.glob("checkpoint-*"):
+            checkpoint.unlink()
+        unsure.start()
+        unsure.wait_ready()
+        self.fence = unsure.command("last-entry", "--source", 0).decode().strip()
+        self.assert_fails(self.ask(unsure, 2), "rests on what source 0 stamped at seq")
 
     def test_a_key_that_was_deleted_before_the_attack_stays_so_and_a_withheld_one_can_be_deleted(self):
         self.controller.command("delete", "policy", "replaced")
