@@ -203,7 +203,7 @@ The same model read the tests that changed after d8bffdc.
 
 ## With level 2 and the fixes after 0.2.0
 
-Three models that had written none of these changes read them.
+Two models that had written none of these changes read them.
 
 - **They asserted a bug, and now assert its fix.** A deletion moved the checkpoint, and a successor began empty. A renumbering dropped a removed controller and its values. A rise that was cut short blocked other changes. A job shared `apply`'s process group.
   A rollback that nobody confirmed exited 0. A routing table was valid by the one before it.
