@@ -7,6 +7,7 @@
 **Cause.** Every run stayed in `apply`'s process group. `apply` took the job's SIGTERM for a request to stop, and a run that fails during a stop comes again.
 
 **Fix.** Each run has a session of its own. `apply` passes on a SIGINT that comes from a terminal, so Ctrl-C still ends the runs.
+At first the program led that session. An independent test found that `setsid job` then forks and succeeds at once, so the program now joins a group that it does not lead.
 
 **Cost.** A run cannot open `/dev/tty`, and Ctrl-Z does not stop it. A SIGTERM to `apply`'s group now lets the runs finish, as one to `apply` does.
 

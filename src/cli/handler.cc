@@ -85,9 +85,19 @@ void describe_in_environment(const client::Delivery& delivery, bool is_on_trial)
   set("TORUSCAST_TRIAL", is_on_trial ? "1" : "");
 }
 
+// Returns a new process group, or -1. Its leader has ended, so others can join it only until that
+// is waited for. A program that led the group itself could not call setsid().
+pid_t make_group() {
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t leader = ::vfork();
+  if (leader == 0) ::_exit(::setpgid(0, 0));
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  return leader;
+}
+
 // Returns the program's pid, or -1. posix_spawn() cannot tie the program's life to its guard's, and
 // fork() would copy the page tables only for exec to drop them.
-pid_t spawn(std::vector<std::string>& command, int input, int errors, int report) {
+pid_t spawn(std::vector<std::string>& command, pid_t group, int input, int errors, int report) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
@@ -101,7 +111,7 @@ pid_t spawn(std::vector<std::string>& command, int input, int errors, int report
   if (child != 0) return child;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != guard) ::_exit(1);
-  ::setsid();  // or a program that signals its own group would stop `apply` and every other run
+  ::setpgid(0, group);  // or a program that kills its own group would kill its guard
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
   ::dup2(errors, STDERR_FILENO);
@@ -203,8 +213,10 @@ class ErrorRelay {
   ::setsid();  // so that it outlives a kill of `apply`'s whole group
   Pipe errors;
   const bool may_start = signals && errors.writing && ::getppid() == apply;
-  const pid_t program = may_start ? spawn(command, input, errors.writing.get(), report) : -1;
+  const pid_t group = may_start ? make_group() : -1;
+  const pid_t program = group > 0 ? spawn(command, group, input, errors.writing.get(), report) : -1;
   if (program < 0) give_up_starting(report);
+  ::waitpid(group, nullptr, 0);
   errors.writing = Fd();
 
   ErrorRelay relay(std::move(errors.reading));
@@ -215,7 +227,7 @@ class ErrorRelay {
     ::poll(events, 3, -1);
     if (char request = 0; events[2].revents != 0) {
       is_killed = ::read(report, &request, 1) != 1;
-      is_killed ? ::kill(program, SIGKILL) : ::killpg(program, SIGINT);
+      is_killed ? ::kill(program, SIGKILL) : ::killpg(group, SIGINT);
     }
     if (events[0].revents != 0) ::sigwaitinfo(&all, nullptr);
     if (events[1].revents != 0) relay.step();

@@ -27,6 +27,10 @@ class Signals(OrdersTest):
         self.assertEqual(apply.wait(PATIENCE_S), 1)
         self.assertCountEqual(self.handed(), ["long", "tidy", "tidy", "ended"])
 
+    def test_a_job_that_makes_a_session_of_its_own_is_still_waited_for(self):
+        self.send(job("failing", b"exec setsid false"))
+        self.assert_fails(self.apply("--count", "1"), "exited with 1")
+
     def test_ctrl_c_still_reaches_a_job(self):
         def take_terminal():
             signal.signal(signal.SIGINT, signal.SIG_DFL)
