@@ -226,7 +226,13 @@ Json describe_large_values(const Core& core) {
 
 std::string status_json(const Core& core, Time now) {
   const Config& config = core.config();
-  const Status status = core.status(now);
+  Status status = core.status(now);
+  // A renumbering roots removed streams at a running controller, and clients take the first source
+  // with its node for its own.
+  std::ranges::stable_partition(status.sources, [&core](const SourceStatus& each) {
+    const Controller* running = core.settings().controller_at(each.node);
+    return !running || running->source == each.source;
+  });
 
   Json sources = Json::array();
   for (const SourceStatus& source : status.sources) {

@@ -76,6 +76,18 @@ class NewCluster(RetiredSourceTest):
             self.assert_has_the_orders(node)
         self.nodes[0].publish(b"last", "--wait", "all")
 
+    def test_the_controller_that_roots_its_stream_still_rolls_back_its_own_keys(self):
+        host = self.nodes[26]
+        for value in b"retired", b"retired too":
+            self.nodes[0].publish(value, topic="routes")
+        change_manifest(self, without_controller("cn0"), controller=host)
+        self.stop_for_renumbering(self.nodes, list(range(27)), sources=(26,))
+        self.start_next_epoch(self.nodes)
+        for value in b"good", b"bad":
+            host.publish(value, topic="routes")
+        self.assert_fails(host.try_command("rollback", "routes", "k"), "the rollback is published")  # no apply runs
+        self.assertEqual(host.command("get", "routes", "k"), b"good")
+
     def test_its_number_is_never_used_again_and_its_keys_stay_dropped(self):
         host, reader = self.at(26, 5)
         host.publish(b"old", "--wait", "all", topic="routes")
