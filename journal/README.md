@@ -136,6 +136,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [one-command-for-a-stalled-restart.md](one-command-for-a-stalled-restart.md): how an operator's consent reaches five nodes
 - [hostlist-order.md](hostlist-order.md): Slurm's order for three brackets, without renumbering a site
 - [unread-standard-error.md](unread-standard-error.md): a log collector or supervisor that does not keep up
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): the main job and the interfaces, before and after the fixes to 0.2.0
 
 ## Bugs
 
@@ -176,6 +177,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 **Fixed**
 
 - [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
+- [root-took-a-retired-source-for-its-own.md](bugs/root-took-a-retired-source-for-its-own.md): Clients on one controller took a retired source for its own
 - [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
 - [abort-after-second-renumbering.md](bugs/abort-after-second-renumbering.md): No daemon started after a second renumbering
 - [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation

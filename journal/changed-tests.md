@@ -203,12 +203,13 @@ The same model read the tests that changed after d8bffdc.
 
 ## With level 2 and the fixes after 0.2.0
 
-Two models that had written none of these changes read them.
+Three models that had written none of these changes read them.
 
 - **They asserted a bug, and now assert its fix.** A deletion moved the checkpoint, and a successor began empty. A renumbering dropped a removed controller and its values. A rise that was cut short blocked other changes. A job shared `apply`'s process group.
   A rollback that nobody confirmed exited 0. A routing table was valid by the one before it.
 - **Other set-ups, the same assertions.** Two cases of `test_revoked_state.py` get their late checkpoint by renaming its file, since a deletion no longer moves it. The tests of levels count one higher. The test of passed descriptors avoids the operator's socket.
   The helper that edits a manifest adds `drop_state_topics`, so only that guard's own test meets it.
 - **Looser.** No cluster test plays a controller that a renumbering has dropped, since none is dropped any more. `dropped_source_test.cc` covers the old histories.
+  The test of a rolling upgrade now begins at level 2, so none in the repository rolls from level 1, where real sites are.
 - **Looser, and restored.** `ARoomyDiskNeverWaitsForState` had been given a larger log.
 - **Without a second reading.** The expected failure of slow links reached its 75% on seed 1. That seed must now pass, and the expected failure has the worst of six seeds.

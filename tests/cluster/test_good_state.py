@@ -4,8 +4,8 @@ import json
 import unittest
 
 from faults import wipe
-from harness import succeed, wait_until
-from manifests import controller_setting, edit_inventory
+from harness import known_issue, run, succeed, wait_until
+from manifests import controller_setting, edit_inventory, sign
 from rekeying import KeysTest
 from test_site import INVENTORY
 
@@ -92,6 +92,26 @@ class GoodState(KeysTest):
         seq = self.put("routes", b"clean", "new")
         self.withdraw_the_good_seq()
         self.assertEqual(self.put("routes", b"newer", "new"), seq + 3, "a claim and its beginning come between")
+
+    @known_issue("renewing its term")
+    def test_at_the_first_level_a_successor_publishes_although_the_good_seq_has_failed(self):
+        late = self.put("policy", b"evil")
+        for node in self.rest:
+            wait_until((node.data / "checkpoint-0-1").exists, "it has a checkpoint")
+            node.stop()
+            (node.data / "checkpoint-0-1").rename(node.data / f"checkpoint-0-{late}")
+            node.start()
+            node.wait_ready()
+        self.controller.stop()
+        wipe(self.controller)
+        self.make_successor()
+        change = sign(self, options=["--revoke", "cn0", "--successor", "--good-state-until", self.good])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.standby.socket),
+                          "could not vouch")
+        self.push(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.put("routes", b"clean", "new")
 
     def test_also_if_the_topic_has_changed_hands(self):
         for owner in (self.standby, self.controller):
