@@ -93,7 +93,7 @@ class GoodState(KeysTest):
         self.withdraw_the_good_seq()
         self.assertEqual(self.put("routes", b"newer", "new"), seq + 3, "a claim and its beginning come between")
 
-    @known_issue("renewing its term")
+    @known_issue("source 0 is taking this topic over")
     def test_at_the_first_level_a_successor_publishes_although_the_good_seq_has_failed(self):
         late = self.put("policy", b"evil")
         for node in self.rest:
