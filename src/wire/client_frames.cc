@@ -2,6 +2,13 @@
 
 #include "wire/frame_set.h"
 
+// With a sanitizer's checks, GCC takes many minutes over a function that has every kind inlined.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define FLATTEN
+#else
+#define FLATTEN [[gnu::flatten]]
+#endif
+
 namespace toruscast {
 namespace {
 
@@ -40,7 +47,7 @@ std::optional<size_t> peek_length(ByteSpan stream) {
   return in.ok() ? std::optional<size_t>(length) : std::nullopt;
 }
 
-[[gnu::flatten]] std::optional<Request> decode_request(ByteSpan frame) {
+FLATTEN std::optional<Request> decode_request(ByteSpan frame) {
   Reader in(frame);
   std::optional<Request> request;
   read_frame(in, request);
@@ -48,7 +55,7 @@ std::optional<size_t> peek_length(ByteSpan stream) {
   return request;
 }
 
-[[gnu::flatten]] std::optional<Reply> decode_reply(ByteSpan frame) {
+FLATTEN std::optional<Reply> decode_reply(ByteSpan frame) {
   Reader in(frame);
   std::optional<Reply> reply;
   read_frame(in, reply);
