@@ -74,8 +74,11 @@ struct Answer {
 
 // What an acknowledgement waits for.
 enum class Wait {
-  kUsual,    // the controller and a majority of its neighbours; on a state topic, as kSettled
-  kSettled,  // a quorum of the sentinels too, which are spread over the whole torus
+  kUsual,    // until it is settled: a quorum of the sentinels, all over the torus, have it on disk
+  kSettled,  // the same, but see ReconnectingPublisher
+  // For an order, only the controller and a majority of its neighbours. Nodes may be ready without
+  // it, and it can be lost with those few disks or to a `force-` command, and its seq used again.
+  kEarly,
 };
 
 class Publisher {

@@ -9,6 +9,9 @@ namespace toruscast::client {
 // Sends again whatever is unanswered or kUnknown, so that each message is published once. A message
 // without an id is given one. After `give_up_after` of trying in vain, all unanswered messages
 // become kUnknown, and the next message tries afresh.
+//
+// An order that has been sent but does not settle, as without a quorum, is kUnknown without further
+// tries, so that the next orders do not wait. With Wait::kSettled it is tried again, as state is.
 class ReconnectingPublisher {
  public:
   explicit ReconnectingPublisher(const std::string& socket = default_socket(),

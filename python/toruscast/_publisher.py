@@ -20,6 +20,7 @@ OnProgress = Optional[Callable[[int, int], object]]
 Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warning; or Refused or Unknown
 
 MAX_UNANSWERED = 8192
+UNKNOWN_REQUEST = "that is not version 1 of the toruscast client protocol"
 _TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
 _WARNING_TAG = 2  # of its acknowledgement
 _FLAGS_TAG = 1  # of an Unknown
@@ -89,14 +90,16 @@ class Publisher(Closeable):
 
     One with an id raises Unknown, since an earlier try may still be waiting.
 
-    With `wait="settled"`, a publish returns only once a quorum of the sentinels have it, as one on
-    a state topic always does.
+    A publish returns once it is settled: a quorum of the sentinels have it on disk. Without a quorum an
+    order is still delivered, and raises Unknown. With `wait="early"`, an order returns once the controller
+    and a majority of its neighbours have it. Nodes may then be ready without it, and it can be lost with
+    those few disks or to a `force-` command, and its seq used again.
     """
 
     def __init__(self, path: SocketPath = None, *, max_wait: float | None = None,
-                 wait: Literal["settled"] | None = None) -> None:
-        if wait not in (None, "settled"):
-            raise ValueError(f'wait is "settled" or None, and not {wait!r}')
+                 wait: Literal["settled", "early"] | None = None) -> None:
+        if wait not in (None, "settled", "early"):
+            raise ValueError(f'wait is "settled", "early" or None, and not {wait!r}')
         self._path, self._max_wait, self._wait = socket_path(path), max_wait, wait
         self._unanswered: collections.deque[Pending] = collections.deque()
         self._unseen_failures: dict[Pending, Error] = {}
@@ -178,9 +181,19 @@ class Publisher(Closeable):
             self.close()
 
     def _connect(self, timeout: float = 30) -> Connection:
+        """A daemon of release 0.2.0 answers early unless it gets AwaitSettled, and does not know AnswerEarly.
+
+        The former goes out with the first message, so that it costs no round trip.
+        """
         connection = Connection(self._path)
-        if self._wait:
-            connection.ask(Request.AWAIT_SETTLED, b"", timeout, Reply.DONE)
+        self._owes_await_settled = self._awaits_done = self._wait != "early"
+        if self._wait == "early":
+            try:
+                connection.ask(Request.ANSWER_EARLY, b"", timeout, Reply.DONE)
+            except Error as error:
+                if not str(error).startswith(UNKNOWN_REQUEST):
+                    raise
+                connection = Connection(self._path)
         if self._max_wait is not None:
             connection.ask(Request.LIMIT_WAIT, U32.pack(round(self._max_wait * 1000)), timeout, Reply.DONE)
         return connection
@@ -235,22 +248,32 @@ class Publisher(Closeable):
 
     def _write(self, request: PublishRequest, deadline: float) -> None:
         fields = request.head + sized(request.id) + request.tail
-        self._connection.write(frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
+        terms = frame_header(Request.AWAIT_SETTLED, 0) if self._owes_await_settled else b""
+        self._owes_await_settled = False
+        self._connection.write(terms + frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
         if request.upload and request.upload.size <= MAX_VALUE_BYTES:
             self._connection.write(frame_header(Request.VALUE, request.upload.size), deadline)
             for piece in request.upload.pieces():
                 self._connection.write(piece, deadline)
 
     def _read_answer(self, deadline: float) -> Outcome:
-        return self._read_reply(deadline)[0]
+        while (outcome := self._read_reply(deadline)[0]) is None:
+            pass
+        return outcome
 
-    def _read_reply(self, deadline: float) -> tuple[Outcome, int]:
-        """The next answer on the connection, and the flags that an Unknown may have."""
+    def _read_reply(self, deadline: float) -> tuple[Outcome | None, int]:
+        """The next answer on the connection, or None for a Sent, and the flags that an Unknown may have."""
+        if self._awaits_done:
+            self._connection.read(deadline, Reply.DONE)
+            self._awaits_done = False
         while True:
             try:
-                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.UNKNOWN, Reply.VALUE_PROGRESS)
+                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.UNKNOWN, Reply.SENT,
+                                               Reply.VALUE_PROGRESS)
             except Refused as refusal:
                 return refusal, 0
+            if answer.kind == Reply.SENT:
+                return None, 0
             if answer.kind == Reply.ACKNOWLEDGED:
                 source, seq = answer.numbers("IQ")
                 return (source, seq, answer.extensions().get(_WARNING_TAG, b"")), 0

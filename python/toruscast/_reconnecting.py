@@ -15,7 +15,7 @@ from ._connection import Connection, SocketPath, TimedOut, status
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged
-from ._publisher import Outcome, Publisher, PublishRequest
+from ._publisher import UNKNOWN_REQUEST, Outcome, Publisher, PublishRequest
 from ._subscriber import Gap, Subscriber
 from ._wire import U64, Reply, Request, extension, to_bytes
 
@@ -24,8 +24,7 @@ _MAX_KEPT_BYTES = 16 << 20
 # An id names a recent seq, and the controller cannot judge it once 65,536 other ids have followed that seq.
 _SEQ_IS_RECENT_FOR = 0.1
 _FIRST_TRIED_AFTER_TAG = 7  # of a publish
-_NOT_ADMITTED, _ID_TOO_OLD = 1, 2  # the flags of an Unknown
-_UNKNOWN_REQUEST = "that is not version 1 of the toruscast client protocol"
+_NOT_ADMITTED, _ID_TOO_OLD, _UNSETTLED, _ORDER = 1, 2, 4, 8  # the flags of an Unknown
 
 
 def _pause(until: float) -> None:
@@ -43,6 +42,7 @@ class _Kept:
     id: str = ""
     tried_after: int = 0
     may_be_admitted: bool = False
+    is_unsettled: bool = False  # the last answer has said that it is sent, and lacks only that
     outcome: Outcome | None = None
 
 
@@ -51,10 +51,13 @@ class ReconnectingPublisher(Publisher):
 
     A message without an id is given one. After `give_up_after` seconds of trying in vain, all
     unanswered messages become Unknown, and the next message tries afresh.
+
+    An order that has been sent but does not settle, as without a quorum, is Unknown without further tries,
+    so that the next orders do not wait. With `wait="settled"` it is tried again, as state is.
     """
 
     def __init__(self, path: SocketPath = None, *, give_up_after: float = 60,
-                 wait: Literal["settled"] | None = None) -> None:
+                 wait: Literal["settled", "early"] | None = None) -> None:
         self._recent_seq, self._recent_at = 0, -math.inf
         self._learn_seq(path, math.inf)
         super().__init__(path, wait=wait)
@@ -64,9 +67,10 @@ class ReconnectingPublisher(Publisher):
         # Each of those that has no outcome is in one of these two, oldest first.
         self._written: collections.deque[_Kept] = collections.deque()  # on this connection
         self._unwritten: collections.deque[_Kept] = collections.deque()
-        # Nothing is sent again between the caller's calls. So until a connection has brought an
-        # acknowledgement it carries only the oldest message, and send() blocks on the others.
+        # Nothing is sent again between the caller's calls. So until a connection has got a
+        # message out it carries only the oldest message, and send() blocks on the others.
         self._state: Literal["lost", "probing", "open", "closed"] = "probing"
+        self._has_unsettled_orders = False  # since the last acknowledgement
 
     def close(self) -> None:
         super().close()
@@ -78,7 +82,7 @@ class ReconnectingPublisher(Publisher):
         try:
             connection.ask(Request.KEEP_ORDER, b"", timeout, Reply.DONE)
         except Error as error:
-            if not str(error).startswith(_UNKNOWN_REQUEST):
+            if not str(error).startswith(UNKNOWN_REQUEST):
                 raise
             connection, self._keeps_order = super()._connect(timeout), False
         return connection
@@ -107,8 +111,14 @@ class ReconnectingPublisher(Publisher):
             self._write_unwritten(deadline)
         except Error:
             self._disconnect()
-        while self._unwritten or (self._written and self._connection.has_lost_a_write):
-            self._resolve_oldest(self._read_answer(deadline))
+        while self._must_wait():
+            self._try_oldest(deadline, only_to_send=True)
+            if self._kept[0].outcome is not None:
+                self._resolve_oldest(self._read_answer(deadline))
+
+    def _must_wait(self) -> bool:
+        """send() returns only once its message is on its way to a daemon that is there."""
+        return bool(self._unwritten or (self._written and self._connection.has_lost_a_write))
 
     def _write_unwritten(self, deadline: float) -> None:
         if self._state == "lost":
@@ -134,12 +144,28 @@ class ReconnectingPublisher(Publisher):
         return PublishRequest(request.head, kept.id, tail, request.upload)
 
     def _read_answer(self, deadline: float) -> Outcome:
+        oldest = self._kept[0]
+        while oldest.outcome is None:
+            self._try_oldest(deadline)
+        self._kept.popleft()
+        self._kept_bytes -= len(oldest.request.head) + len(oldest.request.tail)
+        return oldest.outcome
+
+    def _try_oldest(self, deadline: float, only_to_send: bool = False) -> None:
+        """Goes on until the oldest message has its outcome, or with `only_to_send`, until send() may return."""
         oldest, reason = self._kept[0], ""
         while oldest.outcome is None:
             try:
                 self._write_unwritten(deadline)
                 self._take_reply(deadline)
+                if only_to_send and oldest.outcome is None:
+                    self._write_unwritten(deadline)
+                    if not self._must_wait():
+                        return
             except Error as error:
+                # Behind a message that is only unsettled, the daemon is still taking the later ones.
+                if isinstance(error, Unknown) and oldest.is_unsettled:
+                    self._take_all_replies(deadline)
                 self._disconnect()
                 if oldest.outcome is not None:
                     break
@@ -148,18 +174,24 @@ class ReconnectingPublisher(Publisher):
                     raise Unknown(f"{error}{reason if isinstance(error, TimedOut) else ''}") from None
                 reason = f". The try before that failed with: {error}"
                 _pause(deadline)
-        self._kept.popleft()
-        self._kept_bytes -= len(oldest.request.head) + len(oldest.request.tail)
-        return oldest.outcome
 
     def _take_reply(self, deadline: float) -> None:
         """Reads the answer to the oldest try on this connection, and raises it if it is Unknown."""
         outcome, flags = self._read_reply(deadline)
+        if outcome is None:
+            # While nothing settles, one message is enough to find out when that changes.
+            if not self._unwritten or not all(kept.is_unsettled for kept in self._unwritten):
+                self._state = "open"
+            return
         kept = self._written.popleft()
         if not isinstance(outcome, Unknown):
             kept.outcome = outcome
             if self._keeps_order and not isinstance(outcome, Refused):
-                self._state = "open"
+                self._state, self._has_unsettled_orders = "open", False
+            return
+        kept.is_unsettled = bool(flags & _UNSETTLED)
+        if kept.is_unsettled and self._accepts_unsettled(bool(flags & _ORDER)):
+            kept.outcome = outcome
             return
         if flags & _NOT_ADMITTED:
             self._written.clear()
@@ -169,13 +201,24 @@ class ReconnectingPublisher(Publisher):
             kept.outcome = outcome
         raise outcome
 
-    def _disconnect(self) -> None:
-        """Every answer that has arrived is taken first, since a retry may be too late to get it again."""
-        self._connection.shut_down()
+    def _accepts_unsettled(self, is_order: bool) -> bool:
+        """The caller's next order would wait for as long as this one was sent again, though it is being delivered.
+
+        For the same reason, nothing that is unsettled may keep the window full.
+        """
+        self._has_unsettled_orders |= is_order
+        return (is_order and self._wait != "settled") or (self._has_unsettled_orders and self._is_full())
+
+    def _take_all_replies(self, deadline: float) -> None:
         with contextlib.suppress(Error):
             while self._written:
                 with contextlib.suppress(Unknown):
-                    self._take_reply(deadline=0)
+                    self._take_reply(deadline)
+
+    def _disconnect(self) -> None:
+        """Every answer that has arrived is taken first, since a retry may be too late to get it again."""
+        self._connection.shut_down()
+        self._take_all_replies(deadline=0)
         self._connection.close()
         while self._written:
             self._written.pop().may_be_admitted = True

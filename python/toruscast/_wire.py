@@ -33,6 +33,7 @@ class Request:
     ASK_RESULTS = 24
     AWAIT_SETTLED = 35
     KEEP_ORDER = 38
+    ANSWER_EARLY = 39
     OPEN_VALUE = 48
     VALUE = 49
     READ_KEYS = 56
@@ -52,6 +53,7 @@ class Reply:
     PROGRESS = 17
     SAVED = 20
     RESULTS = 21
+    SENT = 38
     VALUE_OPENED = 48
     VALUE_PROGRESS = 49
     KEYS_READ = 56

@@ -10,14 +10,17 @@ namespace {
 // The offers are repeated, because a node that restarts reads only the end of its log.
 constexpr Duration kOfferInterval = 2s;
 constexpr Duration kProposeRetry = 5ms;
-// An order that need not settle still waits this long for more of the sentinels, or for as long
-// again as it has taken. Their receipts show that the blob has crossed the torus, so that its
-// message will hold up few subscribers.
+// An order need not settle before it is sent, but still waits this long for more of the sentinels,
+// or for as long again as it has taken. Their receipts show that the blob has crossed the torus, so
+// that its message will hold up few subscribers.
 constexpr Duration kLeastWaitForSentinels = 1s;
+// The other places stay free for new values, which so never wait for receipts of earlier ones.
+constexpr ptrdiff_t kMaxSecondOffers = kMaxOffers / 2;
 
 void give_up(Outgoing& outgoing, std::string error) {
   outgoing.phase = Outgoing::kFailed;
-  outgoing.error = std::move(error);
+  outgoing.error =
+      outgoing.is_sent ? "the message is sent, but is not settled: " + error : std::move(error);
 }
 
 }  // namespace
@@ -134,8 +137,11 @@ void Outbox::rename(Outgoing& outgoing) {
   const BlobId id{source_, *outgoing.ref};
   outgoing.phase = Outgoing::kRenaming;
   disk_.rename(outgoing.id, id, [this, weak = outgoing.self](const Result<>& outcome) {
-    if (const auto renamed = weak.lock())
-      outcome ? offer(*renamed) : give_up(*renamed, outcome.error());
+    const auto renamed = weak.lock();
+    if (!renamed) return;
+    if (!outcome) return give_up(*renamed, outcome.error());
+    service_.note_uploaded(renamed->id);
+    offer(*renamed);
   });
   store_.hold(id);
   store_.set_suspect(id, false);
@@ -144,7 +150,6 @@ void Outbox::rename(Outgoing& outgoing) {
 }
 
 void Outbox::offer(Outgoing& outgoing) {
-  service_.note_uploaded(outgoing.id);
   for (const Outgoing& other : outgoing_) {
     if (other.id == outgoing.id && other.ticket != 0) outgoing.ticket = other.ticket;
   }
@@ -153,18 +158,54 @@ void Outbox::offer(Outgoing& outgoing) {
   propose_at_ = Time::min();
 }
 
+void Outbox::await_receipts(Outgoing& outgoing, Time now) {
+  vacate(outgoing);
+  outgoing.phase = Outgoing::kSent;
+  outgoing.is_sent = outgoing.must_settle = true;
+  outgoing.confirmations = 0;
+  outgoing.offered_at = {};
+  outgoing.progress_at = now;
+}
+
+// Its message has ended the first offer, and nodes pass on receipts only for an offer that stands.
+// Returns when it will run out of patience.
+Time Outbox::offer_again(Outgoing& outgoing, QuorumView quorum, Time now) {
+  const auto is_second = [](const Outgoing& each) { return each.is_sent && each.is_held; };
+  const Blob* blob = store_.find(outgoing.id);
+  if (!blob || now >= outgoing.progress_at + kPublishPatience) {
+    give_up(outgoing, "no quorum of the sentinels has confirmed its value; see `toruscast torus`");
+  } else if (quorum.is_heard && std::ranges::count_if(outgoing_, is_second) < kMaxSecondOffers &&
+             size_t(std::ranges::count(outgoing_, true, &Outgoing::is_held)) < kMaxOffers) {
+    outgoing.is_held = true;
+    store_.hold(outgoing.id);
+    offer(outgoing);
+  }
+  return outgoing.progress_at + kPublishPatience;
+}
+
+// Gives up its place among the offers.
+void Outbox::vacate(Outgoing& outgoing) {
+  if (std::exchange(outgoing.is_held, false)) store_.release(outgoing.id);
+  outgoing.ticket = 0;
+}
+
 // A message ends the offer of its blob by itself, so only a failure needs an entry at once.
 void Outbox::end(Outgoing& outgoing) {
   if (outgoing.ticket != 0 && outgoing.phase != Outgoing::kSafe) propose_at_ = Time::min();
   if (outgoing.slot && outgoing.phase == Outgoing::kSafe)
     unlogged_state_[outgoing.id] = outgoing.ticket;
-  if (outgoing.is_held) store_.release(outgoing.id);
+  vacate(outgoing);
   outgoing_.remove_if([&](const Outgoing& each) { return &each == &outgoing; });
 }
 
 Time Outbox::step(QuorumView quorum, Time now) {
-  admit(now);
   Time wake = Time::max();
+  for (Outgoing& outgoing : outgoing_) {
+    if (outgoing.phase != Outgoing::kSent) continue;
+    wake = std::min(wake, offer_again(outgoing, quorum, now));
+    if (outgoing.phase == Outgoing::kSent) break;  // the later ones wait behind it
+  }
+  admit(now);
   for (Outgoing& outgoing : outgoing_) {
     if (outgoing.phase == Outgoing::kUploaded) {
       wait_at_gates(outgoing, now);
@@ -179,6 +220,10 @@ Time Outbox::step(QuorumView quorum, Time now) {
     } else if (blob.phase == Blob::kAllocated) {
       outgoing.phase = Outgoing::kUploading;
     }
+    if (outgoing.is_sent && outgoing.phase != Outgoing::kOffered) {
+      vacate(outgoing);
+      propose_at_ = Time::min();
+    }
   }
   if (now < propose_at_) return std::min(wake, propose_at_);
   return propose(now) ? now : std::min(wake, propose_at_);
@@ -189,7 +234,8 @@ bool Outbox::propose(Time now) {
   BlobOffers offers;
   for (const Outgoing& outgoing : outgoing_) {
     if (outgoing.ticket == 0) continue;
-    const BlobOffer offer{outgoing.id.ref, outgoing.ticket, !store_.find(outgoing.id)->is_named()};
+    const bool is_new = !outgoing.is_sent && !store_.find(outgoing.id)->is_named();
+    const BlobOffer offer{outgoing.id.ref, outgoing.ticket, is_new};
     if (std::ranges::count(offers, offer) == 0) offers.push_back(offer);
   }
   const bool has_logged_offers = std::ranges::any_of(store_.pending(), [this](const BlobId& id) {
@@ -230,6 +276,7 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
   if ((is_kept && holders.sentinels >= quorum.size) ||
       (is_enough && (is_overdue || !can_have_quorum || !quorum.is_heard))) {
     outgoing.phase = Outgoing::kSafe;
+    outgoing.is_on_a_quorum = holders.sentinels >= quorum.size;
   } else if (holders.full_neighbours + majority > links ||
              (outgoing.must_settle && !can_have_quorum)) {
     give_up(outgoing, fmt::format("the disks of nodes {} have no room for the value; `toruscast "

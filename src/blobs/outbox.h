@@ -17,6 +17,7 @@ struct Outgoing {
     kRenaming,
     kOffered,
     kSafe,  // enough nodes have synced it, so its message may be proposed
+    kSent,  // its message has gone ahead of its receipts, and it waits to be offered again
     kFailed,
   };
 
@@ -24,13 +25,15 @@ struct Outgoing {
   bool must_settle = false;
   Phase phase = kQueued;
   std::string error;
-  bool is_over_limit = false;  // that on state is why it has failed
-  uint64_t sent_bytes = 0;     // that a majority of the neighbours have
+  bool is_on_a_quorum = false;  // of the sentinels
+  bool is_over_limit = false;   // that on state is why it has failed
+  uint64_t sent_bytes = 0;      // that a majority of the neighbours have
 
   // The rest is for the Outbox alone.
   std::optional<Digest> slot;
   std::optional<BlobRef> ref;  // once the bytes are known
   bool is_copy = false;
+  bool is_sent = false;  // it has been in the phase kSent
   std::weak_ptr<Outgoing> self;
   bool waits_for_state = false;
   bool is_held = false;  // in the store
@@ -40,9 +43,9 @@ struct Outgoing {
   Time progress_at;
 };
 
-// The message follows its blob, and is proposed only when the blob is as safe as the message will
-// be once it is acknowledged: on a majority of the neighbours, and if it must settle, on a quorum
-// of the sentinels. So no other message of the controller ever waits behind the bytes.
+// The message follows its blob, and is proposed only when the blob is on a majority of the
+// neighbours, and if it must settle first, on a quorum of the sentinels. So no other message of the
+// controller ever waits behind the bytes.
 class Outbox {
  public:
   // Has the controller seal an entry with these offers. False if it cannot just now.
@@ -73,6 +76,9 @@ class Outbox {
   // The same for state that is taken over, which a limit that was lowered since does not bind.
   std::shared_ptr<Outgoing> begin_copy(const BlobRef& ref, const Digest& slot, Time now);
   void finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref);
+  // For a value that is safe but not on a quorum, and whose message has been admitted. It ends on a
+  // quorum, or as failed.
+  void await_receipts(Outgoing& outgoing, Time now);
 
   bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
   // Returns when to call it again.
@@ -97,6 +103,8 @@ class Outbox {
   void rename(Outgoing& outgoing);
   void admit(Time now);
   void offer(Outgoing& outgoing);
+  Time offer_again(Outgoing& outgoing, QuorumView quorum, Time now);
+  void vacate(Outgoing& outgoing);
   void end(Outgoing& outgoing);
   Time judge(Outgoing& outgoing, QuorumView quorum, Time now);
   Holders count_holders(const Outgoing& outgoing) const;

@@ -24,7 +24,8 @@ Result<> end_epoch(const EndEpochOptions& options) {
                 node.shape.nodes());
   }
 
-  client::Publisher publisher(options.socket);
+  // It must work without a quorum, and waits for over half of the nodes instead.
+  client::Publisher publisher(options.socket, std::nullopt, client::Wait::kEarly);
   const client::Answer answer =
       publish_by(arrival->deadline(), publisher,
                  {.topic = std::string(kEndOfEpochTopic), .key = std::to_string(epoch)});

@@ -113,8 +113,10 @@ void add_id_and_waits(CLI::App* command, PublishOptions& options) {
   command
       ->add_option(
           "--wait", options.wait,
-          "Until these nodes have it on disk, it is settled, or all its targets have applied it")
-      ->type_name("all|COUNT|HOSTLIST|settled|applied")
+          "Until these nodes have it on disk, or all its targets have applied it. By default, "
+          "until it is settled. With `early`, only until the controller's neighbours have it, "
+          "so that it can still be lost")
+      ->type_name("all|COUNT|HOSTLIST|early|settled|applied")
       ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
 
   add_seconds(command, "--timeout", options.timeout_s,

@@ -214,16 +214,17 @@ std::optional<std::chrono::milliseconds> max_wait(const PublishOptions& options)
 }
 
 client::Wait daemons_wait(const PublishOptions& options) {
-  return options.wait == "settled" ? client::Wait::kSettled : client::Wait::kUsual;
+  return options.wait == "early" ? client::Wait::kEarly : client::Wait::kUsual;
 }
 
 // The other kinds of --wait follow the acknowledgement.
 bool awaits_arrival(const PublishOptions& options) {
-  return !options.wait.empty() && daemons_wait(options) == client::Wait::kUsual;
+  return !options.wait.empty() && options.wait != "settled" && options.wait != "early";
 }
 
 Result<> publish_lines(const PublishOptions& options, Input& input) {
-  if (awaits_arrival(options)) return fail("--jsonl goes only with `--wait settled`");
+  if (awaits_arrival(options))
+    return fail("--jsonl goes only with `--wait settled` or `--wait early`");
   client::Publisher publisher(options.socket, max_wait(options), daemons_wait(options));
   LinesUnderWay under_way;
   std::thread sender([&] { send_lines(input, publisher, under_way); });
@@ -239,7 +240,7 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
 
 Time own_deadline(const PublishOptions& options) {
   if (options.timeout_s) return after_seconds(*options.timeout_s);
-  return daemons_wait(options) == client::Wait::kSettled ? after_seconds(30) : Time::max();
+  return options.wait == "settled" ? after_seconds(30) : Time::max();
 }
 
 uint64_t expiry(const PublishOptions& options) {
@@ -290,7 +291,7 @@ Result<> publish_one(const PublishOptions& options, const Fd& input) {
 }  // namespace
 
 Result<> publish_message(PublishOptions options, const client::Message& message) {
-  if (message.file && !options.wait.empty() && !options.timeout_s)
+  if (message.file && !options.wait.empty() && options.wait != "early" && !options.timeout_s)
     options.timeout_s = 30 + 1.0 * message.size() / MiB;
   const Time deadline = own_deadline(options);
   const Result<Preparation> prepared = prepare_by(deadline, options);

@@ -42,8 +42,20 @@ TryAnswer to_answer(Connection& connection, const Reply& reply) {
 
 }  // namespace
 
-PublishConnection::PublishConnection(const std::string& socket, Wait wait) : connection_(socket) {
-  if (wait == Wait::kSettled) set_terms(request::AwaitSettled{});
+// A daemon of release 0.2.0 answers early unless it gets AwaitSettled, and does not know
+// AnswerEarly. The former goes out with the first message, so that it costs no round trip.
+PublishConnection::PublishConnection(const std::string& socket, Wait wait)
+    : connection_(socket), awaits_done_(wait != Wait::kEarly) {
+  if (awaits_done_) {
+    append_request(unwritten_, request::AwaitSettled{});
+    return;
+  }
+  try {
+    set_terms(request::AnswerEarly{});
+  } catch (const Error& error) {
+    if (error.what() != kNotOurProtocol) throw;
+    connection_ = Connection(socket);
+  }
 }
 
 void PublishConnection::set_terms(const Request& request) {
@@ -103,8 +115,11 @@ void PublishConnection::write_file(const ValueFile& file) try {
 }
 
 TryAnswer PublishConnection::read_answer() try {
+  if (std::exchange(awaits_done_, false))
+    expect<reply::Done>(connection_, *connection_.read(kNever));
   while (true) {
     const Reply reply = *connection_.read(kNever);
+    if (std::holds_alternative<reply::Sent>(reply)) return {.answer = {}, .is_interim = true};
     const auto* progress = std::get_if<reply::ValueProgress>(&reply);
     if (!progress) return to_answer(connection_, reply);
     if (on_progress_) on_progress_(progress->sent_bytes, progress->size);
@@ -116,6 +131,7 @@ TryAnswer PublishConnection::read_answer() try {
 TryAnswer PublishConnection::next_answer() {
   const std::lock_guard lock(reading_);
   TryAnswer next = read_answer();
+  if (next.is_interim) return next;
   Answer& answer = next.answer;
   ++answered_;
   if (answer.outcome == Answer::kAcknowledged) return next;

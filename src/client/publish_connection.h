@@ -12,7 +12,8 @@ namespace toruscast::client {
 // The answer to one try, with what a publisher needs to know before it tries again.
 struct TryAnswer {
   Answer answer;
-  uint8_t flags = 0;  // those of reply::Unknown
+  uint8_t flags = 0;        // those of reply::Unknown
+  bool is_interim = false;  // it is a reply::Sent, and the answer is yet to come
 };
 
 // One thread may send while another takes the answers.
@@ -45,6 +46,7 @@ class PublishConnection {
   TryAnswer read_answer();
 
   Connection connection_;
+  bool awaits_done_;  // for AwaitSettled, ahead of the first answer
   Bytes unwritten_;
   uint64_t sent_ = 0;
   uint64_t answered_ = 0;

@@ -1,5 +1,6 @@
 #include "toruscast/reconnecting.h"
 
+#include <algorithm>
 #include <deque>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -37,6 +38,7 @@ struct Kept {
   // been such a try, each try takes a fresh seq, and a fresh id unless the caller has given one.
   Seq tried_after{};
   bool may_be_admitted = false;
+  bool is_unsettled = false;  // the last answer has said that it is sent, and lacks only that
   std::optional<Answer> answer{};
 };
 
@@ -99,17 +101,39 @@ struct ReconnectingPublisher::Parts {
 
   // send() returns only once its message is on its way to a daemon that is there.
   bool must_wait() const {
-    return !unsent.empty() || (!sent.empty() && !connection->is_connected()) ||
-           unanswered.size() > kMaxUnanswered || unanswered_bytes > kMaxUnansweredBytes;
+    return !unsent.empty() || (!sent.empty() && !connection->is_connected()) || is_full();
+  }
+
+  bool is_full() const {
+    return unanswered.size() > kMaxUnanswered || unanswered_bytes > kMaxUnansweredBytes;
+  }
+
+  // The caller's next order would wait for as long as this one was sent again, though it is being
+  // delivered. For the same reason, nothing that is unsettled may keep the window full.
+  bool accepts_unsettled(uint8_t flags) {
+    const bool is_order = (flags & reply::Unknown::kOrder) != 0;
+    has_unsettled_orders |= is_order;
+    return (is_order && wait != Wait::kSettled) || (has_unsettled_orders && is_full());
   }
 
   // Reads the answer to the oldest try on this connection. If that is kUnknown, returns its reason.
   std::optional<std::string> read_answer() {
-    auto [answer, flags] = connection->next_answer();
+    auto [answer, flags, is_interim] = connection->next_answer();
+    if (is_interim) {
+      // While nothing settles, one message is enough to find out when that changes.
+      pipelines = unsent.empty() || !std::ranges::all_of(unsent, &Kept::is_unsettled);
+      return std::nullopt;
+    }
     Kept& kept = *sent.front();
     sent.pop_front();
     if (answer.outcome != Answer::kUnknown) {
       pipelines |= keeps_order && answer.outcome == Answer::kAcknowledged;
+      has_unsettled_orders &= answer.outcome != Answer::kAcknowledged;
+      kept.answer = std::move(answer);
+      return std::nullopt;
+    }
+    kept.is_unsettled = (flags & reply::Unknown::kUnsettled) != 0;
+    if (kept.is_unsettled && accepts_unsettled(flags)) {
       kept.answer = std::move(answer);
       return std::nullopt;
     }
@@ -139,17 +163,25 @@ struct ReconnectingPublisher::Parts {
   // Returns why it has failed, if it has.
   std::optional<std::string> try_oldest() try {
     send_unsent();
-    return read_answer();
+    const Kept& oldest = *sent.front();
+    const std::optional<std::string> failure = read_answer();
+    if (!failure && !oldest.answer) send_unsent();
+    // The connection is about to be closed, and the daemon may not have read the later ones yet.
+    while (failure && oldest.is_unsettled && !sent.empty()) read_answer();
+    return failure;
   } catch (const Error& error) {
     return error.what();
   }
 
-  void take_answer() {
+  // With `only_to_send`, it returns without an answer once send() need not wait any more.
+  void take_answer(bool only_to_send = false) {
     Kept& oldest = unanswered.front();
     for (Time give_up_at = kNever; !oldest.answer;) {
       const std::optional<std::string> failure = try_oldest();
       if (failure) disconnect();
       if (oldest.answer) break;
+      if (!failure && only_to_send && !must_wait()) return;
+      if (!failure) continue;
       give_up_at = std::min(give_up_at, deadline_after(give_up_after));
       if (steady_clock::now() >= give_up_at) {
         for (Kept* kept : std::exchange(unsent, {}))
@@ -167,10 +199,11 @@ struct ReconnectingPublisher::Parts {
   Wait wait = Wait::kUsual;
   std::optional<PublishConnection> connection{};
   bool keeps_order = false;  // the connection's daemon has agreed to KeepOrder
-  // Nothing is sent again between the caller's calls. So until a connection has brought an
-  // acknowledgement it carries only the oldest message, and send() blocks on the others.
+  // Nothing is sent again between the caller's calls. So until a connection has got a
+  // message out it carries only the oldest message, and send() blocks on the others.
   bool pipelines = false;
-  std::deque<Answer> answers{};  // for messages before the unanswered ones, and not yet taken
+  bool has_unsettled_orders = false;  // since the last acknowledgement
+  std::deque<Answer> answers{};       // for messages before the unanswered ones, and not yet taken
   std::deque<Kept> unanswered{};
   size_t unanswered_bytes = 0;
   // Each of those that has no answer is in one of these two, oldest first.
@@ -209,7 +242,7 @@ void ReconnectingPublisher::send(Message message) {
   } catch (const Error&) {
     parts.disconnect();
   }
-  while (parts.must_wait()) parts.take_answer();
+  while (parts.must_wait()) parts.take_answer(/*only_to_send=*/true);
 }
 
 Answer ReconnectingPublisher::next_answer() {

@@ -154,6 +154,15 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   return seq;
 }
 
+// The entry of a retry's first try is closed. An empty one then follows, which is always awaited.
+void Proposer::mark_awaited() {
+  if (batch_.header.count > 0) {
+    batch_.header.marks |= Header::kAwaited;
+  } else if (!is_last_awaited_ && !obstacle() && has_room_for(0) && stream_.within_rate()) {
+    close_batch();
+  }
+}
+
 tl::expected<std::optional<Seq>, Refusal> Proposer::first_try(const MessageView& message) {
   if (message.publish_id.empty() || !check_limits(message)) return std::nullopt;
   if (auto reason = obstacle())
@@ -213,6 +222,8 @@ void Proposer::close_batch(const BlobOffers* offers) {
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   owes_entry_ = false;
+  is_last_awaited_ =
+      batch_.header.count == 0 ? !offers : (batch_.header.marks & Header::kAwaited) != 0;
   const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
   batch_ = {{.source = closed.source,
              .index = closed.index + 1,

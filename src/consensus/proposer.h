@@ -32,10 +32,8 @@ class Proposer {
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
-  // A publisher waits for the message that has just been admitted to settle.
-  void mark_awaited() {
-    if (batch_.header.count > 0) batch_.header.marks |= Header::kAwaited;
-  }
+  // A publisher waits for a message that has been admitted, just now or earlier, to settle.
+  void mark_awaited();
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
@@ -103,9 +101,10 @@ class Proposer {
   std::deque<Draft> drafts_;
   // From the version of the oldest draft to that of the batch.
   std::map<ManifestVersion, SealKeys> seal_keys_;
-  bool owes_entry_ = false;     // no entry names the batch's version yet
-  size_t sealing_entries_ = 0;  // in the SealJob that is out
-  size_t unsealed_bytes_ = 0;   // the most that those and `drafts_` may come to as entries
+  bool owes_entry_ = false;       // no entry names the batch's version yet
+  bool is_last_awaited_ = false;  // the last batch that was closed hurries the sentinels
+  size_t sealing_entries_ = 0;    // in the SealJob that is out
+  size_t unsealed_bytes_ = 0;     // the most that those and `drafts_` may come to as entries
   Digest last_sealed_{};
   std::deque<EntryPtr> proposed_;  // not yet in the log
   std::optional<Time> commit_awaited_since_;

@@ -44,7 +44,7 @@ constexpr Duration kCloserPatience = 10ms;
 // buffer grows by doubling, or by the answer to one roll call.
 size_t ClientServer::most_bytes(size_t sources) {
   constexpr size_t kOverrunBytes = 256 * KiB;
-  constexpr size_t kSessionBytes = 672;  // with what the loop and the queue keep for it
+  constexpr size_t kSessionBytes = 680;  // with what the loop and the queue keep for it
   static_assert(sizeof(Session) + 192 <= kSessionBytes);
   // A subscriber has no input to read ahead, and a publisher has no cursors.
   const size_t per_client =

@@ -36,6 +36,7 @@ Right needed_for(const request::TakeOver& request) {
 }
 Right needed_for(const request::ReadManifest&) { return Right::kRead; }
 Right needed_for(const request::AwaitSettled&) { return Right::kRead; }
+Right needed_for(const request::AnswerEarly&) { return Right::kRead; }
 Right needed_for(const request::KeepOrder&) { return Right::kRead; }
 Right needed_for(const request::LimitWait&) { return Right::kRead; }
 Right needed_for(const request::CallRoll&) { return Right::kRead; }

@@ -35,13 +35,10 @@ std::optional<FairQueue::FinishTime> Session::queue_publish(FairQueue& queue, Ti
 
 Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Time now) {
   const size_t bytes = *next_request_bytes(now);
-  const bool needs_memory = unanswered_.size() == unanswered_.capacity() &&
-                            unanswered_.size() * sizeof(Unanswered) >= kAllowanceBytes;
-  if (unanswered_.size() >= kMaxUnansweredPublishes ||
-      (needs_memory && held_bytes > kAllClientsBytes / 4)) {
-    return Progress::kWaiting;
-  }
+  is_behind_answers_ = !has_room_for_publish(held_bytes);
+  if (is_behind_answers_) return Progress::kWaiting;
   Progress progress = take_request(bytes, held_bytes, now);
+  is_behind_answers_ = progress == Progress::kWaiting && !value_ && !lacks_memory_;
   if (lacks_memory_ && is_out_of_patience(now) && can_answer()) {
     turn_down_unread("the node has no memory left for publishes that wait");
     socket_.flush(now);
@@ -253,8 +250,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     if (*seq > core_.node().acknowledgeable())
       core_.admission_times().note(
           *seq, now, [] { return std::chrono::system_clock::now().time_since_epoch() / 1ns; });
-    unanswered_.push_back(to_unanswered(*seq, message.topic));
-    if (unanswered_.back().must_settle) core_.node().mark_awaited();
+    note_admitted(*seq, message, now);
     has_published_ = true;
     socket_.make_urgent();
     hold_until_ = Time::max();
@@ -316,7 +312,7 @@ Session::Progress Session::handle(const request::LimitWait& request, Turn) {
 }
 
 Session::Progress Session::handle(const request::KeepOrder& /*request*/, Turn /*turn*/) {
-  keeps_order_ = true;
+  keeps_order_ = owes_sent_ = true;
   return answer(reply::Done{});
 }
 
@@ -372,6 +368,7 @@ bool Session::finished() const {
 
 size_t Session::memory_bytes() const {
   const size_t lists = unanswered_.capacity() * sizeof(Unanswered) +
+                       (spreading_ ? spreading_->size() * sizeof(blobs::Outgoing) : 0) +
                        (subscription_ ? subscription_->topic_bytes() : 0);
   return socket_.buffer_bytes() + (lists > kAllowanceBytes ? lists : 0) + get_.memory_bytes();
 }

@@ -79,11 +79,21 @@ class Session {
   // A publish that has been admitted.
   struct Unanswered {
     uint64_t seq : 48;
-    bool must_settle : 1;
+    bool is_state : 1;
     uint64_t ticket : 15;  // from the StandbyService
   };
+  // A large order whose message has gone out before a quorum of the sentinels had its value.
+  struct SpreadingValue {
+    Seq seq;
+    std::shared_ptr<const blobs::Outgoing> outgoing;
+  };
 
-  bool must_settle(std::string_view topic) const;
+  bool has_room_for_publish(size_t held_bytes) const;
+  void note_admitted(Seq seq, const MessageView& message, Time now);
+  bool must_settle(Unanswered publish) const { return publish.is_state || !answers_early_; }
+  const blobs::Outgoing* spreading_value(Unanswered publish) const;
+  void forget_value(Unanswered publish);
+  Duration patience_for_quorum() const;
   Unanswered to_unanswered(Seq seq, std::string_view topic) const;
   standby::Verdict is_done(Unanswered publish, Time now) const;
   std::optional<Reply> answer_to(Unanswered publish, Time now) const;
@@ -123,6 +133,7 @@ class Session {
   Progress handle(const request::ForgetIds& request, Turn turn);
   Progress handle(const request::ForceRecovery& request, Turn turn);
   Progress handle(const request::LimitWait& request, Turn turn);
+  Progress handle(const request::AnswerEarly& request, Turn turn);
   Progress handle(const request::KeepOrder& request, Turn turn);
   Progress handle(const request::AwaitSettled& request, Turn turn);
   Progress handle(const request::ForceFence& request, Turn turn);
@@ -169,12 +180,16 @@ class Session {
   bool leaving_ = false;
   bool is_queued_ = false;
   bool keeps_order_ = false;
-  bool awaits_settled_ = false;  // on every topic
-  size_t skipping_ = 0;          // the rest of a publish that was turned down unread
+  bool owes_sent_ = false;      // the client has yet to learn that any of its messages has gone out
+  bool answers_early_ = false;  // to orders
+  bool is_behind_answers_ = false;   // the next publish waits until earlier ones have been answered
+  uint32_t bytes_since_answer_ = 0;  // of the publishes that have been admitted since the last one
+  size_t skipping_ = 0;              // the rest of a publish that was turned down unread
 
   FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one
   std::vector<Unanswered> unanswered_;     // oldest first
-  Time hold_until_ = Time::max();          // while the controller is not ready
+  std::unique_ptr<std::list<SpreadingValue>> spreading_;  // of some of those; never empty
+  Time hold_until_ = Time::max();                         // while the controller is not ready
   std::optional<std::chrono::duration<uint32_t, std::milli>> longest_wait_;  // if it has set one
   Time refuse_at_ = Time::max();
   Time publish_asked_at_ = Time::max();  // when the publish at the front was first looked at

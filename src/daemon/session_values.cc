@@ -34,8 +34,7 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
   if (!value_) {
     TRY(check_large_publish(request));
     value_ = std::make_unique<ValueRequest>();
-    value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()),
-                           must_settle(request.message.topic), core_, turn.now);
+    value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()), core_, turn.now);
   }
   if (!value_->id) value_->id = core_.node().pin_id(request.message);
   ValueUpload& upload = *value_->upload;

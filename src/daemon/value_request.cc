@@ -32,12 +32,13 @@ ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobR
   return {blob->phase == Blob::kStored ? kHere : kComing};
 }
 
-ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, bool must_settle,
-                         Core& core, Time now)
+ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, Core& core,
+                         Time now)
     : request_bytes_(request_bytes),
       is_state_(core.assembly().is_own_state_topic(request.message.topic)),
-      outgoing_(core.large_values().outbox()->begin(
-          request.value_bytes.value, state_slot(request.message, core), must_settle, now)) {}
+      outgoing_(core.large_values().outbox()->begin(request.value_bytes.value,
+                                                    state_slot(request.message, core),
+                                                    /*must_settle=*/is_state_, now)) {}
 
 Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket) {
   if (outgoing_->phase == Outgoing::kUploading && !upload_) {
@@ -53,6 +54,12 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket) {
   }
   if (outgoing_->phase == Outgoing::kFailed) return tl::unexpected(outgoing_->error);
   return outgoing_->phase == Outgoing::kSafe ? attribute_ : ByteSpan();
+}
+
+std::shared_ptr<const Outgoing> ValueUpload::await_receipts(Core& core, Time now) {
+  if (outgoing_->is_on_a_quorum) return nullptr;
+  core.large_values().outbox()->await_receipts(*outgoing_, now);
+  return outgoing_;
 }
 
 void ValueUpload::report_progress(ClientSocket& socket, Time now) {

@@ -19,8 +19,7 @@ struct ValueAvailability {
 // A publish whose value follows it on the socket. The request itself stays unread meanwhile.
 class ValueUpload {
  public:
-  ValueUpload(const request::Publish& request, size_t request_bytes, bool must_settle, Core& core,
-              Time now);
+  ValueUpload(const request::Publish& request, size_t request_bytes, Core& core, Time now);
 
   // The attribute for the message once it may be proposed, and no bytes until then.
   Result<ByteSpan> advance(Core& core, ClientSocket& socket);
@@ -28,6 +27,9 @@ class ValueUpload {
   void report_progress(ClientSocket& socket, Time now);
   // Whether its topic was state when it began.
   bool is_state() const { return is_state_; }
+  // Once its message is admitted: null if a quorum of the sentinels have the value. Otherwise their
+  // receipts are collected for as long as the result lives.
+  std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Time now);
   // Another thread is reading the socket, so the request cannot be answered yet.
   bool is_reading() const { return upload_ && !*upload_; }
   // Of the bytes that follow the request, those that have been taken out of the socket.

@@ -152,14 +152,22 @@ struct LimitWait {
   uint32_t milliseconds = 0;
   auto fields() { return std::tie(milliseconds); }
 };
-// From now on, a publish on this connection is acknowledged only once it is settled, as one on a
-// state topic always is.
+// From now on, an order on this connection is acknowledged once the controller and a majority of
+// its neighbours have it. It can still be lost with their disks. State is never acknowledged so
+// early.
+struct AnswerEarly {
+  static constexpr uint8_t kType = 39;
+  auto fields() { return std::tie(); }
+};
+// From now on, every publish on this connection is acknowledged only once it is settled. That is
+// the default, but a daemon of release 0.2.0 must be asked.
 struct AwaitSettled {
   static constexpr uint8_t kType = 35;
   auto fields() { return std::tie(); }
 };
 // From now on, the daemon hangs up once it has answered Unknown to a publish that it has not
-// admitted. So no later publish overtakes one that the client is going to send again.
+// admitted. So no later publish overtakes one that the client is going to send again. The daemon
+// may also say Sent.
 struct KeepOrder {
   static constexpr uint8_t kType = 38;
   auto fields() { return std::tie(); }
@@ -199,7 +207,7 @@ using Request =
                  request::KeepAlive, request::ForgetApplier, request::AskResults,
                  request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
                  request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence,
-                 request::KeepOrder>;
+                 request::KeepOrder, request::AnswerEarly>;
 
 namespace reply {
 
@@ -223,11 +231,19 @@ struct Unknown {
   std::string_view reason;
   enum Flag : uint8_t {
     kNotAdmitted =
-        1,          // neither this try nor any later publish of this connection has had an effect
-    kIdTooOld = 2,  // the controller cannot tell whether there was an earlier try, and never will
+        1,           // neither this try nor any later publish of this connection has had an effect
+    kIdTooOld = 2,   // the controller cannot tell whether there was an earlier try, and never will
+    kUnsettled = 4,  // a majority of the neighbours have the message, but it is not settled
+    kOrder = 8,      // with kUnsettled: its topic is not state
   };
   Extension<1, uint8_t> flags{};  // only after KeepOrder
   auto fields() { return std::tie(reason, flags); }
+};
+// Only after KeepOrder, and at most once. It is no answer: the connection's first message has gone
+// out, and is not settled yet. So the client need not hold back the next ones.
+struct Sent {
+  static constexpr uint8_t kType = 38;
+  auto fields() { return std::tie(); }
 };
 struct Done {
   static constexpr uint8_t kType = 4;
@@ -311,12 +327,13 @@ struct FoundEntry {
 
 }  // namespace reply
 
-using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
-                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
-                           reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
-                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results,
-                           reply::ValueOpened, reply::ValueProgress, reply::KeysRead,
-                           reply::ChangeProgress, reply::ManifestFile, reply::TookOver>;
+using Reply =
+    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
+                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys, reply::Following,
+                 reply::Gap, reply::Streams, reply::CursorRegistered, reply::Progress,
+                 reply::FoundEntry, reply::Saved, reply::Results, reply::ValueOpened,
+                 reply::ValueProgress, reply::KeysRead, reply::ChangeProgress, reply::ManifestFile,
+                 reply::TookOver, reply::Sent>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);
