@@ -42,19 +42,27 @@ bool RestartCheck::has_dissent() const {
 bool RestartCheck::may_adopt(const ChainWalk& tail) {
   const Index tip = tail.empty() ? stream_.next() - 1 : tail.top()->index();
   is_outvoted_ = logged_elsewhere() > tip || has_dissent();
+  // The operator's consent stands in for sentinels that are silent, and never for those that have
+  // more. Without a quorum, nothing shows that their entries are void and not settled.
+  const Quorum& quorum = *context_.quorum;
+  may_lack_entries_ = quorum.logged_elsewhere(stream_.source()) > tip ||
+                      quorum.dissenters(stream_.source()) > context_.settings.fault_budget;
+  forced_ = forced_ && !may_lack_entries_;
   // planted: a-restart-adopts-without-the-sentinels
   return !is_outvoted_ && (forced_ || is_fresh_on(context_, stream_, tail));
 }
 
 void RestartCheck::follow(Index closing, Index head) {
   if (!std::exchange(has_adopted_, true)) waiting_since_ = context_.now;
+  may_lack_entries_ = false;
   is_outvoted_ = logged_elsewhere() > head || has_dissent();
   // planted: publishes-before-the-closing-entry-settles
   has_passed_ = forced_ || context_.quorum->settled(stream_.source()) >= closing;
 }
 
 bool RestartCheck::could_be_forced() const {
-  return !has_passed_ && !forced_ && !is_outvoted_ && context_.now >= waiting_since_ + kFreshFor;
+  return !has_passed_ && !forced_ && !is_outvoted_ && !may_lack_entries_ &&
+         context_.now >= waiting_since_ + kFreshFor;
 }
 
 bool RestartCheck::force() {
@@ -63,14 +71,16 @@ bool RestartCheck::force() {
 }
 
 std::string RestartCheck::obstacle() const {
-  if (is_outvoted_) {
+  if (is_outvoted_ || may_lack_entries_) {
+    const Source source = stream_.source();
     return fmt::format(
         "the sentinels have {}. If it runs twice, stop this one. Otherwise, if that lasts, it and "
         "its neighbours have come back from a backup: see \"Restoring many nodes\" in runbook.md",
-        has_dissent() ? "another history of this controller's stream than it has"
-                      : fmt::format("this controller's stream as far as entry {}, and its "
-                                    "neighbours do not",
-                                    logged_elsewhere()));
+        context_.quorum->dissenters(source) > context_.settings.fault_budget
+            ? "another history of this controller's stream than it has"
+            : fmt::format("this controller's stream as far as entry {}, and its "
+                          "neighbours do not",
+                          context_.quorum->logged_elsewhere(source)));
   }
   return fmt::format("this controller waits for {} of the {} sentinels to {}{}",
                      context_.settings.sentinel_quorum, context_.settings.sentinels.size(),

@@ -45,6 +45,8 @@ class RestartCheck {
   bool has_adopted_ = false;
   bool has_passed_ = false;
   bool is_outvoted_ = false;
+  // More sentinels than may lie have entries outside the chain that it is about to adopt.
+  bool may_lack_entries_ = false;
   bool forced_ = false;
 };
 
