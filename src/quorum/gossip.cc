@@ -79,6 +79,7 @@ bool Gossip::receive(Port port, const Heartbeat& heartbeat) {
 bool Gossip::receive(Port port, const Subscription& subscription) {
   Peer& peer = peers_[port.value];
   peer.wants = subscription.sentinels;
+  peer.wants_interim = subscription.sentinels & ~subscription.without_interim.value;
   peer.may_lack |= peer.wants;
   if (subscription.manifest > std::max(peer.manifest, kFirstManifest)) {
     peer.manifest = subscription.manifest;
@@ -135,23 +136,32 @@ uint64_t Gossip::time_us(SentinelId sentinel) const {
   return origin.statement.time_us + origin.heartbeat.count * uint64_t{kHeartbeatInterval / 1us};
 }
 
-// A subscription grows at once, but shrinks only when it has brought a duplicate.
-Time Gossip::send(SentinelSet overdue, Time now) {
+// A subscription grows at once, but shrinks only when it has brought a duplicate. A wish for
+// interim statements goes on only to the feeder, which had the news sooner, so it cannot circle.
+Time Gossip::send(const Needs& needs, Time now) {
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
     Peer& peer = peers_[port.value];
     if (!peer.up) continue;
-    const SentinelSet wanted = peer.feeds | overdue | without_feeder_;
+    const SentinelSet wanted = peer.feeds | needs.overdue | needs.overdue_interim | without_feeder_;
+    SentinelSet interim = needs.interim;
+    for (const Peer& other : peers_) {
+      if (&other != &peer) interim |= other.wants_interim;
+    }
+    interim = (interim & peer.feeds) | needs.overdue_interim;
     const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
-    if (peer.must_subscribe || (wanted & ~peer.asked).any() ||
+    if (peer.must_subscribe || (wanted & ~peer.asked).any() || interim != peer.asked_interim ||
         (may_shrink && wanted != peer.asked)) {
       if (!links_.has_room(port)) {
         wake = now;
         continue;
       }
       peer.asked = wanted;
+      peer.asked_interim = interim;
       peer.must_subscribe = false;
-      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong()), settings_.manifest};
+      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong()),
+                                      settings_.manifest,
+                                      {static_cast<uint32_t>((wanted & ~interim).to_ulong())}};
       links_.send(port, ServiceFrame{encode_as_frame(subscription)});
     }
     for (SentinelId sentinel = 0; sentinel < origins_.size() && peer.may_lack.any(); ++sentinel) {
@@ -169,7 +179,10 @@ Time Gossip::send_news(Port port, SentinelId sentinel, Time now) {
   const Version& version = origin.statement.version;
   Progress& has = peer.has[sentinel];
   const bool is_new_run = has.first.era != version.era || has.first.run != version.run;
-  if (has < origin.progress() && (peer.wants[sentinel] || is_new_run)) {
+  const bool is_interim =
+      origin.heartbeat.count == 0 && series_of(version.number) == series_of(has.first.number);
+  const SentinelSet& wanted = is_interim ? peer.wants_interim : peer.wants;
+  if (has < origin.progress() && (wanted[sentinel] || is_new_run)) {
     if (!links_.has_room(port)) return now;
     RateLimit& allowance = peer.allowances[sentinel];
     if (!allowance.try_spend(now)) return allowance.available_at();

@@ -12,6 +12,9 @@ namespace toruscast::quorum {
 // As in Plumtree, a node subscribes to each sentinel's news at the one neighbour that last brought
 // it first, so that it crosses each node once. While it is overdue, the node subscribes at all of
 // them, which makes it a flood.
+//
+// A node takes interim statements only while it waits for them, or feeds a neighbour that takes
+// them. So they travel only along the paths from the sentinels to the controllers that wait.
 class Gossip {
  public:
   struct News {
@@ -50,8 +53,14 @@ class Gossip {
   // The sentinel's own time at the last heartbeat of that statement.
   uint64_t time_us(SentinelId sentinel) const;
 
+  // What this node wants for itself.
+  struct Needs {
+    SentinelSet overdue;          // It asks all its neighbours for their news.
+    SentinelSet interim;          // It takes their interim statements too,
+    SentinelSet overdue_interim;  // and asks all its neighbours for those.
+  };
   // Returns when to call it again, which is `now` if it waits for room on a link.
-  Time send(SentinelSet overdue, Time now);
+  Time send(const Needs& needs, Time now);
 
  private:
   // A statement, and how many heartbeats have followed it.
@@ -69,7 +78,9 @@ class Gossip {
     bool up = false;
     SentinelSet wants = SentinelSet().set();  // from this node
     SentinelSet asked = SentinelSet().set();  // of it, by this node
-    ManifestVersion manifest;                 // as its last subscription said
+    SentinelSet wants_interim;
+    SentinelSet asked_interim;
+    ManifestVersion manifest;  // as its last subscription said
     bool must_subscribe = false;
     SentinelSet feeds;
     bool has_sent_duplicate = false;

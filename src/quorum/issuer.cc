@@ -97,6 +97,7 @@ bool Issuer::refresh(Position& position, Time now) {
 }
 
 void Issuer::refresh_all(Time now) {
+  must_speak_ |= is_interim_ || owes_interim_;  // Most nodes have not had that news.
   for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
   must_speak_ |= has_caught_up_ != gossip_.statement(self_).has_caught_up;
 }
@@ -119,9 +120,15 @@ Time Issuer::step(Time now) {
     must_speak_ = true;
   }
   if (std::exchange(must_look_, false)) refresh_all(now);
-  must_speak_ = must_speak_ || has_awaited_entry(now);
-  if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
+  owes_interim_ = owes_interim_ || (!must_speak_ && has_awaited_entry(now));
+  must_speak_ |= owes_interim_ && !awaited_by_all_.empty();
+  const bool is_due = must_speak_ || now >= next_heartbeat_;
+  if (!is_due && !owes_interim_) return next_heartbeat_;
   if (now < allowance_.available_at()) return allowance_.available_at();
+  if (!is_due) {
+    issue_interim(now);
+    return next_heartbeat_;
+  }
 
   refresh_all(now);
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
@@ -145,15 +152,33 @@ Time Issuer::step(Time now) {
 }
 
 void Issuer::issue(Time now) {
-  allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
-                   now);
-  must_speak_ = false;
-  ++version_.number;
+  must_speak_ = is_interim_ = false;
+  std::erase_if(awaited_by_all_, [this](const auto& each) {
+    return each.second <= positions_.at(each.first).last.index;
+  });
+  version_.number =
+      series_of(version_.number) + (version_.number < kFirstSeries ? 1 : kSeriesLength);
   issued_at_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
   chain_seed_ = secrets_.next();
-  Statement statement{version_, time_us(now), manifest_id(settings_),
-                      hash_repeatedly(chain_seed_, kHeartbeatsPerStatement)};
+  sign(hash_repeatedly(chain_seed_, kHeartbeatsPerStatement), now);
+}
+
+// It needs no heartbeats, since a general statement takes the place of the next.
+void Issuer::issue_interim(Time now) {
+  for (auto& [source, position] : positions_) refresh(position, now);
+  // A loss that this has found concerns all nodes.
+  if (last_loss_ == now) return issue(now);
+  is_interim_ = true;
+  version_.number = std::max(version_.number + 1, kFirstSeries);
+  sign(ShortDigest(), now);
+}
+
+void Issuer::sign(const ShortDigest& anchor, Time now) {
+  allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
+                   now);
+  owes_interim_ = false;
+  Statement statement{version_, time_us(now), manifest_id(settings_), anchor};
   for (const auto& [source, position] : positions_) {
     if (position != Position{.source = source}) statement.positions.push_back(position);
   }

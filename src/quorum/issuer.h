@@ -24,7 +24,9 @@ class Issuer {
   // Returns whether that differs from the last, in which case it speaks at once.
   bool set_ballot(const Ballot& ballot);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
-  void hurry(Source source, Index index) {
+  // Unless it `concerns_all` nodes, an interim statement will do.
+  void hurry(Source source, Index index, bool concerns_all) {
+    if (concerns_all) awaited_by_all_[source] = std::max(awaited_by_all_[source], index);
     awaited_[source] = std::max(awaited_[source], index);
     ++awaited_entries_;
   }
@@ -34,6 +36,8 @@ class Issuer {
   void note_caught_up() { has_caught_up_ = true; }
   // After a step: it has something to state, and waits for its allowance.
   bool is_about_to_speak() const { return must_speak_; }
+  // Whether its newest statement is one that most nodes do not get.
+  bool is_interim() const { return is_interim_; }
   // Whether it needs a step when the log's durable end moves.
   bool is_hurried() const { return !awaited_.empty(); }
   // The streams in which an earlier run may have stated more than the log now has.
@@ -55,6 +59,8 @@ class Issuer {
   bool refresh(Position& position, Time now);
   void refresh_all(Time now);
   void issue(Time now);
+  void issue_interim(Time now);
+  void sign(const ShortDigest& anchor, Time now);
 
   const SentinelId self_;
   Store& store_;
@@ -69,13 +75,16 @@ class Issuer {
   Ballot ballot_;
   ManifestVersion manifest_ = settings_.manifest;  // whose successor the ballot is about
   std::map<Source, Index> awaited_;
-  size_t awaited_entries_ = 0;  // since the last statement
+  std::map<Source, Index> awaited_by_all_;  // and not yet in a general statement
+  size_t awaited_entries_ = 0;              // since the last statement
   bool must_speak_ = true;
+  bool owes_interim_ = false;
+  bool is_interim_ = false;
   bool must_look_ = false;
   bool has_caught_up_ = false;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
   Version version_;
-  Time issued_at_;
+  Time issued_at_;            // of the newest general statement
   ShortDigest chain_seed_{};  // the last heartbeat's preimage
   Time next_heartbeat_;
 };

@@ -18,6 +18,15 @@ std::vector<SentinelSet> planes_through(const Settings& settings, NodeId node) {
   return planes;
 }
 
+// A reader on any node may wait for state to settle, or for an entry of toruscast's own.
+bool has_only_orders(const Entry& entry, const Controller* controller) {
+  if (!controller || entry.header().count == 0) return false;
+  return std::ranges::none_of(entry.messages(), [&](const MessageView& message) {
+    return message.topic.starts_with("toruscast.") ||
+           std::ranges::count(controller->state_topics, message.topic) > 0;
+  });
+}
+
 }  // namespace
 
 QuorumService::QuorumService(const Settings& settings, Store& store, Links& links,
@@ -118,15 +127,22 @@ void QuorumService::note_logged(const Entry& entry) {
   // This node has leapt or skipped, so the others have trimmed the entry that its statement names
   // and cannot count that statement. It therefore speaks at once until it has drawn level.
   if (issuer_ && entry.index() > stream.next) {
-    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())));
+    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())),
+                   /*concerns_all=*/true);
     has_work_ = true;
   }
   stream.next = std::max(stream.next, entry.index() + 1);
   if (!entry.is_awaited() || entry.index() <= stream.awaited) return;
-  stream.awaited = entry.index();
-  waits_.try_emplace(entry.source(), Wait{entry.index()});
-  if (issuer_) issuer_->hurry(entry.source(), entry.index());
-  has_work_ = true;
+  const Controller* controller = settings_.controller(entry.source());
+  const bool concerns_all = !has_only_orders(entry, controller);
+  if (concerns_all) {
+    stream.awaited = entry.index();
+    waits_.try_emplace(entry.source(), Wait{entry.index()});
+  } else {
+    stream.awaited_order = std::max(stream.awaited_order, entry.index());
+  }
+  if (issuer_) issuer_->hurry(entry.source(), entry.index(), concerns_all);
+  has_work_ |= concerns_all || issuer_ || controller == settings_.running_controller();
 }
 
 void QuorumService::note_suspension(Duration length) {
@@ -331,16 +347,47 @@ Time QuorumService::spread(Time now) {
       overdue.set(sentinel);
     }
   }
+  Gossip::Needs needs{overdue};
+  wake = std::min(wake, await_own_orders(needs, now));
   // A step follows anyway when a full link drains.
-  const Time sending = gossip_.send(overdue, now);
+  const Time sending = gossip_.send(needs, now);
   has_work_ |= sending == now;
   return sending == now ? wake : std::min(wake, sending);
+}
+
+// Returns when the needs may change by themselves.
+Time QuorumService::await_own_orders(Gossip::Needs& needs, Time now) {
+  const Controller* own = settings_.running_controller();
+  if (!own) return Time::max();
+  const Stream& stream = **streams_.find(own->source);
+  const Index settled = stream.tracker.settled();
+  if (own_wait_.index <= settled || own_wait_.index > stream.awaited_order)
+    own_wait_ = {stream.awaited_order, now};
+  const bool waits = own_wait_.index > settled;
+  if (waits) takes_interim_until_ = now + kInterimLinger;
+  if (now >= takes_interim_until_) return Time::max();
+
+  needs.interim.set();
+  Time wake = takes_interim_until_;
+  for (SentinelId sentinel = 0; waits && sentinel < remotes_.size(); ++sentinel) {
+    if (sentinel == self_ || stream.tracker.held(sentinel).index >= own_wait_.index) continue;
+    const Time due = std::max(*own_wait_.since, remotes_[sentinel].heard_at) + kOrderSettleTimeout;
+    needs.overdue_interim[sentinel] = due <= now;
+    if (due > now) wake = std::min(wake, due);
+  }
+  return wake;
 }
 
 Time QuorumService::step_relays(Time now) {
   Time wake = Time::max();
   for (size_t sentinel = 0; sentinel < remotes_.size() && busy_relays_.any(); ++sentinel) {
     if (!busy_relays_[sentinel] || (sentinel == self_ && issuer_->is_about_to_speak())) continue;
+    // A response names the newest statement, which its challenger must therefore get.
+    if (sentinel == self_ && issuer_->is_interim()) {
+      issuer_->look_again();
+      wake = now;
+      continue;
+    }
     Remote& remote = remotes_[sentinel];
     const Time next = sentinel == self_
                           ? remote.relay.respond(issuer_->version().run, issuer_->version().number,

@@ -137,7 +137,8 @@ class QuorumService final : public Service, public Quorum {
     std::vector<SentinelSet> planes;  // those in each plane through its controller
     ManifestVersion first_version;
     Index next;                            // of this node's log
-    Index awaited;                         // the last entry that somebody waits for
+    Index awaited;                         // the last entry that any node may wait for
+    Index awaited_order;                   // the last that only its controller waits for
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
     int reviews_without_progress = 0;
@@ -173,6 +174,7 @@ class QuorumService final : public Service, public Quorum {
   Time end_doubts(Time now);
   Time step_relays(Time now);
   Time spread(Time now);
+  Time await_own_orders(Gossip::Needs& needs, Time now);
   void check_caught_up(Time now);
   void review(Time now);
 
@@ -201,6 +203,8 @@ class QuorumService final : public Service, public Quorum {
   std::set<Source> to_update_;
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
+  Wait own_wait_;  // for an order of this node's controller
+  Time takes_interim_until_ = Time::min();
   Agreement has_manifest_;           // This node has the sentinel's version.
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`
   SentinelSet amnesiacs_;  // They are in doubt about all streams, and so about the version too.

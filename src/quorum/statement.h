@@ -51,6 +51,16 @@ struct Statement {
   Ballot ballot{};
 };
 
+// A general statement goes to every node. An interim one is made only because a publisher waits for
+// an order, and goes only to the nodes that ask for it. The signed number tells them apart: from
+// kFirstSeries on, each general statement begins a series of this many numbers.
+constexpr uint64_t kSeriesLength = 256;
+// Every number below this one is a series by itself. Release 0.2.0 never counts so far.
+constexpr uint64_t kFirstSeries = uint64_t{1} << 40;
+constexpr uint64_t series_of(uint64_t number) {
+  return number < kFirstSeries ? number : number - number % kSeriesLength;
+}
+
 size_t most_statement_bytes(size_t positions);
 Bytes encode_statement(Statement statement);
 // Any bytes at all are safe.

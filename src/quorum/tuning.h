@@ -9,8 +9,9 @@ namespace toruscast::quorum {
 // therefore costs every node one signature check a minute.
 constexpr uint8_t kHeartbeatsPerStatement = 60;
 
-// How often a sentinel speaks for entries that somebody waits for. Each statement costs every node
-// a signature check, and a publisher that waits for each answer gets this many a second.
+// How often a sentinel speaks for entries that somebody waits for. Each statement costs the nodes
+// that it reaches a signature check, and a publisher that waits for each answer gets this many a
+// second.
 constexpr int kStatementsPerS = 50;
 constexpr int kStatementBurst = 24;
 // A statement that covers so many such entries counts as several. Their publishers do not wait for
@@ -33,6 +34,11 @@ constexpr int kBadSignatureBurst = 4;
 constexpr Duration kOverdueAfter = kHeartbeatInterval + 400ms;
 // It also asks them all while an entry that somebody waits for has been unsettled for this long.
 constexpr Duration kSettleTimeout = 60ms;
+// For an order only its controller does so, and only for a sentinel that has been silent for this
+// long. That is twice the time between the statements of a busy one.
+constexpr Duration kOrderSettleTimeout = 2 * kPipelinedCost * Duration(1s) / kStatementsPerS;
+// A controller takes interim statements for this long after it last waited for an order.
+constexpr Duration kInterimLinger = kHeartbeatInterval;
 // No challenge is sent towards a sentinel that has been silent for this long.
 constexpr Duration kSilentAfter = 3 * kHeartbeatInterval;
 

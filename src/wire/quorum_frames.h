@@ -47,7 +47,9 @@ struct Subscription {
   uint32_t sentinels = 0;  // a bit for each
   // My version of the manifest. When it rises, send all again, since I may have lacked their keys.
   ManifestVersion manifest;
-  auto fields() { return std::tie(sentinels, manifest); }
+  // Of these I want no interim statements. A new link begins without any.
+  Extension<1, uint32_t> without_interim{};
+  auto fields() { return std::tie(sentinels, manifest, without_interim); }
 };
 
 // Have this sentinel sign something that depends on this token. It replaces my last one.

@@ -90,6 +90,7 @@ class Rig {
     for (NodeId id; id.value < shape.nodes(); ++id) {
       Settings settings{.shape = shape, .self = id, .fault_budget = shape.max_fault_budget()};
       settings.controllers.push_back({kSource, NodeId(0), {"routes"}});
+      settings.controllers.back().state_topics = {"routes"};
       lab::add_authenticators(settings);
       nodes.emplace_back(*this, std::move(settings)).open_empty_log();
       (std::ranges::count(sentinels_of(shape), id) ? sentinels : others).push_back(&nodes.back());
