@@ -77,7 +77,8 @@ CATALOGUE = {
     "X5": ("A local user does only what is granted", "rights_hold"),
     "X6": ("A stranger gets no link, and a neighbour's flood is held back",
            "strangers_get_no_link flooders_are_held_back"),
-    "Q1": ("State, and an order with `--wait settled`, is acknowledged only with a quorum", "settling_takes_a_quorum"),
+    "Q1": ("A message is acknowledged only with a quorum, unless it asks for the early answer",
+           "settling_takes_a_quorum"),
     "Q2": ("A controller that is cut off with its plane leaves the others `ready` and answering", "the_rest_goes_on"),
     "P1": ("Below the declared rate a slow liar holds no publisher back, even past its backstop",
            "slow_liar_slows_nobody"),
@@ -113,9 +114,8 @@ CATALOGUE = {
            "commits_are_asynchronous index_is_paged starts_read_the_end"),
 }
 
-# One controller's trouble must leave the other nodes ready and passing `check`, and these two promises, as worded,
-# forbid that. Their checks report each such case, and fail no run.
-AS_WORDED = {"M3": "ready_as_worded", "M4": "check_as_worded"}
+# These checks show open bugs. Each has its promise, and the number of its issue in docs/known-issues.md.
+EXPECTED_TO_FAIL = {"check_as_worded": ("M4", 45)}
 
 
 def cases(count):
@@ -134,8 +134,9 @@ def table(runs):
         result = f"held in {cases(count)}" if count else "not exercised"
         if wrong:
             result = f"**BROKEN** in {wrong:,} of {cases(count)}"
-        if name in AS_WORDED:
-            count, wrong = total(AS_WORDED[name])
-            found = f"in {wrong:,} of {cases(count)}" if count else "though this run drew no such case"
-            result = f"**broken as worded** beside a cut-off controller, {found}. Otherwise {result}"
+        for check, (broken, issue) in EXPECTED_TO_FAIL.items():
+            if broken == name:
+                count, wrong = total(check)
+                found = f"in {wrong:,} of {cases(count)}" if count else "though this run drew no such case"
+                result = f"**BROKEN** by known issue {issue}, {found}. Otherwise {result}"
         yield f"| {name} | {words} | {result} |"

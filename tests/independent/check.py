@@ -24,7 +24,7 @@ import promises_quorum  # noqa: F401
 import promises_service  # noqa: F401
 import promises_spares  # noqa: F401
 import record as records
-from catalogue import AS_WORDED
+from catalogue import EXPECTED_TO_FAIL
 from evidence import PROMISES, drop_hostile_claims
 
 
@@ -71,8 +71,9 @@ def report(folders, needed=(), counts_file=None):
     for promise in PROMISES:
         count, wrong, examples = judge(promise, record)
         counts[promise.__name__] = count, wrong
-        differs = promise.__name__ in AS_WORDED.values()
-        verdict = ("DIFFERS" if differs else "FAILED") if wrong else "held" if count else "untried"
+        verdict = "FAILED" if wrong else "held" if count else "untried"
+        if wrong and promise.__name__ in EXPECTED_TO_FAIL:
+            verdict = "XFAIL"
         if not count and promise.__name__ in needed:
             verdict = "MISSING"
         print(f"{verdict:8}{count:>9}  {promise.__name__}: {promise.__doc__}")

@@ -204,12 +204,12 @@ class Cluster:
                 return
             node.status()
 
-    def probe(self, source):
+    def probe(self, source, early=False):
         """Publishes one message, and returns {source: its seq} if it is acknowledged in time."""
         heads = {}
         connection = publisher.Connection(
             self.recorder, source, self.nodes[source].socket,
-            lambda _, answer: heads.update({str(source): answer["seq"]} if "seq" in answer else {}))
+            lambda _, answer: heads.update({str(source): answer["seq"]} if "seq" in answer else {}), early)
         connection.send({"topic": "launch", "key": f"probe-{time.time_ns():x}", "bytes": 2048,
                          "retry_id": False, "valid": True})
         connection.close(wait_s=BOUND_S)

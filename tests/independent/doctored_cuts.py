@@ -41,11 +41,12 @@ def sound_record():
     add("rivals", "rivals", 17, node=1, answered=False, named=["a", "b"], sent=["a", "b"], apply_works=True,
         handed=False)
     publish("order", 21, 6, topic="launch")
-    publish("waited for", 22, 7, topic="launch", settled=True)
+    events["ack order"]["early"] = True
+    publish("waited for", 22, 7, topic="launch")
     events["ack waited for"]["t"] = 31
     status("inside", 25, 0, 6, "catching-up")
     status("outside", 22, 1, 5)
-    status("outside later", 25, 1, 5, "catching-up")
+    status("outside later", 29, 1, 5)
     get("get inside", 25, 0, 0, answered=False)
     get("get outside", 25, 1, 2)
     add("check inside", "surveyed", 26, node=0, code=2, said="", state="recovering", stuck=[])
@@ -78,7 +79,8 @@ DOCTORINGS = [
     ("cut_off_nodes_say_so", "check inside", {"code": 0}),
     ("the_rest_goes_on", "outside", {"state": "catching-up"}),
     ("the_rest_goes_on", "get outside", {"answered": False}),
-    ("ready_as_worded", "outside later", {"state": "ready"}),
+    ("ready_has_all_settled", "ack order", {"early": False}),
+    ("settling_takes_a_quorum", "ack order", {"early": False}),
     ("check_is_critical", "check inside", {"code": 1}),
     ("check_is_critical", "check stuck", {"code": 1}),
     ("check_is_critical", "torus", {"code": 0}),

@@ -143,7 +143,7 @@ class Faults:
             return any(s["waiting_for"] for s in (node.status() or {"sources": []})["sources"])
 
         with self._held({n: self.rng.choice(["pause", "kill"]) for n in down}, starved=victim):
-            in_parallel(self.cluster.probe, sources)
+            in_parallel(lambda source: self.cluster.probe(source, early=True), sources)
             time.sleep(self.rng.uniform(1, 2))
             wait_until(complains)
 

@@ -59,7 +59,7 @@ class ChangeFaults(FeatureFaults):
             self._survey([away])
 
     def controller_comes_and_goes(self):
-        """It is added, removed, and added again, so that the renumbering does not drop its stream."""
+        """It is added and removed twice. Its stream must then outlast the renumbering."""
         host = self.cluster.nodes[self.rng.choice(self.relays)]
         self.relays.remove(host.id)  # Its stream stays, and other episodes take a relay to have none.
         before = self._inventory.read_text()
@@ -72,12 +72,12 @@ class ChangeFaults(FeatureFaults):
             self._expect_publishes(host.id)
 
         with self._procedure("controller"):
-            add()
-            self._inventory.write_text(before)
-            change = self._sign()
-            self._publish(host.id, [message("launch", "newcomer") for _ in range(50)])
-            self._push(self._carrier, change)
-            add()
+            for _ in range(2):
+                add()
+                self._inventory.write_text(before)
+                change = self._sign()
+                self._publish(host.id, [message("launch", "newcomer") for _ in range(50)])
+                self._push(self._carrier, change)
 
     def rival_drafts(self):
         """Two copies of the site's folder each sign the next version, and both are pushed at once."""
@@ -146,9 +146,9 @@ class ChangeFaults(FeatureFaults):
         self._note("attack", kinds={villain.id: "revoked"}, rogues=[], stolen=False)
         plane, rest = self._plane_through(villain.id), self._all_but([villain.id])
         with self._cut_off(plane):
-            self.cluster.probe(villain.id)
+            self.cluster.probe(villain.id, early=True)
             self._push(self._carrier, change, faulty=plane, expected=None, wait_s=6)
-            self.cluster.probe(villain.id)
+            self.cluster.probe(villain.id, early=True)
         self._push(self._carrier, change, faulty=plane)
         version = keys.version_at(self._carrier)
         wait_until(lambda: set(in_parallel(lambda n: keys.version_at(self.cluster.nodes[n]), rest)) == {version})

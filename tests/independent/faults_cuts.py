@@ -91,14 +91,14 @@ class CutFaults(NetworkFaults):
         return deck + [(self.trespass,)]  # Its alarms stay, and would excuse false ones in later episodes.
 
     def plane_cut(self, source):
-        """A controller is cut off with four of its neighbours, so it goes on acknowledging orders."""
+        """A controller is cut off with four of its neighbours, so it goes on giving early answers."""
         plane = self._plane_through(source)
         rest = self._all_but(plane)
         with self._cut_off(plane):
             # The steady publisher is soon waiting for an answer about state, so these orders go by themselves.
-            self.cluster.probe(source)
-            queries.publish(self.cluster.recorder, self.cluster.nodes[source],
-                            message("launch", "settled", settled=True), "--wait", "settled", wait_s=STALE_S)
+            self.cluster.probe(source, early=True)
+            queries.publish(self.cluster.recorder, self.cluster.nodes[source], message("launch", "settled"),
+                            wait_s=STALE_S)
             since = time.time()
             self._survey(self.cluster.nodes)
             queries.check_torus(self.cluster.recorder, self.cluster.nodes[self.cluster.controllers[0]])

@@ -88,7 +88,7 @@ class SpareFaults(ControllerFaults):
         """The liars leave a node beside the box three neighbours, until its window is full and it relays no more."""
         with self._off(outage):
             # One probe at a time makes an entry of each.
-            in_parallel(lambda source: [self.cluster.probe(source) for _ in range(2 * WINDOW_ENTRIES)],
+            in_parallel(lambda source: [self.cluster.probe(source, early=True) for _ in range(2 * WINDOW_ENTRIES)],
                         self.cluster.controllers)
             self._watch(outage, promised=False, long=True)
 
@@ -155,8 +155,9 @@ class SpareFaults(ControllerFaults):
     def _watch(self, outage, promised=True, **claims):
         """The outage lasts until those who are owed it have made progress, so waiting it out fails."""
         since, healthy = time.time(), [n for n in self.cluster.nodes if n not in outage.faulty]
-        heads = {source: seq for probe in in_parallel(self.cluster.probe, self.cluster.controllers)
-                 for source, seq in probe.items()}
+        # A box may take the quorum with it, and orders must be delivered all the same.
+        probes = in_parallel(lambda source: self.cluster.probe(source, early=True), self.cluster.controllers)
+        heads = {source: seq for probe in probes for source, seq in probe.items()}
         while time.time() < since + WATCH_S:
             self._sweep(healthy)
             time.sleep(0.3)

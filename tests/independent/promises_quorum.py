@@ -34,8 +34,10 @@ def messages_of(record):
     return {send["fingerprint"]: send["message"] for send in record["send"]}
 
 
-def must_settle(message):
-    return message["topic"] == "state" or message.get("settled")
+def settled(record, acks):
+    """All but the early answers, which an order gets only if its publisher has asked for that."""
+    messages = messages_of(record)
+    return [ack for ack in acks if not ack.get("early") or messages[ack["fingerprint"]]["topic"] == "state"]
 
 
 def is_hostile(record, source, event):
@@ -73,10 +75,9 @@ def get_is_fresh(record):
 
 @promise
 def ready_has_all_settled(record):
-    """A node that says `ready` has all that was settled 2 s before, whatever disk it came back on."""
-    messages, age_s = messages_of(record), READY_AGE_S + record["cluster"][0]["skew_s"]
-    owed = highest_by((ack for ack in record["ack"] if must_settle(messages[ack["fingerprint"]])),
-                      lambda ack: ack["source"])
+    """A node that says `ready` has all that was acknowledged 2 s before, unless with an early answer."""
+    age_s = READY_AGE_S + record["cluster"][0]["skew_s"]
+    owed = highest_by(settled(record, record["ack"]), lambda ack: ack["source"])
     for status in (status for status in record["status"] if status["state"] == "ready" and owed):
         lacked = lacks(status, owed, age_s)
         yield lacked and f"node {status['node']} was ready at {status['since']} without {lacked}"
@@ -84,11 +85,11 @@ def ready_has_all_settled(record):
 
 @promise
 def settling_takes_a_quorum(record):
-    """A controller that is cut off acknowledges no state, and no order with `--wait settled`."""
+    """A controller that is cut off acknowledges nothing, unless it is asked for an order's early answer."""
     for cut in record["partition"]:
-        acknowledged = {ack["fingerprint"] for ack in first_acks(record, cut)}
+        acknowledged = {ack["fingerprint"] for ack in settled(record, first_acks(record, cut))}
         for send in record["send"]:
-            if cut["since"] < send["t"] < cut["t"] and send["source"] in cut["inside"] and must_settle(send["message"]):
+            if cut["since"] < send["t"] < cut["t"] and send["source"] in cut["inside"]:
                 yield f"{send['fingerprint']} was acknowledged" if send["fingerprint"] in acknowledged else None
 
 
@@ -112,16 +113,6 @@ def the_rest_goes_on(record):
                     if get["answered"] and get["source"] == spared["source"]}
         for node in spared["nodes"]:
             yield None if node in ready & answered else f"node {node} did not go on without {spared['source']}"
-
-
-@promise
-def ready_as_worded(record):
-    """Beside a controller that is cut off, no node is `ready` that lacks an order acknowledged 3 s before."""
-    for cut in record["partition"]:
-        owed = highest_by((ack for ack in record["ack"] if ack["source"] in cut["inside"]), lambda ack: ack["source"])
-        for status in during(record["status"], cut):
-            if status["node"] not in cut["inside"] and (lacked := lacks(status, owed, STALE_S)):
-                yield f"node {status['node']} was ready without {lacked}" if status["state"] == "ready" else None
 
 
 @promise

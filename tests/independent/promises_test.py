@@ -201,16 +201,16 @@ class PromisesTest(unittest.TestCase):
 
     def test_every_check_counts_towards_a_promise(self):
         listed = {name for _, checks in catalogue.CATALOGUE.values() for name in checks.split()}
-        self.assertEqual(listed ^ set(catalogue.AS_WORDED.values()), {p.__name__ for p in PROMISES})
+        self.assertEqual(listed ^ set(catalogue.EXPECTED_TO_FAIL), {p.__name__ for p in PROMISES})
 
     def test_the_table_adds_the_runs_up_and_hides_no_failure(self):
-        runs = [{"never_lost": (1000, 0), "durable": (5, 0), "ready_as_worded": (9, 7)},
-                {"never_lost": (1, 0), "durable": (5, 1), "no_stale_answer": (2, 1)}]
+        runs = [{"never_lost": (1000, 0), "durable": (5, 0), "check_as_worded": (9, 7)},
+                {"never_lost": (1, 0), "durable": (5, 1), "check_is_critical": (2, 1)}]
         results = {line.split(" | ")[0][2:]: line.split(" | ")[-1][:-2] for line in catalogue.table(runs)}
         self.assertEqual(results["U3"], "held in 1,001 cases")
         self.assertEqual(results["B2"], "**BROKEN** in 1 of 10 cases")
         self.assertEqual(results["B3"], "not exercised")
-        self.assertRegex(results["M3"], "broken as worded.* 7 of 9 cases.*BROKEN.* 1 of 2 cases")
+        self.assertRegex(results["M4"], "BROKEN.* known issue 45.* 7 of 9 cases.*BROKEN.* 1 of 2 cases")
 
     def test_only_a_controller_that_was_asked_may_log_messages_of_its_own(self):
         cases = [([0], record.OWN + "b", True), ([1], record.OWN + "b", False), ([0], "invented", False)]

@@ -61,11 +61,12 @@ def payload_of(message):
 class Connection:
     """One run of the command. `answered(message, answer)` hears of each try; {} is no answer."""
 
-    def __init__(self, recorder, source, socket, answered):
-        self._recorder, self._source, self._answered = recorder, source, answered
+    def __init__(self, recorder, source, socket, answered, early=False):
+        self._recorder, self._source, self._answered, self._early = recorder, source, answered, early
         self.waiting = collections.deque()
         self._in_doubt = False
-        self._process = subprocess.Popen(["toruscast", "publish", "--socket", socket, "--jsonl"],
+        wait = ["--wait", "early"] if early else []
+        self._process = subprocess.Popen(["toruscast", "publish", "--socket", socket, "--jsonl", *wait],
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                          stderr=subprocess.DEVNULL, bufsize=0)
         self._reader = threading.Thread(target=self._read, daemon=True)
@@ -94,7 +95,7 @@ class Connection:
             for answer in map(json.loads, lines):
                 message, mark, since = self.waiting.popleft()
                 self._recorder.note("ack" if "seq" in answer else answer["outcome"], fingerprint=mark,
-                                    node=self._source, since=since, **answer)
+                                    node=self._source, since=since, early=self._early, **answer)
                 self._in_doubt |= answer.get("outcome") == "unknown"
                 self._answered(message, answer)
 
@@ -177,10 +178,12 @@ class Publisher:
                 connection.send(message := self._next())
 
     def run(self, stop):
-        last_rounds = 3
+        """Its connections ask for the default answer and the early one in turn. Only source 0 begins with the default."""
+        last_rounds, early = 3, self._source != 0
         while last_rounds:
             last_rounds -= stop.is_set()
-            connection = Connection(self._recorder, self._source, self._socket, self._answered)
+            connection = Connection(self._recorder, self._source, self._socket, self._answered, early)
+            early = not early
             self._feed(connection, stop)
             connection.close(wait_s=15)
             time.sleep(0.1)

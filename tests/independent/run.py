@@ -65,7 +65,7 @@ NEEDED = {
         damage_is_repaired_in_place far_readers_get_all starts_read_the_end starts_on_a_full_disk check_sees_trouble
         no_stale_answer flooders_are_held_back two_faults_stall_nothing""",
     "cuts": """get_is_fresh ready_has_all_settled settling_takes_a_quorum cut_off_nodes_say_so the_rest_goes_on
-        ready_as_worded check_is_critical no_majority_no_delivery ids_belong_to_topics answers_keep_their_order
+        check_is_critical no_majority_no_delivery ids_belong_to_topics answers_keep_their_order
         subscriptions_are_exact garbage_gets_goodbye rivals_have_no_winner foreign_topics_go_nowhere""",
     "features-short": """results_are_true results_hide_nobody only_targets_run large_values_are_whole
         large_values_arrive transactions_are_whole conditions_hold readings_are_current take_overs_lose_nothing
