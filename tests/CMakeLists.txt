@@ -35,14 +35,22 @@ toruscast_shards(sim 24)
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
-set_tests_properties(sim_failed_seeds PROPERTIES LABELS sim PROCESSORS 2)
+add_test(NAME sim_seeds_early COMMAND toruscast-lab sim --seeds 2000 --early-answers)
+add_test(NAME sim_failed_seeds_early COMMAND toruscast-lab sim --keep-going --jobs 2 --early-answers
+                                             --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
+set_tests_properties(sim_failed_seeds sim_failed_seeds_early PROPERTIES LABELS sim PROCESSORS 2)
+# Known issues. It passes only as long as one of these seeds needs an operator.
+add_test(NAME sim_known_waits COMMAND toruscast-lab sim --unaided --jobs 1
+                                      --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/aided_seeds.txt)
+set_tests_properties(sim_known_waits PROPERTIES LABELS sim PASS_REGULAR_EXPRESSION "it went on only after")
 # A known issue. It passes only as long as its seed stalls in this way.
-add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000400875)
+add_test(NAME sim_known_issue COMMAND toruscast-lab sim --early-answers --seed 1000000400875)
 set_tests_properties(sim_known_issue PROPERTIES LABELS sim
                      PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 0 nodes faulty")
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
+add_test(NAME sim_pairs_early COMMAND toruscast-lab sim --pairs --early-answers)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
-set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)
+set_tests_properties(sim_seeds sim_seeds_early sim_pairs sim_pairs_early PROPERTIES LABELS sim RUN_SERIAL ON)
 # It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone.
 set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8)
 add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)

@@ -30,6 +30,7 @@ Replay make_replay(const Options& options, const Scenario& scenario) {
               .hop = RunTime(options.hop_us),
               .sync = RunTime(options.sync_us),
               .seed = options.scenario.overrides.seed.value_or(1),
+              .early_answers = scenario.early_answers,
               .load_ends = scenario.duration,
               .longest_drain = scenario.longest_drain,
               .bytes_per_s = bytes_per_s(options.mbit),
@@ -119,7 +120,7 @@ void print_latencies(const Replay& plan, const ReplayOutcome& outcome, const Sce
   };
   const auto all = [](const Message&) { return true; };
   print("from publish", all);
-  print("from acknowledgement", all, true);
+  if (plan.early_answers) print("from acknowledgement", all, true);
   const Source first = scenario.bursting.value_or(Source(plan.controllers.front().value));
   print(fmt::format("  source {}", first), [&](const Message& m) { return m.source == first; });
   print("  the others", [&](const Message& m) { return m.source != first; });
@@ -136,6 +137,19 @@ void print_latencies(const Replay& plan, const ReplayOutcome& outcome, const Sce
   }
 }
 
+void print_answer_times(const Replay& plan, const ReplayOutcome& outcome, Duration from) {
+  std::vector<RunTime> times;
+  for (size_t i = 0; i < plan.messages.size(); ++i) {
+    const Duration due = plan.messages[i].due;
+    if (const auto at = outcome.fates[i].acknowledged; at && due >= from)
+      times.push_back(std::chrono::ceil<RunTime>(*at - due));
+  }
+  if (times.empty()) return;
+  const auto [p50, p99, max] = percentiles(std::move(times));
+  fmt::print("until the answer: p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
+             1e3 * to_seconds(p50), 1e3 * to_seconds(p99), 1e3 * to_seconds(max));
+}
+
 Result<> run_replay(const Options& options) {
   const Result<Scenario> scenario = options.scenario.load();
   TRY(scenario);
@@ -148,6 +162,7 @@ Result<> run_replay(const Options& options) {
   print_rates(plan, *outcome);
   print_wire_ratio(*outcome);
   print_latencies(plan, *outcome, *scenario, from_seconds(options.scenario.from_s));
+  print_answer_times(plan, *outcome, from_seconds(options.scenario.from_s));
   if (outcome->missing == 0) return {};
   return fail("{} messages did not reach every node, so the times are too low", outcome->missing);
 }

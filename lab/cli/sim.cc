@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 #include <mutex>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -23,6 +24,8 @@ struct Options {
   bool full_size = false;
   bool trace = false;
   bool keep_going = false;
+  bool early_answers = false;
+  bool unaided = false;
 };
 
 struct Totals {
@@ -31,6 +34,9 @@ struct Totals {
   uint64_t excused = 0;
   uint64_t seeded = 0;
   uint64_t forced = 0;
+  uint64_t forced_fences = 0;
+  uint64_t recovered = 0;    // by themselves
+  std::set<uint64_t> aided;  // the seeds that needed an operator
   uint64_t unready = 0;
   uint64_t unready_by_rivals = 0;
   uint64_t controllers_lost = 0;
@@ -48,6 +54,7 @@ struct Totals {
   uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
   Duration slowest_delivery{};
+  Duration slowest_settling{};
   std::map<uint64_t, Outcome> failures;
 
   void add(uint64_t seed, const Outcome& outcome) {
@@ -56,6 +63,9 @@ struct Totals {
     excused += outcome.excused;
     seeded += outcome.seeded;
     forced += outcome.forced;
+    forced_fences += outcome.forced_fence;
+    if (outcome.needed_operator()) aided.insert(seed);
+    recovered += outcome.violation.empty() && !outcome.stranded && !outcome.needed_operator();
     unready += outcome.unready;
     unready_by_rivals += outcome.unready_by_rivals;
     controllers_lost += outcome.controllers_lost;
@@ -75,6 +85,7 @@ struct Totals {
     fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
     slowest_delivery = std::max(slowest_delivery, outcome.slowest_delivery);
+    slowest_settling = std::max(slowest_settling, outcome.slowest_settling);
     if (!outcome.violation.empty()) failures[seed] = outcome;
   }
 };
@@ -116,7 +127,13 @@ Totals run_all(const Options& options, const std::vector<uint64_t>& listed) {
     for (uint64_t place = next++; place < end; place = next++) {
       const uint64_t seed = listed.empty() ? options.first + place : listed[place];
       last_words = fmt::format("seed {}: aborted\n", seed);
-      const Outcome outcome = run(seed, options.trace);
+      Outcome outcome = run(seed, {options.trace, options.early_answers});
+      if (options.unaided && outcome.violation.empty() && outcome.needed_operator()) {
+        outcome.violation =
+            fmt::format("it went on only after {}", outcome.forced_fence ? "force-fence"
+                                                    : outcome.forced     ? "force-recovery"
+                                                                         : "a seeding");
+      }
       if (!outcome.violation.empty() && !options.keep_going) next = end;
       const std::lock_guard lock(mutex);
       totals.add(seed, outcome);
@@ -142,11 +159,15 @@ Result<> simulate(Options options) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
   fmt::print(
-      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar seeded and {} "
-      "a neighbour forced; "
+      "{} runs, {} failed, {} stranded and {} excused by retention; "
       "{} messages acknowledged, {} frames\n",
-      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.seeded,
-      totals.forced, totals.acknowledged, totals.frames);
+      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.acknowledged,
+      totals.frames);
+  fmt::print(
+      "{} recovered by themselves; {} needed a liar seeded, {} force-recovery and {} force-fence\n",
+      totals.recovered, totals.seeded, totals.forced, totals.forced_fences);
+  if (!totals.aided.empty())
+    fmt::print("seeds that needed an operator: {}\n", fmt::join(totals.aided, " "));
   fmt::print("fingerprint of all traffic: {:016x}\n", totals.fingerprint);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
@@ -162,9 +183,11 @@ Result<> simulate(Options options) {
       "{} controllers died while sealing\n",
       totals.runs_with_stretches, totals.stretches.sealed, totals.stretches.cut_short,
       totals.stretches.deaths_while_sealing);
-  fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
-             totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
-             kDeliveryBound / 1ms);
+  fmt::print(
+      "simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {}), "
+      "settling {} ms (bound {})\n",
+      totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
+      kDeliveryBound / 1ms, totals.slowest_settling / 1ms, kSettlingBound / 1ms);
   if (totals.failures.empty()) return {};
   return fail("a promise was broken; replay it with --seed {} --trace",
               totals.failures.begin()->first);
@@ -185,6 +208,10 @@ Action define_sim(CLI::App& command) {
   command.add_flag("--full-size", options->full_size, "16x16x16 with 40 sources")->excludes(pairs);
   command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
+  command.add_flag("--early-answers", options->early_answers,
+                   "Have orders acknowledged before they are settled");
+  command.add_flag("--unaided", options->unaided,
+                   "Fail a run in which a node had to be forced or seeded");
   return [=] {
     if (!*seeds) options->count = *seed || options->full_size ? 1 : options->pairs ? kPairs : 2000;
     return simulate(*options);

@@ -34,7 +34,9 @@ void Feed::run(std::stop_token stop) {
   for (bool retrying = false; oldest_open() != kNever; retrying = true) {
     if (retrying && !clock_.sleep_until(clock_.now() + kRetryAfter, stop)) return;
     try {
-      client::Publisher publisher(socket_);
+      client::Publisher publisher(
+          socket_, std::nullopt,
+          scenario_.early_answers ? client::Wait::kEarly : client::Wait::kUsual);
       const std::stop_callback wake(stop, [&] { publisher.shutdown(); });
       failed_ = false;
       const std::jthread reader([&](std::stop_token done) { take_answers(publisher, done); });

@@ -47,7 +47,8 @@ void Flooder::run(std::stop_token stop) {
 }
 
 void Flooder::flood_until_disconnected(std::stop_token stop) {
-  client::Publisher publisher(socket_);
+  // An attacker takes whatever goes fastest, and the answers pace this loop.
+  client::Publisher publisher(socket_, std::nullopt, client::Wait::kEarly);
   const std::stop_callback wake(stop, [&] { publisher.shutdown(); });
   const auto take_answer = [&] {
     const client::Answer answer = publisher.next_answer();

@@ -115,15 +115,28 @@ RunTime completed_at(const Wait& wait, const Scenario& scenario) {
 
 // Of the messages acknowledged from `from` on: behind a long backlog, all were due much earlier.
 // A node may have a message before its publisher has the acknowledgement. That counts as no time.
+// Only early answers count, since a message is nearly everywhere by the time that it is settled.
 Json ack_to_last_node(const Selection& waits, const Report& report, const Scenario& scenario,
                       RunTime from) {
   std::vector<RunTime> times;
   for (const Wait* wait : waits) {
-    if (wait->message >= report.acknowledged_at.size()) continue;
+    if (!scenario.early_answers || wait->message >= report.acknowledged_at.size()) continue;
     const RunTime acknowledged = report.acknowledged_at[wait->message];
     if (acknowledged == kNever || acknowledged < from) continue;
     const RunTime completed = completed_at(*wait, scenario);
     times.push_back(completed == kNever ? kNever : std::max(completed - acknowledged, 0us));
+  }
+  return figures_of(std::move(times));
+}
+
+// How long the publishers waited for the acknowledgements that they got.
+Json answer_times(const Selection& waits, const Report& report, const Scenario& scenario) {
+  std::vector<RunTime> times;
+  for (const Wait* wait : waits) {
+    if (wait->message >= report.acknowledged_at.size()) continue;
+    const RunTime acknowledged = report.acknowledged_at[wait->message];
+    if (acknowledged != kNever)
+      times.push_back(acknowledged - scenario.messages[wait->message].due);
   }
   return figures_of(std::move(times));
 }
@@ -159,6 +172,7 @@ Selection due_from(const Selection& waits, const Scenario& scenario, RunTime fro
 Json headline(const Selection& waits, const Report& report, const Scenario& scenario,
               RunTime from) {
   return {{"last_node_ms", figures_of(last_node_times(due_from(waits, scenario, from)))},
+          {"ack_ms", answer_times(due_from(waits, scenario, from), report, scenario)},
           {"ack_to_last_node_ms", ack_to_last_node(waits, report, scenario, from)},
           {"goodput_bytes_per_s", goodput(waits, scenario, from)}};
 }

@@ -299,6 +299,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
         fmt::format("{}: {} ({} messages)", phase["what"].get<std::string>(), show_latency(phase),
                     show(phase["messages"])));
   }
+  if (json["ack_ms"]["messages"] > 0) line("until the ack", show_latency(json["ack_ms"]));
   if (json["ack_to_last_node_ms"]["messages"] > 0) {
     line("after the ack", show_latency(json["ack_to_last_node_ms"]));
   }

@@ -386,6 +386,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
   scenario.compares_deliveries = table.get<bool>("compare_deliveries", false);
   scenario.watches_readiness = table.get<bool>("watch_readiness", false);
   scenario.skips_gaps = table.get<bool>("skip_gaps", false);
+  scenario.early_answers = table.get<bool>("early_answers", false) || overrides.early_answers;
   scenario.abandons_backlog = table.get<bool>("abandon_backlog", false);
   if (scenario.abandons_backlog) {
     scenario.abandons_after = table.seconds("abandon_after_s", to_seconds(kLongestRun));

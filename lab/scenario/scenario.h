@@ -48,7 +48,8 @@ struct Scenario {
   bool may_trim_logs = false;
   bool compares_deliveries = false;  // every node's subscriber reads the data, and checks it
   bool watches_readiness = false;
-  bool skips_gaps = false;  // the daemons' `skip_gaps`
+  bool skips_gaps = false;     // the daemons' `skip_gaps`
+  bool early_answers = false;  // the publishers do not wait for their orders to settle
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
 
   std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default
@@ -89,6 +90,7 @@ struct Overrides {
   std::optional<uint32_t> disk_mib;
   bool without_faults = false;
   bool prefer_pull = false;
+  bool early_answers = false;
 };
 
 // `folder` is where a trace is looked for.

@@ -113,7 +113,7 @@ void Storm::expect_delivery_despite(const std::vector<NodeId>& faulty, bool is_s
   }
   const auto obstacle = [&] {
     for (const auto& [source, nodes] : deciders) {
-      if (std::string left = world_.unfinished(nodes, {source}); !left.empty()) return left;
+      if (std::string left = world_.undelivered(nodes, {source}); !left.empty()) return left;
     }
     return std::string();
   };

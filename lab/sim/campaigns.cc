@@ -40,18 +40,29 @@ void set_faults(World& world, std::pair<Site, Site> sites, Act act) {
 }
 
 void expect_delivery(World& world, const std::vector<NodeId>& faulty, Duration bound,
-                     Duration& slowest) {
+                     Duration& slowest, Outcome& outcome) {
   std::vector<NodeId> healthy = world.nodes();
   std::erase_if(healthy, [&](NodeId node) { return std::ranges::count(faulty, node); });
   const Time start = world.clock().now();
-  const auto unfinished = [&] { return world.unfinished(healthy, world.sources()); };
+  const auto unfinished = [&] { return world.undelivered(healthy, world.sources()); };
   if (!world.run_until([&] { return unfinished().empty(); }, bound)) {
     world.ledger().violate("stalled: after {} ms, {}", bound / 1ms, unfinished());
   }
   slowest = std::max(slowest, world.clock().now() - start);
+  expect_answers(world, healthy, world.sources(), outcome);
 }
 
 }  // namespace
+
+void expect_answers(World& world, const std::vector<NodeId>& healthy,
+                    const std::vector<Source>& sources, Outcome& outcome) {
+  if (!world.includes_quorum(healthy)) return;
+  const Time start = world.clock().now();
+  const auto unanswered = [&] { return world.unfinished({}, sources); };
+  if (!world.run_until([&] { return unanswered().empty(); }, kSettlingBound))
+    world.ledger().violate("unsettled: after {} ms, {}", kSettlingBound / 1ms, unanswered());
+  outcome.slowest_settling = std::max(outcome.slowest_settling, world.clock().now() - start);
+}
 
 Outcome conclude(World& world, Outcome outcome) {
   outcome.violation = world.violation();
@@ -64,9 +75,12 @@ Outcome conclude(World& world, Outcome outcome) {
   return outcome;
 }
 
-Outcome run_pair(uint64_t pair, bool trace) {
-  World world(
-      {.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .seed = pair, .trace = trace});
+Outcome run_pair(uint64_t pair, SimOptions run) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0)},
+               .seed = pair,
+               .trace = run.trace});
+  world.ask_for_early_answers(run.early_answers);
   const auto sites = sites_of_pair(world.shape(), pair);
   Outcome outcome;
   std::vector<NodeId> faulty;
@@ -74,28 +88,29 @@ Outcome run_pair(uint64_t pair, bool trace) {
     outcome.setting += fmt::format("[n{}{}]", node, port ? world.shape().port_name(*port) : "");
     if (!port) faulty.push_back(node);
   }
-  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up, outcome);
 
   // Four entries, so that the liars both forge and spoil shards; then one more, in silence.
   for (const auto& [kind, entries] : {std::pair{Act::kLie, 4}, {Act::kMute, 1}}) {
     set_faults(world, sites, {.kind = kind, .stolen_keys = world.signing_keys()});
     for (int left = entries; left > 0; --left) {
       world.publish(Source(0));
-      expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery);
+      expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery, outcome);
     }
   }
   return conclude(world, outcome);
 }
 
-Outcome run_full_size(uint64_t seed, bool trace) {
-  WorldOptions options{.shape = *Shape::parse("16x16x16"), .seed = seed, .trace = trace};
+Outcome run_full_size(uint64_t seed, SimOptions run) {
+  WorldOptions options{.shape = *Shape::parse("16x16x16"), .seed = seed, .trace = run.trace};
   std::vector<NodeId> nodes;
   for (NodeId node; node.value < options.shape.nodes(); ++node) nodes.push_back(node);
   Random random(seed);
   options.controllers = random.sample(nodes, 40);
   World world(std::move(options));
+  world.ask_for_early_answers(run.early_answers);
   Outcome outcome{.setting = "16x16x16, 40 controllers"};
-  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up, outcome);
 
   std::vector<NodeId> faulty = world.neighbours(world.options().controllers.front());
   std::erase_if(faulty, [&](NodeId n) { return world.signing_keys().contains(Source(n.value)); });
@@ -104,10 +119,10 @@ Outcome run_full_size(uint64_t seed, bool trace) {
   world.machine(faulty[1]).lose_power();
   world.machine(faulty[1]).damage_disk().wipe();
   for (Source source : world.sources()) world.publish(source);
-  expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery);
+  expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery, outcome);
 
   world.repair();
-  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up, outcome);
   return conclude(world, outcome);
 }
 

@@ -12,14 +12,24 @@ namespace toruscast::lab {
 // then on delivers each new message within the second.
 constexpr Duration kCatchUpBound = 5s;
 constexpr Duration kDeliveryBound = 100ms;
+// A delivered message is acknowledged within this, if the healthy nodes include a quorum. Nothing
+// hurries a sentinel that has restarted, so it allows for their usual
+// pace.
+constexpr Duration kSettlingBound = kFreshFor;
+
+struct SimOptions {
+  bool trace = false;
+  bool early_answers = false;
+};
 
 struct Outcome {
   std::string setting;
-  std::string violation;  // empty if every promise held
-  bool stranded = false;  // it ended at the limit of retention: see docs/development/testing.md
-  bool excused = false;   // a stream met a limit of retention while faults lasted
-  bool seeded = false;    // a restart waited until a neighbour that had lied was seeded
-  bool forced = false;    // a neighbour of a controller caught up only with force-recovery
+  std::string violation;      // empty if every promise held
+  bool stranded = false;      // it ended at the limit of retention: see docs/development/testing.md
+  bool excused = false;       // a stream met a limit of retention while faults lasted
+  bool seeded = false;        // a restart waited until a neighbour that had lied was seeded
+  bool forced = false;        // a neighbour of a controller caught up only with force-recovery
+  bool forced_fence = false;  // a revocation got its fence only with force-fence
   // Nodes with every message were not ready, as a compromised controller may have acknowledged
   // more.
   bool unready = false;
@@ -37,19 +47,27 @@ struct Outcome {
   uint64_t fingerprint = 0;
   Duration slowest_catch_up{};
   Duration slowest_delivery{};
+  Duration slowest_settling{};
+
+  // If so, the cluster has not recovered by itself.
+  bool needed_operator() const { return seeded || forced || forced_fence; }
 };
+
+// For messages that the `healthy` nodes have delivered.
+void expect_answers(World& world, const std::vector<NodeId>& healthy,
+                    const std::vector<Source>& sources, Outcome& outcome);
 
 // Takes the violation and the counts from `world`.
 Outcome conclude(World& world, Outcome outcome);
 
 // The seed picks the shape, the traffic and the faults.
-Outcome run_storm(uint64_t seed, bool trace = false);
+Outcome run_storm(uint64_t seed, SimOptions run = {});
 
 // On 3x3x3, every pair out of the 26 nodes besides the source and the 81 cables.
 constexpr uint64_t kPairs = (26 + 81) * (26 + 81 - 1) / 2;
-Outcome run_pair(uint64_t pair, bool trace = false);
+Outcome run_pair(uint64_t pair, SimOptions run = {});
 
 // 16x16x16 with 40 sources, a liar that has their keys, and a node that loses its disk.
-Outcome run_full_size(uint64_t seed, bool trace = false);
+Outcome run_full_size(uint64_t seed, SimOptions run = {});
 
 }  // namespace toruscast::lab

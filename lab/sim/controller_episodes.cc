@@ -205,7 +205,7 @@ void Storm::revoke(ByzantineController& attacker, Source source,
     world_.run_for(kCatchUpBound);
     for (const NodeId node : all_but(faulty)) {
       Machine& machine = world_.machine(node);
-      outcome_.forced |= machine.running() && machine.manifests().fences().force();
+      outcome_.forced_fence |= machine.running() && machine.manifests().fences().force();
     }
   }
   push_until(reconfig::ChangeProgress::Stage::kInForce);

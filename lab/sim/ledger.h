@@ -26,6 +26,7 @@ struct Message {
   Bytes data;
   bool has_publish_id = false;
   Bytes transaction{};  // if it is one. The key is then only its publish id
+  bool wants_early_answer = false;
 
   MessageView view() const;
 };
@@ -44,6 +45,7 @@ class SimLedger {
   MessageId offer(Source source, size_t bytes, bool has_publish_id,
                   Content content = Content::kRandom);
   MessageId offer(Source source, const Transaction& transaction);
+  void ask_for_early_answer(MessageId id) { offers_[id].message.wants_early_answer = true; }
   const Message& message(MessageId id) const { return offers_[id].message; }
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 

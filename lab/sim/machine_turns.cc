@@ -89,13 +89,13 @@ void Machine::step() {
     // Where work has no cost a node is seldom busy, so most nodes are made to act as if they were.
     if (!has_costs() && id().value % 3 != 0) process.node().set_busy(true);
   }
-  if (publisher_) publisher_->offer_to(process.node());
+  if (publisher_) publisher_->offer_to(*process.assembly);
   next = std::min(next, begin_seal());
   next = std::min(next, process.assembly->step(now));
   process.urgency = process.node().take_urgency();
   if (publisher_) {
-    if (publisher_->offer_to(process.node())) wake();
-    publisher_->collect_answers(process.node().acknowledgeable());
+    if (publisher_->offer_to(*process.assembly)) wake();
+    publisher_->collect_answers(*process.assembly);
   }
   if (ever_damaged_) check_readiness();
   check_quorum();

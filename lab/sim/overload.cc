@@ -66,7 +66,7 @@ void Storm::overload() {
   for (NodeId node : world_.nodes()) world_.machine(node).audit();
 
   ++outcome_.overloads;
-  outcome_.overloads_with_backlog += !world_.unfinished(world_.nodes(), world_.sources()).empty();
+  outcome_.overloads_with_backlog += !world_.undelivered(world_.nodes(), world_.sources()).empty();
   clear_up();
 }
 

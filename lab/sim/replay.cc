@@ -24,6 +24,7 @@ WorldOptions world_options(const Replay& replay) {
 class Player {
  public:
   explicit Player(const Replay& replay) : replay_(replay), world_(world_options(replay)) {
+    world_.ask_for_early_answers(replay.early_answers);
     outcome_.fates.resize(replay.messages.size());
     for (NodeId node : world_.nodes()) {
       world_.machine(node).disk().share_sectors(content_pool());

@@ -22,6 +22,7 @@ struct Replay {
   Duration hop{};   // the mean time from the start of a turn until a neighbour can read its frames
   Duration sync{};  // the mean time of a commit
   uint64_t seed = 1;
+  bool early_answers = false;
   LogLimits log{.segment_bytes = 32 * MiB, .retain_bytes = 0};
 
   // What a controller has not taken by then is never sent.

@@ -79,12 +79,14 @@ void trace_streams(World& world, const std::vector<Source>& sources) {
 
 }  // namespace
 
-Storm::Storm(Random& random, WorldOptions options)
+Storm::Storm(Random& random, WorldOptions options, bool early_answers)
     : random_(random),
       world_(std::move(options)),
       budget_(world_, /*keys_stolen=*/random.one_in(6)),
       weather_(world_, budget_, pick_traffic(random), random.next()),
-      changes_(world_, world_.options().seed) {}
+      changes_(world_, world_.options().seed) {
+  world_.ask_for_early_answers(early_answers);
+}
 
 Outcome Storm::run() {
   const std::optional<Algorithm>& algorithm = world_.options().algorithm;
@@ -255,6 +257,7 @@ void Storm::calm(const std::vector<NodeId>& faulty) {
   await("catching up", healthy, sources, kCatchUpBound, outcome_.slowest_catch_up);
   for (Source source : sources) world_.publish(source, 64);
   await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
+  if (!outcome_.stranded) expect_answers(world_, healthy, sources, outcome_);
 }
 
 // Takes out of `sources` those that have met a limit of retention, which excuses no other.
@@ -270,7 +273,7 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
       for (Source source : sources) has_waited_to_leap |= is_outrun(source, nodes);
     }
     if (trims()) consent_to_gaps(nodes);
-    return world_.unfinished(nodes, sources).empty();
+    return world_.undelivered(nodes, sources).empty();
   };
   // The world is looked at ever more seldom. Towards the end that begins anew, or a node that has
   // asked for consent in time could wait a second for the operator.
@@ -289,7 +292,7 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
   const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
   outcome_.stranded = stranded > 0 && faulty == 0;
   outcome_.excused = outcome_.excused || (stranded > 0 && faulty > 0);
-  if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
+  if (const std::string left = world_.undelivered(nodes, sources); !left.empty()) {
     trace_streams(world_, sources);
     world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                             bound / 1ms, faulty, left);
@@ -433,11 +436,11 @@ void Storm::consent_to_gaps(const std::vector<NodeId>& nodes) {
   }
 }
 
-Outcome run_storm(uint64_t seed, bool trace) {
+Outcome run_storm(uint64_t seed, SimOptions run) {
   Random random(seed % kFirstShortRetentionSeed);
   WorldOptions options = pick_world(random, seed >= kFirstShortRetentionSeed);
-  options.trace = trace;
-  return Storm(random, std::move(options)).run();
+  options.trace = run.trace;
+  return Storm(random, std::move(options), run.early_answers).run();
 }
 
 }  // namespace toruscast::lab

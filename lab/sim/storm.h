@@ -11,7 +11,7 @@ class ByzantineController;
 
 class Storm {
  public:
-  Storm(Random& random, WorldOptions options);
+  Storm(Random& random, WorldOptions options, bool early_answers);
   Outcome run();
 
  private:

@@ -77,6 +77,7 @@ Duration World::round_trip() const {
 
 MessageId World::publish(Source source, size_t bytes, bool with_publish_id, Content content) {
   const MessageId id = ledger_.offer(source, bytes, with_publish_id, content);
+  if (wants_early_answers_) ledger_.ask_for_early_answer(id);
   controller(source).publish(id);
   return id;
 }
@@ -182,6 +183,21 @@ std::string World::unfinished(const std::vector<NodeId>& nodes,
   return lagging(nodes, sources);
 }
 
+std::string World::undelivered(const std::vector<NodeId>& nodes,
+                               const std::vector<Source>& sources) {
+  for (Source source : sources) {
+    if (!controller(source).publisher()->is_committed())
+      return fmt::format("source {} has not committed its client's messages", source);
+  }
+  return lagging(nodes, sources);
+}
+
+bool World::includes_quorum(const std::vector<NodeId>& nodes) const {
+  const size_t sentinels = std::ranges::count_if(
+      sentinels_of(shape()), [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
+  return sentinels >= sentinel_quorum(shape());
+}
+
 std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<Source>& sources) {
   for (Source source : sources) {
     const Seq last = ledger_.last_seq(source);
@@ -192,9 +208,7 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
     }
   }
   // Without a quorum they must deliver everything all the same, but cannot know that they have.
-  const size_t sentinels = std::ranges::count_if(
-      sentinels_of(shape()), [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
-  const bool lacks_quorum = sentinels < sentinel_quorum(shape());
+  const bool lacks_quorum = !includes_quorum(nodes);
   for (NodeId node : nodes) {
     if (!machine(node).running()) return fmt::format("n{} is not running", node);
     const Status status = machine(node).status();

@@ -57,6 +57,8 @@ class World {
   // The controller's client keeps the message until the controller takes it.
   MessageId publish(Source source, size_t bytes = 64, bool with_publish_id = true,
                     Content content = Content::kRandom);
+  // Whether the orders that are published from now on are acknowledged before they are settled.
+  void ask_for_early_answers(bool early = true) { wants_early_answers_ = early; }
 
   // An entry with one message, as whoever holds the controller's key could make it.
   EntryPtr sign(Source source, const EntryPtr& previous, Incarnation incarnation,
@@ -85,11 +87,14 @@ class World {
   // The nodes that have not delivered all that some node has decided.
   std::vector<NodeId> behind(Source source);
   // What keeps these nodes from being ready, with everything that was published on these sources
-  // delivered. Empty if nothing does.
+  // delivered and acknowledged. Empty if nothing does.
   std::string unfinished(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
+  // The same, but the clients may still be waiting for their messages to settle.
+  std::string undelivered(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
   // The same, but for what some node has decided: the clients may still be waiting.
   std::string lagging(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
   bool settle(Duration limit);
+  bool includes_quorum(const std::vector<NodeId>& nodes) const;
 
   const std::string& violation() const { return ledger_.violation(); }
 
@@ -105,6 +110,7 @@ class World {
   std::optional<SimSite> site_;
   std::shared_ptr<ManifestHistory> forced_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  bool wants_early_answers_ = false;
 };
 
 }  // namespace toruscast::lab

@@ -304,6 +304,12 @@ bool Assembly::is_own_state_topic(std::string_view topic) const {
   return notary_ && notary_->keeps(topic);
 }
 
+Seq Assembly::acknowledgeable(bool must_settle) const {
+  const Seq early = node_->acknowledgeable();
+  const std::optional<Source> own = node_->own_source();
+  return must_settle && own ? std::min(early, quorum_->settled_seq(*own)) : early;
+}
+
 void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
   disk_answered_ = now;
   log_->finish_commit(std::move(commit));

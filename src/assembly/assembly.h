@@ -58,6 +58,9 @@ class Assembly {
   void note_suspension(Duration length);
   // Whether this node's own controller keeps the topic as state, or is about to.
   bool is_own_state_topic(std::string_view topic) const;
+  // On a controller: the last seq that it may acknowledge. Without `must_settle` that is the early
+  // answer, which needs only the disks of the controller and a majority of its neighbours.
+  Seq acknowledgeable(bool must_settle) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
   // The manifest's, the log's, a small file's, the state's or a probe of an idle disk,

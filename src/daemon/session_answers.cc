@@ -74,7 +74,6 @@ void Session::forget_value(Unanswered publish) {
 }
 
 standby::Verdict Session::is_done(Unanswered publish, Time now) const {
-  const Source own = *core_.node().own_source();
   const Seq seq(publish.seq);
   if (must_settle(publish)) {
     if (!publish.is_state && core_.settle_watch().was_trimmed_unsettled(seq))
@@ -88,8 +87,7 @@ standby::Verdict Session::is_done(Unanswered publish, Time now) const {
     const auto is_final = core_.assembly().standby()->may_acknowledge(publish.ticket, seq, now);
     if (!is_final.value_or(false)) return is_final;
   }
-  return seq <= core_.node().acknowledgeable() &&
-         (!must_settle(publish) || seq <= core_.assembly().quorum().settled_seq(own));
+  return seq <= core_.assembly().acknowledgeable(must_settle(publish));
 }
 
 // No delivery is to wait for an answer. So the answers come sooner if a publish is stuck behind

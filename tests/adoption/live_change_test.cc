@@ -37,6 +37,7 @@ class LiveChange : public testing::Test {
 };
 
 TEST_F(LiveChange, AControllerIsAddedAndNoOtherStreamNotices) {
+  world.ask_for_early_answers();
   const Header before = world.ledger().last_entry(kBusy)->header();
   world.publish_every(1ms, kBusy);
   world.run_for(200ms);

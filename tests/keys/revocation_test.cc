@@ -262,6 +262,7 @@ class RevocationWithoutAPlane : public LiveRevocation {
   }
   // The honest controller acknowledges these, and only its plane delivers them.
   void publish_in_the_plane(int messages) {
+    world.ask_for_early_answers();
     publish(messages - 1);
     const MessageId last = world.publish(kSource);
     ASSERT_TRUE(

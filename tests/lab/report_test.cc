@@ -54,6 +54,9 @@ TEST_F(Reports, TheTimeFromTheAcknowledgementLeavesOutThePublishersWait) {
   publish(1, 2, 4s, 4020ms);
   publish(2, 3, 5s, 5030ms);
   publish(3, 1, 6s, kNever);
+  EXPECT_EQ(json_from(3s)["ack_to_last_node_ms"]["messages"], 0);
+  EXPECT_EQ(json_from(0s)["ack_ms"]["max"], 3000);
+  scenario.early_answers = true;
   const nlohmann::json json = json_from(3s);
   EXPECT_EQ(json["ack_to_last_node_ms"]["messages"], 4);
   EXPECT_EQ(json["ack_to_last_node_ms"]["p50"], 20);

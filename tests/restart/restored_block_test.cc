@@ -144,6 +144,7 @@ TEST_F(Block, AControllerThatIsCutOffAfterItHasAdoptedAChainTakesNoPublishes) {
 }
 
 TEST_F(Block, WithoutAQuorumOneCommandEndsTheWaitForOneStart) {
+  world.ask_for_early_answers();
   stop(rest);
   for (uint64_t start = 1; start <= 2; ++start) {
     controller().kill();

@@ -56,6 +56,7 @@ TEST_F(SlowSentinels, HoldAControllerBackBeforeItsLogWouldTrimWhatTheyLack) {
 }
 
 TEST_F(SlowSentinels, AreNotHurriedWhileTheLogLastsManyOfTheirStatements) {
+  world.ask_for_early_answers();
   for (NodeId node : far_nodes()) world.network().set_receive_rate(node, 500'000);
   for (int i = 0; i < kMessagesInLog / 2; ++i) {
     world.publish(kSource, kMessageBytes);
@@ -71,6 +72,7 @@ struct HalfATorus : ShortLogs {
 };
 
 TEST_F(HalfATorus, GoesOnWithinItsDisksAndTheRestRejoins) {
+  world.ask_for_early_answers();
   for (NodeId node : far_nodes()) world.machine(node).lose_power();
   publish(kMessagesInLog, kMessageBytes);
   ASSERT_TRUE(has_answered(kCatchUpBound));

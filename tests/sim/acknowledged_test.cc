@@ -10,7 +10,9 @@ using testing::IsEmpty;
 
 class Acknowledged : public ScriptedWorld {
  protected:
-  explicit Acknowledged(const char* shape = "4x4x4") : ScriptedWorld(shape) {}
+  explicit Acknowledged(const char* shape = "4x4x4") : ScriptedWorld(shape) {
+    world.ask_for_early_answers();
+  }
 
   // Of each frame of these kinds, the machine sends nothing.
   template <class... Kinds>

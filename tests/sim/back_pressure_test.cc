@@ -295,6 +295,7 @@ TEST(DeadPlane, HoldsNoControllerBack) {
       .shape = *Shape::parse("6x6x6"), .controllers = {NodeId(0)}, .hop = 500us, .sync = 500us};
   for (uint32_t node = 1; node < load.shape.nodes(); node += 6) load.dead_nodes.emplace_back(node);
   for (int i = 0; i < 40; ++i) load.messages.push_back({i * 50ms, Source(0), 10'000});
+  load.early_answers = true;
   const ReplayOutcome outcome = replay(load).value();
   for (size_t i = 0; i < load.messages.size(); ++i) {
     EXPECT_LT((outcome.fates[i].acknowledged.value() - load.messages[i].due) / 1ms, 100) << i;

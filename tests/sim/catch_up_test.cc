@@ -83,6 +83,7 @@ class CatchUpTest : public ScriptedWorld {
 };
 
 TEST_F(CatchUpTest, AcknowledgedMessagesOutliveTheDisksOfAllWhoHadThem) {
+  world.ask_for_early_answers();
   std::vector<SimDisk::Snapshot> backups;
   for (uint8_t port : {0, 1, 2, 3}) backups.push_back(acceptor(port).disk().snapshot());
   cut_power_after(3, 4);
@@ -102,6 +103,7 @@ TEST_F(CatchUpTest, AcknowledgedMessagesOutliveTheDisksOfAllWhoHadThem) {
 }
 
 TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
+  world.ask_for_early_answers();
   const SimDisk::Snapshot backup = acceptor(0).disk().snapshot();
   const Index index = acceptor(0).store().next(kSource);
   cut_power_after(1, 4);
@@ -119,6 +121,7 @@ TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
 
 // It hears each of two holders only while that one is on an old disk.
 TEST_F(CatchUpTest, DenialsFromDifferentTimesDoNotAddUp) {
+  world.ask_for_early_answers();
   std::vector<SimDisk::Snapshot> backups;
   for (uint8_t port : {0, 1, 2}) backups.push_back(acceptor(port).disk().snapshot());
   cut_power_after(1, 4);
@@ -144,6 +147,7 @@ TEST_F(CatchUpTest, DenialsFromDifferentTimesDoNotAddUp) {
 // One holder denies the entry while it is on an old disk. Another begins to lie only after that one
 // has caught up.
 TEST_F(CatchUpTest, ADenialFromAnOldDiskAndALaterLieDoNotAddUp) {
+  world.ask_for_early_answers();
   std::vector<SimDisk::Snapshot> backups;
   for (uint8_t port : {0, 1}) backups.push_back(acceptor(port).disk().snapshot());
   cut_power_after(1, 4);

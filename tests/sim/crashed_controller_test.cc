@@ -35,6 +35,7 @@ TEST_F(DeadController, AnAcknowledgedMessageReachesEveryNodeThoughAnAcceptorDies
 }
 
 TEST_F(DeadController, SoDoesABacklogOfSeveralWindows) {
+  world.ask_for_early_answers();
   delay_the_corner();
   publish(3 * kWindowEntries);
   ASSERT_EQ(world.ledger().acknowledgements(), 3 * kWindowEntries + 1);
@@ -45,6 +46,7 @@ TEST_F(DeadController, SoDoesABacklogOfSeveralWindows) {
 }
 
 TEST_F(DeadController, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
+  world.ask_for_early_answers();
   for (Port port : {Port(2), Port(4)}) world.network().set_cut(kController, port, true);
   for (NodeId node : world.nodes()) {
     if (node != kController && !world.shape().port_to(kController, node)) {
@@ -64,7 +66,7 @@ TEST_F(DeadController, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
 // Two acceptors that hold a message cannot tell whether the two that are down acknowledged it.
 class HiddenMessage : public ScriptedWorld {
  protected:
-  HiddenMessage() : ScriptedWorld("4x4x4") {}
+  HiddenMessage() : ScriptedWorld("4x4x4") { world.ask_for_early_answers(); }
 
   // Only the first `holders` acceptors get it, and no other node, before the power goes.
   void publish_and_cut_the_power(uint8_t holders) {
@@ -175,6 +177,7 @@ class DeadControllerWithThreeLinks : public ScriptedWorld {
 
 // The two acceptors that have the entry face each other, and have no detour between them.
 TEST_F(DeadControllerWithThreeLinks, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
+  world.ask_for_early_answers();
   world.network().set_cut(kController, Port(2), true);
   for (NodeId node : world.nodes()) {
     if (node != kController && !world.shape().port_to(kController, node)) {
@@ -666,6 +669,7 @@ TEST_F(KnownIssueOfALostLock, ARestartWaitsForTheOperatorOnceOthersHaveTakenItOv
 // Three acceptors can neither certify the entries again nor outvote the others, so the controller
 // has to propose them once more.
 TEST_F(RestartedController, ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHold) {
+  world.ask_for_early_answers();
   controller().set_log_limits({.segment_bytes = 16 * KiB, .retain_bytes = 48 * KiB});
   restart();
   for (Port port : {Port(2), Port(4)}) world.network().set_cut(kController, port, true);

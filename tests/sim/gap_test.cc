@@ -371,6 +371,7 @@ TEST(Gap, ALiarCornersNobodyOnTheEntriesThatADeadControllerHasLeft) {
 // cannot decide. The controller acknowledges what they have staged, and trims it.
 TEST(Gap, NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .skip_gaps = true});
+  world.ask_for_early_answers();
   Machine& controller = world.controller(kSource);
   controller.kill();
   controller.set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
@@ -399,6 +400,7 @@ TEST(Gap, NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt)
 class StagedByAMajority : public testing::TestWithParam<std::tuple<std::string, size_t>> {
  protected:
   void SetUp() override {
+    world.ask_for_early_answers();
     const size_t liars = std::get<1>(GetParam());
     Machine& controller = world.controller(kSource);
     controller.kill();

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 class ThreeHolders : public ScriptedWorld {
  protected:
-  ThreeHolders() : ScriptedWorld("3x3x3") {}
+  ThreeHolders() : ScriptedWorld("3x3x3") { world.ask_for_early_answers(); }
 
   // The acceptors on ports 2 and 4 miss them, and no node decides them.
   void publish_to_four_acceptors(int messages) {

@@ -62,6 +62,7 @@ TEST(Regression, OnARingAControllerNeedsBothNeighbours) {
 
 TEST(Regression, AControllerFillsAHoleThatOnlyThreeNeighboursCanSupply) {
   World world(torus("3x3x3"));
+  world.ask_for_early_answers();
   ASSERT_TRUE(world.settle(kCatchUpBound));
   std::vector<NodeId> stagers = world.neighbours(kController);
   stagers.resize(4);

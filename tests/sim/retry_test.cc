@@ -28,6 +28,8 @@ class Retry : public testing::Test {
       world.publish(kBusySource, 4 * KiB);
       world.run_for(10ms);
     }
+    EXPECT_TRUE(world.run_until([&] { return world.controller(kBusySource).publisher()->idle(); },
+                                kSettlingBound));
   }
   void reimage(NodeId node) {
     world.machine(node).lose_power();

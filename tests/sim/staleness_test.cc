@@ -20,9 +20,9 @@ class StalenessWorld : public ScriptedWorld {
   // Publishes all the while, and looks at every node after each message.
   void run(Duration length) {
     for (const Time end = world.clock().now() + length; world.clock().now() < end;) {
-      world.publish(kSource, kMessageBytes);
+      published_.push_back(world.publish(kSource, kMessageBytes));
       world.run_for(kPublishEvery);
-      acknowledged_.try_emplace(controller().delivered(kSource), world.clock().now());
+      committed_.try_emplace(controller().delivered(kSource), world.clock().now());
       settled_.try_emplace(world.ledger().quorum_audit().settled(kSource), world.clock().now());
       for (NodeId node : world.nodes()) look_at(world.machine(node));
     }
@@ -30,12 +30,13 @@ class StalenessWorld : public ScriptedWorld {
 
   void look_at(Machine& machine) {
     if (!machine.running()) return;
-    const auto lacked = acknowledged_.upper_bound(machine.delivered(kSource));
-    const Duration behind =
-        lacked == acknowledged_.end() ? 0s : world.clock().now() - lacked->second;
+    const auto lacked = committed_.upper_bound(machine.delivered(kSource));
+    const Duration behind = lacked == committed_.end() ? 0s : world.clock().now() - lacked->second;
     most_behind_ms = std::max<int64_t>(most_behind_ms, behind / 1ms);
     if (machine.status().state == State::kReady) {
       most_behind_while_ready_ms = std::max<int64_t>(most_behind_while_ready_ms, behind / 1ms);
+      most_behind_acknowledged_while_ready_ =
+          std::max(most_behind_acknowledged_while_ready_, behind_acknowledged(machine));
       const auto missed = settled_.lower_bound(machine.store().durable_next(kSource));
       if (missed != settled_.end()) {
         most_behind_settled_while_ready_ms = std::max<int64_t>(
@@ -44,6 +45,14 @@ class StalenessWorld : public ScriptedWorld {
     } else {
       ever_unready.insert(machine.id().value);
     }
+  }
+
+  // How long ago the first message that the node lacks was acknowledged. SetUp() has used seq 1.
+  Duration behind_acknowledged(const Machine& machine) {
+    const size_t lacked = std::max<size_t>(machine.delivered(kSource).value, 1) - 1;
+    if (lacked >= published_.size()) return 0s;
+    const Time now = world.clock().now();
+    return now - world.ledger().acknowledged_at(published_[lacked]).value_or(now);
   }
 
   // Calls `slow` for each link that leads into the region from outside it.
@@ -84,6 +93,10 @@ class StalenessWorld : public ScriptedWorld {
   }
 
   void TearDown() override {
+    // This holds in every test, and from its first moment.
+    EXPECT_LE(most_behind_acknowledged_while_ready_ / 1ms, 2000);
+    RecordProperty("most_behind_acknowledged_while_ready_ms",
+                   static_cast<int>(most_behind_acknowledged_while_ready_ / 1ms));
     RecordProperty("most_behind_settled_while_ready_ms",
                    static_cast<int>(most_behind_settled_while_ready_ms));
     RecordProperty("most_behind_while_ready_ms", static_cast<int>(most_behind_while_ready_ms));
@@ -98,7 +111,9 @@ class StalenessWorld : public ScriptedWorld {
   std::set<uint32_t> ever_unready;
 
  private:
-  std::map<Seq, Time> acknowledged_;
+  std::vector<MessageId> published_;
+  Duration most_behind_acknowledged_while_ready_{};
+  std::map<Seq, Time> committed_;
   std::map<Index, Time> settled_;
 };
 
