@@ -118,8 +118,8 @@ std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
   }
   const Level level = store_.history().at(chore->version)->site.level;
   if (level > settings_.level) chore->new_level = level;
-  if (std::optional<Bytes> ballot = voter_ ? voter_->unsaved_file() : std::nullopt) {
-    chore->files.emplace_back(Voter::kFileName, std::move(*ballot));
+  if (voter_ && voter_->has_unsaved_file()) {
+    std::ranges::move(voter_->unsaved_files(), std::back_inserter(chore->files));
     chore->has_ballot = true;
   }
   if (std::optional<Bytes> ballot = fences_ ? fences_->unsaved_file() : std::nullopt) {

@@ -21,8 +21,7 @@ Voter::Voter(const Settings& settings, ManifestStore& store, Disk& disk, bool ha
   if (has_lost_disk || !load(disk)) doubt_ = Doubt();
 }
 
-// The file holds the node's id, the change and the vote, if any. One more byte follows a rise
-// that was chosen in doubt. False if the file cannot be trusted.
+// The file holds the node's id, the change and the vote, if any. False if it cannot be trusted.
 bool Voter::load(Disk& disk) {
   const auto names = disk.list();
   // planted: a-restart-forgets-the-choice
@@ -33,8 +32,6 @@ bool Voter::load(Disk& disk) {
   NodeId owner;
   Reader in(*bytes);
   in(owner, encoded, vote);
-  bool was_in_doubt = false;
-  if (!in.rest().empty()) in(was_in_doubt);
   if (!in.done()) return false;
   if (encoded.empty()) return true;
   Result<ManifestChange> change = decode_change(encoded);
@@ -42,18 +39,19 @@ bool Voter::load(Disk& disk) {
   // Root's word ends a vote. A renumbering is such a word, and may also have changed the id.
   if (change->version <= store_.installed_version()) return true;
   if (owner != settings_.self) return false;  // The directory is a copy of another sentinel's.
-  saved_ = {*change, change->id(), Bytes(vote.begin(), vote.end()),
-            was_in_doubt || !is_rise(*change)};
+  const Digest id = change->id();
+  const Bytes sure = read_checked_file(disk, kSureFileName).value_or(Bytes());
+  saved_ = {*change, id, Bytes(vote.begin(), vote.end()), !std::ranges::equal(sure, id)};
   return true;
 }
 
-std::optional<Bytes> Voter::unsaved_file() const {
-  if (!unsaved_) return std::nullopt;
+std::vector<std::pair<std::string, Bytes>> Voter::unsaved_files() const {
+  if (!unsaved_) return {};
   const Bytes change = unsaved_->choice ? encode_change(*unsaved_->choice) : Bytes();
   Bytes bytes;
   Writer{bytes}(settings_.self, ByteSpan(change), ByteSpan(unsaved_->vote));
-  if (unsaved_->may_have_voted && is_rise(*unsaved_->choice)) Writer{bytes}(true);
-  return bytes;
+  const Digest sure = unsaved_->may_have_voted ? Digest() : unsaved_->id;
+  return {{kSureFileName, Bytes(sure.begin(), sure.end())}, {kFileName, bytes}};
 }
 
 // Whatever is saved in doubt is the end of that doubt.

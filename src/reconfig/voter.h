@@ -21,6 +21,8 @@ namespace toruscast::reconfig {
 class Voter {
  public:
   static constexpr char kFileName[] = "manifest-ballot";
+  // It has the id of the choice, unless that was taken over in doubt.
+  static constexpr char kSureFileName[] = "sure-choice";
 
   // All must outlive it.
   Voter(const Settings& settings, ManifestStore& store, Disk& disk, bool has_lost_disk);
@@ -31,8 +33,8 @@ class Voter {
   // Returns when to call it again.
   Time step(quorum::QuorumService& quorum, Time now);
 
-  // What must be in the file before the sentinel may state it. Nothing if the file is up to date.
-  std::optional<Bytes> unsaved_file() const;
+  // What must be on the disk before the sentinel may state it, by the name of its file.
+  std::vector<std::pair<std::string, Bytes>> unsaved_files() const;
   bool has_unsaved_file() const { return unsaved_.has_value(); }
   void note_saved();
 

@@ -90,6 +90,22 @@ TEST_F(InterruptedRise, SoDoesOneThatAllHaveChosenBesideThreeWipedSentinelsAndTw
   EXPECT_EQ(controller().settings().level, kFirstLevel);
 }
 
+TEST_F(InterruptedRise, SoDoesOneWhoseRivalsChoosersHaveRestarted) {
+  push_in_vain(10);
+  const ManifestChange other = driver.draft();
+  for (Machine* machine : some(6, 15)) machine->lose_power();  // all but the controller
+  ASSERT_TRUE(driver.push(other, kSource));
+  world.run_for(500ms);
+  for (Machine* machine : some(0, 6)) {
+    ASSERT_TRUE(machine->disk().open(reconfig::Voter::kFileName));
+    machine->lose_power();
+  }
+  for (Machine* machine : some(0, 15)) machine->start();
+  world.run_for(8s);
+  EXPECT_EQ(audit().newest_adopted(), other.version);
+  EXPECT_EQ(controller().settings().level, kFirstLevel);
+}
+
 // A liar may hold the votes that they have forgotten.
 TEST_F(InterruptedRise, WipedSentinelsNeverSwearThatTheyHaveNotVoted) {
   push_in_vain(16);

@@ -34,6 +34,8 @@ TEST_F(LackedLevel, NobodyVotesForWhatItChoseBeforeItWasRolledBack) {
     Bytes ballot;
     Writer{ballot}(machine->id(), ByteSpan(encode_change(rise)), ByteSpan());
     ASSERT_TRUE(reconfig::write_checked_file(machine->disk(), reconfig::Voter::kFileName, ballot));
+    ASSERT_TRUE(
+        reconfig::write_checked_file(machine->disk(), reconfig::Voter::kSureFileName, rise.id()));
     machine->start();
   }
   world.run_for(3s);
