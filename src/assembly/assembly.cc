@@ -128,6 +128,7 @@ Result<> Assembly::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked
 void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   own_up_to_lost_pledges(kFirstManifest);
+  mark_queued_revocations();
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
@@ -208,6 +209,8 @@ void Assembly::adopt(Settings next, Time now) {
       large_values_->note_fence(controller.source);
   }
   settings_.adopt(std::move(next));
+  if (manifests_) manifests_->adopt();
+  mark_queued_revocations();
 
   LogOptions sources;
   describe_sources(settings_, sources);
@@ -228,6 +231,16 @@ void Assembly::adopt(Settings next, Time now) {
   result_service_->adopt();
   if (large_values_) large_values_->adopt(*node_);
   equip_controller();
+}
+
+// True if that has changed the settings.
+bool Assembly::mark_queued_revocations() {
+  bool has_changed = false;
+  for (Controller& controller : settings_.controllers) {
+    const bool is_queued = manifests_ && manifests_->queued().revokes(controller.source);
+    has_changed |= std::exchange(controller.is_revocation_queued, is_queued) != is_queued;
+  }
+  return has_changed;
 }
 
 // A node that has lost its disk starts on an old manifest. So it learns only later of some
@@ -270,6 +283,8 @@ Time Assembly::step(Time now) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
   Time wake = router_->step(now);
+  if (manifests_ && !manifests_->queued().changes().empty() && mark_queued_revocations())
+    node_->adopt(settings_, now);
   if (large_values_) wake = std::min(wake, large_values_->step(now));
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));

@@ -93,6 +93,7 @@ class Assembly {
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
   Result<> own_up_to(const TailDamage& damage, LostDiskMark::Loss marked);
+  bool mark_queued_revocations();
   void own_up_to_lost_pledges(ManifestVersion known);
   void give_up_retired_holes();
 

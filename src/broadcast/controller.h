@@ -73,6 +73,7 @@ struct Controller {
   Generation earlier_epoch_generation;   // the last that could run in an earlier epoch
   Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
   ControllerState state = ControllerState::kRunning;
+  bool is_revocation_queued = false;               // See reconfig/queued_revocations.h.
   ManifestVersion first_version = kFirstManifest;  // which added it
   // In the newest version. The first include those that it stands by for.
   std::vector<std::string> state_topics{};
@@ -95,6 +96,9 @@ struct Controller {
                   const std::vector<std::string>& frozen = {});
 
   bool is_running() const { return state == ControllerState::kRunning; }
+  bool is_being_revoked() const {
+    return state == ControllerState::kStopping || is_revocation_queued;
+  }
   bool is_removed() const { return state == ControllerState::kRemoved; }
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, ManifestVersion version) const;

@@ -233,7 +233,7 @@ void Acceptor::follow_leader() {
 // False if the entry must wait: for the trees to decide those before it, for a Release, for the
 // disk, for room, or for the source's rate.
 bool Acceptor::try_to_stage(EntryPtr& entry) {
-  if (!log_.connects(*entry)) return false;
+  if (!log_.connects(*entry) || stream_.controller().is_revocation_queued) return false;
 
   // Statements about an entry from two incarnations could add up to a certificate that no later
   // recovery is bound to find. So an older entry is staged, but nothing is said of it.

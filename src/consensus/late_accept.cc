@@ -41,7 +41,7 @@ bool LateAccept::add(EntryPtr entry) {
 // As for a Lead of the incarnation that sealed it.
 bool LateAccept::may_vouch_for(const Entry& last) const {
   const Incarnation incarnation = last.header().incarnation;
-  return incarnation >= log_.promised() &&
+  return incarnation >= log_.promised() && !stream_.controller().is_revocation_queued &&
          generation_of(incarnation) == stream_.controller().generation();
 }
 

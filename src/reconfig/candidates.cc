@@ -43,6 +43,13 @@ void Candidates::add(ManifestChange change) {
   valid_.try_emplace(id, std::move(change));
 }
 
+void Candidates::begin_at(ManifestVersion parent) {
+  std::erase_if(unchecked_, [&](const auto& each) { return each.second.parent < parent; });
+  accounts_.clear();
+  valid_.clear();
+  parent_ = parent;
+}
+
 Time Candidates::review(const Manifest& parent, Time now) {
   std::erase_if(valid_, [&](const auto& each) {
     return each.second.version != parent.version + 1 || each.second.parent != parent.digest;

@@ -27,6 +27,8 @@ class Candidates {
   // For a change that the sentinel has made or checked itself.
   void add(ManifestChange change);
 
+  // Forgets everything but the unchecked changes that follow this version or a later one.
+  void begin_at(ManifestVersion parent);
   // Checks what has been logged, and forgets all that is not for the version after `parent`.
   // Returns when to call it again.
   Time review(const Manifest& parent, Time now);

@@ -26,12 +26,16 @@ struct ManifestService::Chore final : Commit {
   std::optional<Level> new_level;
   bool has_ballot = false;
   bool has_fence_ballot = false;
+  bool has_queue = false;
   Result<> outcome;
 };
 
 ManifestService::ManifestService(const Settings& settings, ManifestStore& store, Disk& disk,
                                  bool has_lost_disk)
-    : settings_(settings), store_(store), disk_(disk) {
+    : settings_(settings),
+      store_(store),
+      disk_(disk),
+      queued_(store.history().at(settings.manifest), disk) {
   if (std::ranges::count(settings.sentinels, settings.self, &Sentinel::node) > 0)
     voter_.emplace(settings, store, disk, has_lost_disk);
 }
@@ -42,7 +46,7 @@ void ManifestService::start(quorum::QuorumService& quorum, Links& links, Pusher:
   quorum_ = &quorum;
   sync_.emplace(store_, links, settings_.shape.links());
   fences_.emplace(settings_, store_, disk_, links, std::move(streams));
-  pusher_.emplace(settings_, store_, quorum, *fences_, std::move(publish));
+  pusher_.emplace(settings_, store_, quorum, *fences_, queued_, std::move(publish));
   step(now);
 }
 
@@ -66,8 +70,21 @@ bool ManifestService::receive(Port port, ByteSpan frame) {
   });
 }
 
+// Its push may have ended long ago, and its message may have left the log.
+void ManifestService::offer_queued_revocation() {
+  if (!voter_ || queued_.changes().empty()) return;
+  const ManifestChange& change = queued_.changes().front();
+  if (change.version != store_.history().version() + 1) return;
+  if (std::exchange(offered_, change.version) != change.version &&
+      apply_change(*store_.history().newest(), change)) {
+    voter_->candidates().add(change);
+  }
+}
+
 Time ManifestService::step(Time now) {
-  Time wake = voter_ ? voter_->step(*quorum_, now) : Time::max();
+  Time wake = queued_.step(now);
+  offer_queued_revocation();
+  if (voter_) wake = std::min(wake, voter_->step(*quorum_, now));
   wake = std::min(wake, fences_->step(quorum_->is_in_doubt(), now));
   return std::min(
       {wake, sync_->step(now), pusher_->step(now), retry_at_ > now ? retry_at_ : Time::max()});
@@ -75,6 +92,7 @@ Time ManifestService::step(Time now) {
 
 void ManifestService::note_logged(const Entry& entry) {
   if (voter_) voter_->candidates().note_logged(entry);
+  queued_.note_logged(entry);
 }
 
 // A former key will do, since its holder may not know yet that it is to use the next.
@@ -103,7 +121,7 @@ bool ManifestService::take_over(ByteSpan frame) {
 }
 
 bool ManifestService::has_unsaved_files() const {
-  return store_.saved_version() < store_.history().version() ||
+  return store_.saved_version() < store_.history().version() || queued_.has_unsaved_file() ||
          (voter_ && voter_->has_unsaved_file()) || (fences_ && fences_->unsaved_file());
 }
 
@@ -126,6 +144,10 @@ std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
     chore->files.emplace_back(FenceVoter::kFileName, std::move(*ballot));
     chore->has_fence_ballot = true;
   }
+  if (queued_.has_unsaved_file()) {
+    chore->files.emplace_back(QueuedRevocations::kFileName, queued_.begin_saving());
+    chore->has_queue = true;
+  }
   return chore;
 }
 
@@ -139,6 +161,7 @@ void ManifestService::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   store_.note_saved(finished.version);
   if (finished.has_ballot) voter_->note_saved();
   if (finished.has_fence_ballot) fences_->note_saved();
+  if (finished.has_queue) queued_.note_saved();
 }
 
 }  // namespace toruscast::reconfig

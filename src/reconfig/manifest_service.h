@@ -19,6 +19,8 @@ class ManifestService final : public Service, public ManifestExchange {
   // Call it before the quorum's first step.
   void start(quorum::QuorumService& quorum, Links& links, Pusher::Publish publish,
              StoppingStreams streams, Time now);
+  // Call it whenever the settings have changed.
+  void adopt() { queued_.follow(store_.history().at(settings_.manifest)); }
 
   FrameRange frames() const override { return Frames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
@@ -41,6 +43,7 @@ class ManifestService final : public Service, public ManifestExchange {
   std::unique_ptr<Commit> begin_chore(Time now);
   void finish_chore(std::unique_ptr<Commit> chore, Time now);
 
+  const QueuedRevocations& queued() const { return queued_; }
   const ManifestStore& store() const { return store_; }
   const ManifestSync& sync() const { return *sync_; }
   bool is_in_doubt() const { return voter_ && voter_->is_in_doubt(); }
@@ -50,11 +53,14 @@ class ManifestService final : public Service, public ManifestExchange {
  private:
   struct Chore;
 
+  void offer_queued_revocation();
   bool has_unsaved_files() const;
 
   const Settings& settings_;
   ManifestStore& store_;
   Disk& disk_;
+  QueuedRevocations queued_;
+  ManifestVersion offered_;  // the last version for which the voter was shown the queue
   quorum::QuorumService* quorum_ = nullptr;
   std::optional<ManifestSync> sync_;
   std::optional<FenceAgreement> fences_;

@@ -14,11 +14,11 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   const ManifestHistory& history = store_.history();
   const bool is_ours = change.cluster == settings_.cluster;
   if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
-  if (is_ours && history.newest()->awaits_fence() && change.version == history.version() + 2) {
-    const std::string obstacle = fences_.obstacle();
-    return ChangeProgress{
-        kValid, obstacle.empty() ? "the revocation before it has no fence yet" : obstacle};
-  }
+  const ManifestVersion last_awaited =
+      std::max(history.version() + (history.newest()->awaits_fence() ? 1 : 0),
+               queued_.last_version() ? queued_.last_version()->version : ManifestVersion());
+  if (is_ours && change.version > history.version() + 1 && change.version <= last_awaited + 1)
+    return queue(change, now);
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
     if (change.version > history.version() + 1) {
@@ -32,34 +32,72 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
         "`--base FILE`",
         next.error());
   }
+  TRY(check_may_carry(change));
+  if (history.version() > settings_.manifest)
+    return ChangeProgress{kValid, "this node has yet to save the version before it"};
+  const Result<size_t> supporters = count_supporters(change, now);
+  TRY(supporters);
+
+  const bool confirms = change.site && change.site->level != settings_.level &&
+                        *supporters >= settings_.sentinel_quorum;
+  if (std::string obstacle = publish(change, confirms, now); !obstacle.empty())
+    return ChangeProgress{kValid, std::move(obstacle)};
+  return ChangeProgress{kValid, fmt::format("{} sentinels have chosen it, and it takes {}",
+                                            *supporters, settings_.sentinel_quorum)};
+}
+
+Result<> Pusher::check_may_carry(const ManifestChange& change) const {
+  const ManifestHistory& history = store_.history();
   TRY(check_pushable(change));
   for (const ControllerPolicy& policy : change.controllers)
     TRY(check_not_retired(history.versions(), policy.source));
-  if (history.version() > settings_.manifest)
-    return ChangeProgress{kValid, "this node has yet to save the version before it"};
   const ControllerRecord* own = history.newest()->running_on(settings_.self);
   if (!own)
     return fail("node {} is not a controller; push the change on one that is", settings_.self);
   // It would lose its links, and so could never tell that the change is in force.
   if (std::ranges::count(change.revoked, own->policy.source, &Revocation::source) > 0)
     return fail("it revokes this very controller; push it on another, or see revocation.md");
-  const Result<size_t> supporters = count_supporters(change, now);
-  TRY(supporters);
+  if (queued_.revokes(own->policy.source))
+    return fail("this controller is being revoked; push the change on another");
+  return {};
+}
 
+std::string Pusher::publish(const ManifestChange& change, bool confirms, Time now) {
   const Digest id = change.id();
-  const bool is_taken = pending_.parent == settings_.manifest && pending_.id != id &&
-                        now < pending_.asked_at + kPushPatience;
-  if (is_taken) return ChangeProgress{kValid, "another draft is being pushed on this controller"};
-  if (pending_.id != id) pending_ = {id, settings_.manifest};
+  const ManifestVersion parent = change.version - 1;
+  const bool is_taken = pending_.id != id && now < pending_.asked_at + kPushPatience &&
+                        (pending_.parent == settings_.manifest || !pending_.data.empty());
+  if (is_taken) return "another draft is being pushed on this controller";
+  if (pending_.id != id) pending_ = {id, parent};
   pending_.asked_at = now;
-  const bool confirms = change.site && change.site->level != settings_.level &&
-                        *supporters >= settings_.sentinel_quorum;
   const bool begins_to_confirm = !std::exchange(pending_.confirms, confirms) && confirms;
   if (begins_to_confirm || now >= pending_.published_at + kRepublishAfter)
     pending_.data = encode_change(change);
-  if (!pending_.refusal.empty()) return ChangeProgress{kValid, pending_.refusal};
-  return ChangeProgress{kValid, fmt::format("{} sentinels have chosen it, and it takes {}",
-                                            *supporters, settings_.sentinel_quorum)};
+  return pending_.refusal;
+}
+
+// Any other change than a revocation only waits.
+Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now) {
+  std::string wait = fences_.obstacle();
+  if (wait.empty()) wait = "the revocation before it has no fence yet";
+  const ManifestPtr& last = queued_.last_version();
+  if (!last) return ChangeProgress{kValid, wait};
+  const auto queued =
+      std::ranges::find(queued_.changes(), change.version, &ManifestChange::version);
+  if (queued != queued_.changes().end()) {
+    if (queued->id() == change.id())
+      return ChangeProgress{kValid, wait + ". Meanwhile it stops the controllers that it revokes"};
+    return fail(
+        "it is a second draft of version {}, for which a revocation waits. Sign it again after "
+        "that",
+        change.version);
+  }
+  if (change.revoked.empty()) return ChangeProgress{kValid, wait};
+  TRY(apply_change(*last, change));
+  TRY(check_may_carry(change));
+  const std::string obstacle = publish(change, /*confirms=*/false, now);
+  return ChangeProgress{kValid,
+                        obstacle.empty() ? "this controller has yet to deliver it" : obstacle};
 }
 
 // A draft that would only split the vote is kept from the sentinels. Liars alone cannot cause that.

@@ -4,6 +4,7 @@
 #include "consensus/refusal.h"
 #include "quorum/quorum_service.h"
 #include "reconfig/fence_agreement.h"
+#include "reconfig/queued_revocations.h"
 
 namespace toruscast::reconfig {
 
@@ -22,11 +23,12 @@ class Pusher {
   using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
 
   Pusher(const Settings& settings, const ManifestStore& store, const quorum::QuorumService& quorum,
-         const FenceAgreement& fences, Publish publish)
+         const FenceAgreement& fences, const QueuedRevocations& queued, Publish publish)
       : settings_(settings),
         store_(store),
         quorum_(quorum),
         fences_(fences),
+        queued_(queued),
         publish_(std::move(publish)) {}
 
   // Call it over and over until the change is in force. An error says why it is refused, and then
@@ -47,6 +49,10 @@ class Pusher {
     std::string refusal;    // of the last try
   };
 
+  Result<> check_may_carry(const ManifestChange& change) const;
+  // Returns what keeps it from being published, if anything does.
+  std::string publish(const ManifestChange& change, bool confirms, Time now);
+  Result<ChangeProgress> queue(const ManifestChange& change, Time now);
   Result<ChangeProgress> follow_certified(const ManifestChange& change, Time now) const;
   Result<size_t> count_supporters(const ManifestChange& change, Time now) const;
 
@@ -54,6 +60,7 @@ class Pusher {
   const ManifestStore& store_;
   const quorum::QuorumService& quorum_;
   const FenceAgreement& fences_;
+  const QueuedRevocations& queued_;
   const Publish publish_;
   Pending pending_;
 };

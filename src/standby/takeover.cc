@@ -142,7 +142,7 @@ Result<> Takeover::check_fences() const {
   for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
     const Controller* controller = parts_.settings.controller(source);
     // planted: a-takeover-does-not-wait-for-the-fence
-    if (controller && controller->state == ControllerState::kStopping)
+    if (controller && controller->is_being_revoked())
       return fail("source {} is being revoked, and has no fence yet", source);
   }
   return {};

@@ -36,7 +36,7 @@ const Controller& controller_of(const Settings& settings, Source source) {
 // anything.
 bool is_left_unusable(const Controller& controller, const SourceStatus& stream, const Table& table,
                       std::string_view topic) {
-  if (controller.state == ControllerState::kStopping) return true;
+  if (controller.is_being_revoked()) return true;
   if (stream.last_entry.index < controller.fence()) return true;
   if (has_unchecked_stamp(controller, table) && !table.is_proven()) return true;
   return controller.fence() > Index() && stream.last_entry.index == controller.fence() &&
@@ -44,7 +44,7 @@ bool is_left_unusable(const Controller& controller, const SourceStatus& stream, 
 }
 
 auto refuse_unusable(const Controller& revoked) {
-  if (revoked.state == ControllerState::kStopping) {
+  if (revoked.is_being_revoked()) {
     return fail(
         "source {} was revoked, and this node withholds all its state until its stream has a "
         "fence; see its status",
@@ -170,7 +170,7 @@ bool keeps_topic(const Controller& controller, const Table& table, std::string_v
 
 bool is_in_force(const Controller& controller, const Table& table, std::string_view topic,
                  Index index, Seq seq) {
-  return controller.state != ControllerState::kStopping && !is_distrusted(controller, index, seq) &&
+  return !controller.is_being_revoked() && !is_distrusted(controller, index, seq) &&
          keeps_topic(controller, table, topic) && index >= table.topics().find(topic)->second;
 }
 

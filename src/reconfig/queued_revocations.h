@@ -1,0 +1,48 @@
+// Revocations that are pushed while an earlier one waits for its fence.
+#pragma once
+
+#include "reconfig/candidates.h"
+#include "reconfig/manifest_store.h"
+
+namespace toruscast::reconfig {
+
+// No version can be certified until that fence has come, and a second attacker must not be free
+// meanwhile. So every node checks such a change as it logs it, stages nothing more for the
+// controllers that it revokes, and withholds their state. That needs no agreement: a neighbour may
+// always be slow, and a node may always withhold. It ends once that version is adopted, or a rival.
+class QueuedRevocations {
+ public:
+  static constexpr char kFileName[] = "queued-revocations";
+
+  QueuedRevocations(const ManifestPtr& adopted, Disk& disk);
+  // Keeps only the changes that can still follow the version which the node has adopted.
+  void follow(const ManifestPtr& adopted);
+
+  // Show it each entry that is appended to the log, or restored.
+  void note_logged(const Entry& entry);
+  // Returns when to call it again.
+  Time step(Time now);
+
+  // Each follows the fence of the one before.
+  const std::vector<ManifestChange>& changes() const { return changes_; }
+  bool revokes(Source source) const;
+  // The version that one more would have to follow. Null if nothing waits.
+  const ManifestPtr& last_version() const { return last_; }
+
+  bool has_unsaved_file() const { return saved_edition_ != edition_; }
+  Bytes begin_saving();
+  void note_saved() { saved_edition_ = saving_edition_; }
+
+ private:
+  bool append(const ManifestChange& change);
+
+  ManifestPtr last_;
+  std::vector<ManifestChange> changes_;
+  Candidates candidates_;
+  Time now_;
+  uint64_t edition_ = 0;  // rises with each change that is queued
+  uint64_t saving_edition_ = 0;
+  uint64_t saved_edition_ = 0;
+};
+
+}  // namespace toruscast::reconfig

@@ -1,0 +1,56 @@
+"""Further controllers are revoked while the fence of the first one waits."""
+
+import unittest
+
+from faults import FaultTest, start, stop
+from harness import run, wait_until
+from manifests import manifest_version, push, sign
+
+
+class WhileAFenceWaits(FaultTest):
+    CONTROLLERS = (0, 4, 10, 26)
+
+    def try_to_push(self, change):
+        return run("toruscast", "config", "push", change, "--socket", self.nodes[0].socket, "--timeout", 1)
+
+    def assert_is_stopped(self, attacker, nodes):
+        source = self.nodes.index(attacker)
+        for node in nodes:
+            wait_until(
+                lambda: b"withholds all" in node.try_command("get", "routes", "k", "--source", source).stderr,
+                "its state is withheld",
+            )
+        done = attacker.try_command("publish", "--topic", "launch", "--key", "k", "--timeout", 2, input=b"evil")
+        self.assertEqual([node.delivered(source) for node in nodes], [1] * len(nodes), done)
+
+    def test_they_stop_at_once_and_stay_stopped(self):
+        carrier, second, third, first = self.at(*self.CONTROLLERS)
+        for attacker in (second, third):
+            attacker.publish(b"evil", "--wait", "all", topic="routes")
+        away = self.at(20, 23, 24)
+        stop([first, *away])
+        rest = self.others([first, second, third, *away])
+        change = sign(self, options=("--revoke", self.nodes.index(first)))
+        wait_until(lambda: b"its fence waits" in self.try_to_push(change).stderr, "the first is stopping")
+
+        for attacker in (second, third):
+            change = sign(self, options=("--revoke", self.nodes.index(attacker)))
+            wait_until(lambda: b"Meanwhile it stops" in self.try_to_push(change).stderr, "it is queued")
+            self.assert_is_stopped(attacker, rest)
+
+        stop([second, third, *rest])
+        start([second, third, *rest])
+        for attacker in (second, third):
+            self.assert_is_stopped(attacker, rest)
+        carrier.wait_ready()
+        carrier.publish(b"the others go on")
+
+        start(away)
+        for node in rest + away:
+            wait_until(lambda: manifest_version(node) == 7, "all three have their fences, without another push")
+        push(carrier, change)
+        self.assertEqual([carrier.delivered(self.nodes.index(each)) for each in (second, third)], [1, 1])
+
+
+if __name__ == "__main__":
+    unittest.main()
