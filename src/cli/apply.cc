@@ -366,10 +366,11 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
           from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
   }
   if (cursor->is_of_earlier_epoch()) doubt_earlier_epochs(*cursor, description);
+  // Before the save, which erases the trace of an earlier release.
+  Result<HeldKeys> held = HeldKeys::open(*cursor);
+  TRY(held);
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
-  Result<HeldKeys> held = HeldKeys::open(cursor->path());
-  TRY(held);
   has_started = true;
   return Applier(options, *cursor, *held).run();
 } catch (const client::Error& error) {

@@ -141,6 +141,7 @@ Result<> CursorFile::load() try {
         "orders are to run again",
         file_.string(), json.at("topics").dump(), json.at("cluster").dump());
   }
+  is_of_earlier_release_ = !json.contains("names");
   // A renumbering gives the same host another id.
   const bool is_foreign =
       json.value("epoch", uint64_t{0}) == owner_.epoch && json.at("node") != owner_.node;

@@ -99,6 +99,8 @@ class CursorFile {
   // That of another node has passed this one's orders, and so is not loaded.
   bool is_new() const { return origin_ == Origin::kMissing || origin_ == Origin::kOfAnotherNode; }
   bool is_of_earlier_epoch() const { return is_of_earlier_epoch_; }
+  // Release 0.2.0 or an older one has saved it last. Those do not record what the program accepts.
+  bool is_of_earlier_release() const { return is_of_earlier_release_; }
   uint64_t epoch() const { return owner_.epoch; }
   // The torus has been renumbered while the cursor was open.
   void enter_epoch(uint64_t epoch, uint32_t node) {
@@ -149,6 +151,7 @@ class CursorFile {
   // It authenticates the versions, and tells apart cursors that have one path in two containers.
   std::string secret_;
   bool is_of_earlier_epoch_ = false;
+  bool is_of_earlier_release_ = false;
   uint64_t saved_version_ = 0;
   uint64_t saved_generation_ = 0;
 };

@@ -248,10 +248,13 @@ class ErrorRelay {
 
 }  // namespace
 
-bool pass_over_if_expired(const client::Delivery& delivery, client::Reporter& reporter) {
+bool has_expired(const client::Delivery& delivery) {
   const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  const uint64_t expires_ms = delivery.message.expires_unix_ms;
-  if (expires_ms == 0 || expires_ms > now_ms) return false;
+  return delivery.message.expires_unix_ms > 0 && delivery.message.expires_unix_ms <= now_ms;
+}
+
+bool pass_over_if_expired(const client::Delivery& delivery, client::Reporter& reporter) {
+  if (!has_expired(delivery)) return false;
   warn(fmt::format("{}:{} has expired, and is passed over", delivery.source, delivery.seq));
   reporter.expired(delivery);
   return true;

@@ -7,6 +7,8 @@
 
 namespace toruscast::cli {
 
+// By this host's clock.
+bool has_expired(const client::Delivery& delivery);
 // True if the message has expired, which it then says on standard error and reports.
 bool pass_over_if_expired(const client::Delivery& delivery, client::Reporter& reporter);
 

@@ -4,17 +4,25 @@
 #include "state/value.h"
 
 namespace toruscast::cli {
+namespace {
 
-Result<HeldKeys> HeldKeys::open(const std::filesystem::path& cursor) {
-  Result<KeyFile> handed = KeyFile::open(cursor.string() + ".keys");
+// In the file of accepted values, this stands for a key of which the program holds none.
+constexpr Seq kNoValue{UINT64_MAX};
+
+}  // namespace
+
+Result<HeldKeys> HeldKeys::open(const CursorFile& cursor) {
+  Result<KeyFile> handed = KeyFile::open(cursor.path().string() + ".keys");
   TRY(handed);
-  Result<KeyFile> accepted = KeyFile::open(cursor.string() + ".accepted");
+  Result<KeyFile> accepted = KeyFile::open(cursor.path().string() + ".accepted");
   TRY(accepted);
+  const bool may_be_stale = cursor.is_of_earlier_release() || accepted->was_damaged();
   // The user may have removed the first file, to give its keys up.
   for (const auto& [slot, key] : std::map(accepted->by_slot())) {
-    if (!handed->find(slot)) TRY(accepted->remove(slot));
+    if (!handed->find(slot) || may_be_stale) TRY(accepted->remove(slot));
   }
-  HeldKeys held;
+  TRY(accepted->sync());
+  HeldKeys held(cursor);
   held.handed_ = std::move(*handed);
   held.accepted_ = std::move(*accepted);
   return held;
@@ -25,20 +33,56 @@ Result<> HeldKeys::add(const Key& key) {
   if (known && known->source == key.source && known->value.kept_from == key.value.kept_from &&
       known->value.seq <= key.value.seq)
     return {};
-  return handed_.put(key, /*syncs=*/true);
-}
-
-void HeldKeys::accept(const Digest& slot, Seq seq) {
-  const Key* handed = handed_.find(slot);
-  if (!handed) return;
-  Key key = *handed;
-  key.value.seq = seq;
-  if (const Result<> noted = accepted_.put(key, /*syncs=*/false); !noted) warn(noted.error());
+  const bool is_new = !known && !cursor_->with_unlisted_keys.contains(key.topic);
+  TRY(handed_.put(key, /*syncs=*/true));
+  if (is_new) record({key.topic, key.name, key.source, {kNoValue}});
+  return {};
 }
 
 Result<> HeldKeys::remove(const Digest& slot) {
+  note_no_value(slot);
   TRY(handed_.remove(slot));
   return accepted_.remove(slot);
+}
+
+const HeldKeys::Key* HeldKeys::accepted(const Digest& slot) const {
+  const Key* key = accepted_.find(slot);
+  return key && key->value.seq != kNoValue ? key : nullptr;
+}
+
+bool HeldKeys::holds_no_value(const Digest& slot) const {
+  const Key* key = accepted_.find(slot);
+  return key ? key->value.seq == kNoValue : !handed_.find(slot);
+}
+
+void HeldKeys::accept(const Key& key) {
+  if (const Result<> added = add(key); !added) warn(added.error());
+  since_start_.insert(state::slot_of(key.topic, key.name));
+  record(key);
+  sync();
+}
+
+void HeldKeys::note_no_value(const Digest& slot) {
+  since_start_.erase(slot);
+  if (const Key* key = handed_.find(slot)) record({key->topic, key->name, key->source, {kNoValue}});
+  sync();
+}
+
+// A file that has missed a change would send the program back too far, so a failure removes it.
+void HeldKeys::record(const Key& key) {
+  const Key* known = accepted_.find(state::slot_of(key.topic, key.name));
+  if (known && *known == key) return;
+  if (const Result<> noted = accepted_.put(key, /*syncs=*/false); !noted) {
+    warn(noted.error());
+    accepted_.unlink();
+  }
+}
+
+void HeldKeys::sync() {
+  if (const Result<> synced = accepted_.sync(); !synced) {
+    warn(synced.error());
+    accepted_.unlink();
+  }
 }
 
 }  // namespace toruscast::cli

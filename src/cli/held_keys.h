@@ -1,9 +1,11 @@
-// The keys whose values `apply` has handed to its program, in two files beside the cursor.
+// What the program of `apply` holds, in two files beside the cursor.
 //
 // Nodes keep nothing of a deleted key for long. So this is how `apply` knows what to tell its
-// program after any absence: the keys that are here, and that the node's table no longer has.
+// program after any absence: the keys that are here, and that the node's table no longer has. It is
+// also how `apply` knows the value to go back to if a rollout fails.
 #pragma once
 
+#include "cli/cursor_file.h"
 #include "cli/key_file.h"
 
 namespace toruscast::cli {
@@ -12,23 +14,34 @@ class HeldKeys {
  public:
   using Key = KeyFile::Key;
 
-  static Result<HeldKeys> open(const std::filesystem::path& cursor);
+  static Result<HeldKeys> open(const CursorFile& cursor);
 
   // Each key with the first of its present source's values that was handed over.
   const std::map<Digest, Key>& by_slot() const { return handed_.by_slot(); }
-  // The last value on which the program has succeeded, outside a trial. Null if none is known.
-  const Key* accepted(const Digest& slot) const { return accepted_.find(slot); }
-
   // Call it before the program runs. It is on the disk when this returns.
   Result<> add(const Key& key);
-  // The program has succeeded on this value of the source that was added last.
-  void accept(const Digest& slot, Seq seq);
   // Call it after the program has run. A crash may undo it, and the deletion then comes again.
   Result<> remove(const Digest& slot);
 
+  // The value that the program holds whenever no trial is in force. It is null if there is none, or
+  // if that is not known. It never names a value that the program has since replaced.
+  const Key* accepted(const Digest& slot) const;
+  bool holds_no_value(const Digest& slot) const;
+  // Whether this process has seen the program accept it. Older effects may have gone in a reboot.
+  bool is_accepted_since_start(const Digest& slot) const { return since_start_.contains(slot); }
+  // These two are on the disk when they return, or else the disk no longer names any value.
+  void accept(const Key& key);
+  void note_no_value(const Digest& slot);
+
  private:
+  explicit HeldKeys(const CursorFile& cursor) : cursor_(&cursor) {}
+  void record(const Key& key);
+  void sync();
+
+  const CursorFile* cursor_;
   KeyFile handed_;
-  KeyFile accepted_;  // It is not synced, since each start hands every value over again.
+  KeyFile accepted_;
+  std::set<Digest> since_start_;
 };
 
 }  // namespace toruscast::cli

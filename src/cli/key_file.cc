@@ -52,7 +52,8 @@ Result<KeyFile> KeyFile::open(const std::filesystem::path& path) {
       held.keys_[state::slot_of(key->topic, key->name)] = *key;
     }
   }
-  if (damaged > 0 || file.bad())
+  held.was_damaged_ = damaged > 0 || file.bad();
+  if (held.was_damaged_)
     warn(
         fmt::format("{} is damaged, so the program may not be told of keys that have been deleted "
                     "since `apply` last ran",
@@ -64,12 +65,20 @@ Result<> KeyFile::put(const Key& key, bool syncs) {
   const Digest slot = state::slot_of(key.topic, key.name);
   if (!syncs) keys_[slot] = key;
   TRY(append(key));
-  if (syncs && ::fdatasync(file_.get()) != 0) {
-    const Fd failed = std::exchange(file_, Fd());
-    return fail("cannot sync {}: {}", path_.string(), std::strerror(errno));
-  }
+  if (syncs) TRY(sync());
   keys_[slot] = key;
   return {};
+}
+
+Result<> KeyFile::sync() {
+  if (std::exchange(is_synced_, true) || !file_ || ::fdatasync(file_.get()) == 0) return {};
+  const Fd failed = std::exchange(file_, Fd());
+  return fail("cannot sync {}: {}", path_.string(), std::strerror(errno));
+}
+
+void KeyFile::unlink() {
+  file_ = Fd();
+  if (::unlink(path_.c_str()) == 0) std::ignore = sync_path(path_.parent_path());
 }
 
 Result<> KeyFile::remove(const Digest& slot) {
@@ -86,6 +95,7 @@ Result<> KeyFile::append(const Key& key) {
     return fail("cannot write {}: {}", path_.string(), std::strerror(errno));
   }
   ++lines_;
+  is_synced_ = false;
   return {};
 }
 

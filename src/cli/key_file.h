@@ -17,11 +17,14 @@ class KeyFile {
     std::string name;
     Source source;
     HeldValue value;  // In the file, a seq of 0 removes the key.
+    bool operator==(const Key&) const = default;
     auto fields() { return std::tie(topic, name, source, value); }
   };
 
   static Result<KeyFile> open(const std::filesystem::path& path);
 
+  // Some of its changes could not be read.
+  bool was_damaged() const { return was_damaged_; }
   const std::map<Digest, Key>& by_slot() const { return keys_; }
   const Key* find(const Digest& slot) const {
     return keys_.contains(slot) ? &keys_.at(slot) : nullptr;
@@ -30,6 +33,10 @@ class KeyFile {
   // fails.
   Result<> put(const Key& key, bool syncs);
   Result<> remove(const Digest& slot);
+  // Puts all changes so far on the disk. It costs nothing if there are none.
+  Result<> sync();
+  // Takes the file off the disk until the next change writes it anew.
+  void unlink();
 
  private:
   Result<> append(const Key& key);
@@ -39,6 +46,8 @@ class KeyFile {
   std::map<Digest, Key> keys_;
   Fd file_;  // closed until the file is known to end in a whole line
   size_t lines_ = 0;
+  bool was_damaged_ = false;
+  bool is_synced_ = true;
 };
 
 }  // namespace toruscast::cli

@@ -165,7 +165,9 @@ void Reconciler::report_passed_deletions() {
 }
 
 void Reconciler::note_record(const Delivery& record) {
-  const std::optional<Digest> slot = trials_.note_record(record, dates_[Source(record.source)]);
+  const Source source(record.source);
+  const std::optional<Digest> slot = trials_.note_record(
+      record, plan_.role(plan_.stream(source), topic_).kept_from, dates_[source]);
   if (!slot) return;
   keys_.try_emplace(*slot);
   note_change(*slot);
@@ -247,8 +249,7 @@ KeyStanding Reconciler::standing_of(const Digest& slot, std::optional<Delivery> 
   KeyStanding standing{.is_deleted = key.is_deleted};
   if (!current) return standing;
   standing.kept_from = plan_.role(plan_.stream(Source(current->source)), topic_).kept_from;
-  standing.is_rejected = current->kind != Delivery::kDeleted &&
-                         key.rejected == std::pair(current->source, current->seq);
+  standing.is_rejected = key.rejected == std::pair(current->source, current->seq);
   standing.current = std::move(current);
   return standing;
 }
@@ -258,7 +259,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   std::vector<Delivery>& values = fetched.values;
   if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
     return choose_deletion(slot, std::move(*deletion));
-  const Key& key = keys_.at(slot);
+  Key& key = keys_.at(slot);
   if (values.empty()) {
     KeyStanding standing = standing_of(
         slot, fetched.expired.empty() ? std::nullopt : std::optional(fetched.expired.front()));
@@ -283,6 +284,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
   if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
     throw client::Error(noted.error());
+  key.kept_from = held.kept_from;
   return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
 }
 
@@ -316,12 +318,14 @@ std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery
 void Reconciler::note_success(const Delivery& value) {
   const Digest slot = state::slot_of(topic_, value.message.key);
   Key& key = keys_.at(slot);
-  key.rejected = {};
+  key.rejected.reset();
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
     reporter_.finished(deletion, 0);
   if (trials_.wants_to_try(slot)) note_change(slot);
-  if (value.kind != Delivery::kDeleted) return held_.accept(slot, Seq(value.seq));
+  if (value.kind != Delivery::kDeleted)
+    return held_.accept(
+        {topic_, value.message.key, Source(value.source), {Seq(value.seq), key.kept_from}});
   if (const Result<> removed = held_.remove(slot); !removed) warn(removed.error());
   erase_if_idle(slot);
 }
@@ -329,7 +333,7 @@ void Reconciler::note_success(const Delivery& value) {
 // The trial has taken the turn of a value that is being tried again.
 void Reconciler::note_trial_run(const Delivery& value) {
   const auto found = keys_.find(state::slot_of(topic_, value.message.key));
-  if (found != keys_.end() && found->second.rejected.second > 0 && !found->second.queued)
+  if (found != keys_.end() && found->second.rejected && !found->second.queued)
     enqueue(found->first, steady_clock::now() + kFirstRetry);
 }
 

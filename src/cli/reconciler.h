@@ -55,8 +55,10 @@ class Reconciler {
     std::map<Source, Seq> newest;  // of each source that has published it
     std::optional<Queue::iterator> queued;
     Duration backoff{};  // after the last failure, or zero if the key has changed since
-    std::pair<uint32_t, uint64_t> rejected;  // the source and seq of the last run, if it has failed
-    bool is_deleted = false;                 // and the program could not be told
+    Index kept_from;     // of the value that was last chosen
+    // The source and seq of the last run, if it has failed.
+    std::optional<std::pair<uint32_t, uint64_t>> rejected;
+    bool is_deleted = false;  // and the program could not be told
     // These take effect only when a rival's value has taken the place of the deleted one.
     std::vector<client::Delivery> pending_deletions;
   };

@@ -18,8 +18,6 @@ using State = rollout::Participant::State;
 
 // While going back waits for another run to end.
 constexpr Duration kLookAgainAfter = 100ms;
-// `apply` has other keys to go on with while the node fetches a large value.
-constexpr auto kFetchPatience = 200ms;
 
 Digest slot_of(const client::Message& message) {
   return state::slot_of(message.topic, message.key);
@@ -74,7 +72,7 @@ bool Trials::is_target(const rollout::Trial& trial) {
   return addressee(as_bytes(trial.targets), node_->epoch, node_->id) == Addressee::kThisNode;
 }
 
-std::optional<Digest> Trials::note_record(const Delivery& record,
+std::optional<Digest> Trials::note_record(const Delivery& record, Index kept_from,
                                           const rollout::ListingDates& dates) {
   const std::optional<rollout::Record> decoded = rollout::Record::decode(record.message.data);
   if (!decoded) return std::nullopt;
@@ -83,6 +81,8 @@ std::optional<Digest> Trials::note_record(const Delivery& record,
                        dates.settled_after(trial.anchor)};
   Key& key = find_or_add(record.message.topic, users_key(record.message.key));
   key.participant.on_record(std::move(offer), now());
+  if (key.participant.offer().source.value == record.source)
+    key.kept_as = {decoded->kept_as(), kept_from};
   const bool needs_turn = key.participant.wants_to_try(now());
   const Digest slot = slot_of(key.name);
   tidy_up();
@@ -109,24 +109,32 @@ std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& st
   const rollout::Offer& offer = participant.offer();
   const bool has_changed =
       newest.contains(offer.source) && newest.at(offer.source) > offer.trial.base;
-  if (!has_changed) {
+  // A rollout of a deleted key has the base 0, and may mend a deletion that the program rejects.
+  const bool is_base = offer.trial.base == Seq() && standing.is_rejected &&
+                       standing.current->kind == Delivery::kDeleted;
+  if (!has_changed || is_base) {
     if (participant.wants_to_try(now())) {
-      // A value is no way back until the program has accepted it, so a new one is run first.
-      const HeldKeys::Key* accepted = held_.accepted(slot);
-      if (value && value->kind == Delivery::kState && !standing.is_rejected && accepted &&
-          (accepted->source.value != value->source || accepted->value.seq.value != value->seq))
-        return value;
+      if (has_yet_to_run(slot, standing)) return value;
       if (std::optional<Delivery> candidate = begin_trial(key, standing)) return candidate;
     }
     return participant.state() == State::kHolding ? std::nullopt : std::move(value);
   }
   if (!value || !participant.on_new_value(value->message.id)) return value;
+  held_.accept(
+      {key.name.topic, key.name.key, Source(value->source), {Seq(value->seq), standing.kept_from}});
   tidy_up();
   // With --count, the run of a trial has not counted, since to exit would have ended the trial.
   if (options_.count != UINT64_MAX) return value;
-  held_.accept(slot, Seq(value->seq));
   reporter_.finished(*value, 0);
   return std::nullopt;
+}
+
+// A value is no way back until the program has accepted it, so a new one is run before a trial.
+bool Trials::has_yet_to_run(const Digest& slot, const KeyStanding& standing) const {
+  if (!standing.current || standing.has_expired || standing.is_rejected) return false;
+  const HeldKeys::Key* accepted = held_.accepted(slot);
+  return !accepted || accepted->source.value != standing.current->source ||
+         accepted->value.seq.value != standing.current->seq;
 }
 
 std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standing) {
@@ -135,16 +143,12 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standin
   std::optional<Delivery> candidate = stored.read_copy(offer.trial.value, kFetchPatience);
   if (!candidate) return std::nullopt;  // it has been withdrawn
 
-  const auto earlier = find_way_back(options_.socket, held_, slot_of(key.name), standing);
+  const auto earlier = find_way_back(stored, held_, standing);
   Undo undo{offer.trial,
             earlier.value_or(std::nullopt)
                 .value_or(Delivery{
                     .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
-  const Result<> saved =
-      !earlier ? fail("{}", earlier.error())
-      : undo.earlier.source == offer.source.value
-          ? save_undo(cursor_, undo)
-          : fail("the key is source {}'s, so roll it out there", undo.earlier.source);
+  const Result<> saved = earlier ? save_undo(cursor_, undo) : fail("{}", earlier.error());
   if (!saved) {
     key.participant.decline();
     report_failure(key, "it is not tried, for there would be no way back: " + saved.error());
@@ -152,6 +156,7 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standin
   }
   key.undo = std::move(undo);
   if (!key.participant.wants_to_try(now())) return std::nullopt;  // all this may have taken long
+  if (!*earlier) held_.note_no_value(slot_of(key.name));
   key.participant.begin_trial();
   return candidate;
 }
@@ -251,6 +256,9 @@ void Trials::retire_undo(Key& key) {
 
 void Trials::tidy_up() {
   for (auto& [slot, key] : keys_) {
+    // The key may have another value by its turn, so this cannot wait for that.
+    if (key.participant.take_keep())
+      held_.accept({key.name.topic, key.name.key, key.participant.offer().source, key.kept_as});
     if (key.undo && key.participant.state() == State::kIdle) retire_undo(key);
     const std::optional<rollout::Participant::Answer> answer = key.participant.take_answer();
     if (!answer) continue;

@@ -26,7 +26,7 @@ class Trials {
   // Whether that is the slot of a record that must be read as soon as it changes.
   bool awaits_record(const Digest& record_slot) const;
   // Returns the key's slot if it needs a turn, to try a value.
-  std::optional<Digest> note_record(const client::Delivery& record,
+  std::optional<Digest> note_record(const client::Delivery& record, Index kept_from,
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
@@ -57,6 +57,7 @@ class Trials {
     Digest record_slot{};
     rollout::Participant participant;
     std::optional<Undo> undo;  // as on the disk
+    HeldValue kept_as;         // what the value on trial has become, once the record says so
     Exit last_failure;
   };
   struct NodeInEpoch {
@@ -65,6 +66,7 @@ class Trials {
   };
 
   Key& find_or_add(const std::string& topic, std::string_view key);
+  bool has_yet_to_run(const Digest& slot, const KeyStanding& standing) const;
   bool is_target(const rollout::Trial& trial);
   std::optional<client::Delivery> begin_trial(Key& key, const KeyStanding& standing);
   void report_failure(Key& key, const std::string& reason);

@@ -2,9 +2,12 @@
 #pragma once
 
 #include "cli/held_keys.h"
-#include "toruscast/client.h"
+#include "client/versioned_key.h"
 
 namespace toruscast::cli {
+
+// `apply` has other keys to go on with while the node fetches a large value.
+constexpr auto kFetchPatience = 200ms;
 
 // What the Reconciler knows of a key at its turn.
 struct KeyStanding {
@@ -19,8 +22,8 @@ struct KeyStanding {
 // That is the value which the program holds, and need not be the node's. It is nothing if the
 // program holds none, and a failure if the value can no longer be had. Throws client::Error if the
 // node does not answer.
-Result<std::optional<client::Delivery>> find_way_back(const std::string& socket,
-                                                      const HeldKeys& held, const Digest& slot,
+Result<std::optional<client::Delivery>> find_way_back(const client::VersionedKey& stored,
+                                                      const HeldKeys& held,
                                                       const KeyStanding& standing);
 
 }  // namespace toruscast::cli

@@ -195,21 +195,28 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
   return list;
 }
 
+std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
+                                     std::chrono::milliseconds patience) {
+  const Record record = key.read_record().record;
+  if (const Revision* saved = record.find(seq)) {
+    if (std::optional<Delivery> copy = key.read_copy(saved->copy, patience)) {
+      copy->seq = seq.value;
+      return copy;
+    }
+  }
+  std::optional<Unopened> found = key.look_up();
+  if (seq > Seq() && (!found || found->value.seq != seq.value)) {
+    search_log(
+        key, seq - 1, seq, [&](Unopened each) { found = std::move(each); }, [] { return false; });
+  }
+  if (!found || found->value.seq != seq.value) return std::nullopt;
+  return key.open(std::move(*found), patience);
+}
+
 Message get_version(const std::string& socket, const std::string& topic, const std::string& key,
                     uint64_t seq, std::optional<uint32_t> source) {
-  const VersionedKey stored = open_key(socket, topic, key, source);
-  const Record record = stored.read_record().record;
-  if (const Revision* saved = record.find(Seq(seq))) {
-    if (std::optional<Delivery> copy = stored.read_copy(saved->copy))
-      return std::move(copy->message);
-  }
-  std::optional<Unopened> found = stored.look_up();
-  if (seq > 0 && (!found || found->value.seq != seq)) {
-    search_log(
-        stored, Seq(seq - 1), Seq(seq), [&](Unopened each) { found = std::move(each); },
-        [] { return false; });
-  }
-  if (found && found->value.seq == seq) return stored.open(std::move(*found)).message;
+  if (auto found = find_version(open_key(socket, topic, key, source), Seq(seq)))
+    return std::move(found->message);
   throw Error("seq " + std::to_string(seq) +
               " is no value of that key that can still be had; see `toruscast history`");
 }

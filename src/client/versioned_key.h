@@ -74,5 +74,8 @@ constexpr std::string_view kAfterDeletion = "after the key had no value";
 // The value that the key had before its current one, or nothing if no earlier value is left. It
 // throws Error if it cannot tell that the newest of those is the one.
 std::optional<Delivery> find_previous_version(const VersionedKey& key);
+// The key's value with that seq: the current one, one that a rollout has saved, or one in the log.
+std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
+                                     std::chrono::milliseconds patience = VersionedKey::kPatience);
 
 }  // namespace toruscast::client

@@ -28,7 +28,10 @@ void Participant::on_record(Offer offer, Time now) {
   const bool is_same = trial.id == offer_.trial.id;
   deadline_ = is_same ? std::max(deadline_, deadline) : deadline;
   if (!is_same || !offer.is_target || trial.phase == Trial::kWithdrawn) give_up(now);
-  if (trial.phase == Trial::kKept && state_ == kHolding) state_ = kIdle;
+  if (trial.phase == Trial::kKept && state_ == kHolding) {
+    state_ = kIdle;
+    has_kept_ = true;
+  }
   offer_ = std::move(offer);
 }
 
@@ -62,7 +65,8 @@ void Participant::on_exit(bool has_succeeded, Time now) {
     // A run that has failed may have done half of its work.
     if (!has_succeeded || is_over_) return revert_from(now);
     in_force_ = offer_.trial.keep_id();
-    state_ = offer_.trial.phase == Trial::kKept ? kIdle : kHolding;
+    has_kept_ = offer_.trial.phase == Trial::kKept;
+    state_ = has_kept_ ? kIdle : kHolding;
   } else if (has_succeeded) {
     state_ = kIdle;
   } else if (state_ == kHolding) {

@@ -1,6 +1,8 @@
 // A node's side of a rollout, for one key: when to try the value, and when to go back.
 #pragma once
 
+#include <utility>
+
 #include "base/time.h"
 #include "rollout/record.h"
 
@@ -53,6 +55,9 @@ class Participant {
   // The key has a new value. True if it is the one on trial, so that the program need not run.
   bool on_new_value(std::string_view publish_id);
 
+  // True once, when the record has said that the value which the program holds on trial is kept.
+  bool take_keep() { return std::exchange(has_kept_, false); }
+
   // Nothing of a trial is in force, or going back has been tried at least once.
   bool is_at_rest() const {
     return state_ == State::kIdle || (state_ == State::kMustRevert && backoff_ > Duration());
@@ -82,6 +87,7 @@ class Participant {
   uint64_t tried_ = 0;    // a trial's id. No node tries a value twice.
   bool is_over_ = false;  // while its run has yet to end
   std::string in_force_;  // the keep_id() of the value that the last run has installed on trial
+  bool has_kept_ = false;
   Time revert_at_;
   Duration backoff_{};
   Seq answered_;

@@ -35,6 +35,13 @@ const Revision* Record::find(Seq seq) const {
   return found == revisions.end() ? nullptr : &*found;
 }
 
+Seq Record::kept_as() const {
+  const auto kept = std::ranges::find_if(revisions, [this](const Revision& each) {
+    return each.copy && each.copy.seq == trial.value.seq;
+  });
+  return kept == revisions.end() ? trial.value.seq : kept->seq;
+}
+
 uint8_t Record::free_copy_number() const {
   uint8_t number = 0;
   const auto uses_it = [&](const Revision& each) {

@@ -72,6 +72,8 @@ struct Record {
   static std::optional<Record> decode(std::string_view bytes);
 
   const Revision* find(Seq seq) const;
+  // The seq under which the trial's value has been kept, or else that of its copy.
+  Seq kept_as() const;
   uint8_t free_copy_number() const;
   // For a value that the key has had. It keeps what is already known of that seq.
   void note_copy(Revision revision);

@@ -1,0 +1,106 @@
+"""`apply` knows which value its program holds, however the program came by it, or else tries no other."""
+
+import json
+import os
+import signal
+import time
+import unittest
+
+from harness import message_line, wait_until
+from test_rollout import LONG, PROGRAM, RolloutTest, Running, value
+
+CANARY = 4
+ONLY_THE_CANARY = ("--exclude", "[0-3,5-8]")
+
+
+class HeldValue(RolloutTest):
+    def hand_over(self, name, command="", key="table"):
+        self.put(value(name, command), key)
+        wait_until(lambda: name in self.ran(CANARY, key), f"it has run {name}")
+
+    def fail_a_rollout(self):
+        return self.roll_out(value("bad", "exit 1"), *ONLY_THE_CANARY, code=1)
+
+    def assert_goes_back_to(self, name):
+        self.assertNotIn("no way back", str(self.fail_a_rollout()))
+        self.assertEqual(wait_until(lambda: self.ran(CANARY).partition("bad?")[2].split(), "it is back")[0], name)
+
+    def assert_declines(self):
+        self.assertIn("no way back", str(self.fail_a_rollout()))
+        self.assertNotIn("bad?", self.ran(CANARY))
+
+    def test_a_value_that_was_kept_and_replaced_while_another_key_ran(self):
+        self.begin_with_old([CANARY])
+        tried, go = self.dir / "tried", self.dir / "go"
+        rollout = Running(self, value("kept", f"until [ -e {tried} ]; do sleep 0.02; done"), *LONG, *ONLY_THE_CANARY)
+        self.assert_ran([CANARY], "old kept?")
+        self.put(value("slow", f"until [ -e {go} ]; do sleep 0.02; done"), "other")
+        tried.touch()
+        self.assert_ran([CANARY], "slow", "other")
+        rollout.result(code=0)
+        self.nodes[CANARY].wait_delivered(0, self.put(value("rejected", "exit 1")))
+        go.touch()
+        wait_until(lambda: "rejected" in self.ran(CANARY), "it has rejected the value")
+        self.assert_goes_back_to("kept")
+
+    def test_none_however_many_it_has_rejected(self):
+        self.start_applies([CANARY])
+        for name in ("first", "second"):
+            self.hand_over(name, "exit 1")
+        self.assert_goes_back_to("none")
+        self.roll_out(value("good"), *ONLY_THE_CANARY)
+
+    def test_none_once_it_has_gone_back_to_a_deletion(self):
+        self.begin_with_old([CANARY])
+        self.nodes[0].command("delete", "routes", "table")
+        self.roll_out(value("failed", "exit 1"), *ONLY_THE_CANARY, code=1)
+        self.hand_over("rejected", "exit 1")
+        self.assert_goes_back_to("none")
+
+    def test_a_rollout_mends_a_deletion_that_it_rejects(self):
+        node = self.nodes[CANARY]
+        self.spawn("apply", "--socket", node.socket, "--topic", "routes", "--cursor", node.folder / "cursor",
+                   "--deletions", "--", "sh", "-c", PROGRAM + '; [ -n "$name" ]',
+                   env=os.environ | {"FOLDER": str(node.folder)})
+        self.hand_over("old")
+        self.nodes[0].command("delete", "routes", "table")
+        wait_until(lambda: "none" in self.ran(CANARY), "it has rejected the deletion")
+        self.roll_out(value("good"), *ONLY_THE_CANARY)
+
+    def restart_and_reject(self):
+        self.put(value("rejected", "exit 1"))
+        self.spawn_apply(CANARY)
+        wait_until(lambda: "rejected" in self.ran(CANARY), "it has rejected the value")
+
+    def test_a_value_that_an_earlier_process_has_handed_over(self):
+        self.begin_with_old([CANARY])
+        self.stop_apply(CANARY, signal.SIGTERM)
+        self.restart_and_reject()
+        self.assert_goes_back_to("old")
+
+    def test_it_does_not_guess_what_an_earlier_release_has_handed_over_since(self):
+        self.begin_with_old([CANARY])
+        self.stop_apply(CANARY, signal.SIGTERM)
+        cursor = self.nodes[CANARY].folder / "cursor"
+        as_of_0_2_0 = json.loads(cursor.read_text())
+        del as_of_0_2_0["names"], as_of_0_2_0["checksum"]
+        cursor.write_text(json.dumps(as_of_0_2_0))
+        self.nodes[CANARY].wait_delivered(0, self.put(value("replaced", "exit 1")))
+        self.restart_and_reject()
+        self.assert_declines()
+
+    def test_nor_whether_an_expired_value_has_outlasted_the_process_that_handed_it_over(self):
+        self.start_applies([CANARY])
+        expires = time.time() + 10
+        line = message_line(value("old"), "routes", "table", expires_unix_ms=int(expires * 1000))
+        self.nodes[0].publish_lines([line])
+        self.assert_ran([CANARY], "old")
+        self.stop_apply(CANARY, signal.SIGTERM)
+        time.sleep(max(0, expires - time.time()))
+        self.start_applies([CANARY])
+        self.assert_declines()
+        self.assert_ended_with([CANARY], "old")
+
+
+if __name__ == "__main__":
+    unittest.main()
