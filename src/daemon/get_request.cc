@@ -1,5 +1,6 @@
 #include "daemon/get_request.h"
 
+#include "standby/lineage.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast {
@@ -167,9 +168,12 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
       *std::ranges::find(core.settings().controllers, get->source, &Controller::source),
       core.keeper().table(get->source), get->topic, get->slot, get->wants_deletion.value.second);
   // A takeover also deletes the keys that it could not copy, and no program must undo those.
-  const bool is_uncopied = deletion && wait_->owner && wait_->owner->has_lost_keys() &&
-                           wait_->owner->copied_after < deletion->seq &&
-                           deletion->seq < wait_->owner->seq;
+  const bool is_uncopied =
+      deletion && wait_->owner &&
+      standby::is_left_out(
+          *wait_->owner,
+          standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.assembly().owners()),
+          get->slot, deletion->seq, get->wants_deletion.value.second.seq);
   return finish(socket, deletion && !is_reserved_key(deletion->key) && !is_uncopied
                             ? Reply(to_delivery(get->source, *deletion))
                             : reply::Done{});

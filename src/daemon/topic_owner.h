@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/core.h"
+#include "standby/lineage.h"
 #include "wire/standby_requests.h"
 
 namespace toruscast {
@@ -17,17 +18,9 @@ inline bool is_deposed(Source source, std::string_view topic, const Core& core) 
 inline TopicOwner describe_owner(std::string_view topic, const Core& core) {
   const Result<standby::LoggedRecord> owner = core.assembly().owners().owner(topic);
   if (!owner) return {std::string(topic), owner.error()};
-  TopicOwner described{std::string(topic), "", owner->source(), owner->copied_after};
-  for (const auto& [source, member] : core.settings().standby_groups.find(topic)->second.members) {
-    const auto its = core.assembly().owners().record_of(topic, source).value_or(std::nullopt);
-    if (owner->lost_keys_in == standby::Term()) {
-      described.inherits_after.emplace_back(source, Seq());
-    } else if (its && its->keys == standby::TermRecord::kWhole &&
-               its->held >= owner->lost_keys_in) {
-      described.inherits_after.emplace_back(source, its->copied_after);
-    }
-  }
-  return described;
+  return {
+      std::string(topic), "", owner->source(), owner->copied_after,
+      standby::lineage_of(*owner, topic, core.settings(), core.assembly().owners()).inherits_after};
 }
 
 }  // namespace toruscast

@@ -96,6 +96,7 @@ Result<std::optional<Seq>> TableCopy::try_publish(const MessageView& message) {
   const auto seq = publish_(message);
   if (!seq && seq.error().kind != Refusal::kBusy) return tl::unexpected(seq.error().reason);
   bytes_in_step_ += message.data.size();
+  last_seq_ = seq.value_or(last_seq_);
   return seq ? std::optional(*seq) : std::nullopt;
 }
 

@@ -24,6 +24,8 @@ class TableCopy {
   enum class Progress { kMoving, kWaiting, kDone };
   // It does about a millisecond's work. An error says what it waits for: it goes on trying.
   Result<Progress> step(Time now);
+  // Of the last message that it has published, or 0.
+  Seq last_seq() const { return last_seq_; }
 
  private:
   struct Copied {
@@ -64,6 +66,7 @@ class TableCopy {
   std::map<state::Slot, Copied> copied_;
   std::deque<Queued> queue_;
   Seq read_until_;
+  Seq last_seq_;
   std::optional<Index> checked_at_;  // the donor's newest entry at the last search for deleted keys
   // The rollouts' records come last, when the new seqs of all that they name are known.
   std::map<state::Slot, std::pair<std::string, rollout::Record>> records_;

@@ -1,6 +1,7 @@
 #include "standby/takeover.h"
 
 #include "base/fits.h"
+#include "standby/lineage.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -237,6 +238,10 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
   const bool loses_keys = !check_donor(ownership, /*accepts_risk=*/false);
   begun.may_lack_keys |= loses_keys;
   if (loses_keys || own.has_lost_keys()) begun.lost_keys_in = begun.held;
+  if (begun.lost_keys_in != Term()) {
+    begun.lineage = {lineage_of(own, topic_, parts_.settings, parts_.owners)};
+    if (loses_keys) inherit_only(begun.lineage.value, parts_.own, own.copied_after);
+  }
   const auto seq = write(begun);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
@@ -282,11 +287,29 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
                                       *controller, parts_.keeper.table(controller->source), topic_))
              : ownership.revoked || ownership.being_copied;
   const TermRecord before = holder.value_or(LoggedRecord());
-  const auto seq = write({term, TermRecord::kWhole, term, written_,
-                          before.may_lack_keys || is_fenced || loses_keys,
-                          loses_keys ? term : before.lost_keys_in});
+  TermRecord begun{term,
+                   TermRecord::kWhole,
+                   term,
+                   written_,
+                   before.may_lack_keys || is_fenced || loses_keys,
+                   loses_keys ? term : before.lost_keys_in};
+  if (begun.lost_keys_in != Term()) begun.lineage = {lineage_of_copy(ownership, controller)};
+  const auto seq = write(begun);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
+}
+
+Lineage Takeover::lineage_of_copy(const Ownership& ownership, const Controller* donor) const {
+  Lineage lineage;
+  if (donor) {
+    lineage =
+        lineage_of(*donor_of(ownership, accepts_risk_), topic_, parts_.settings, parts_.owners);
+    note_copy(lineage, *donor, parts_.keeper.table(donor->source), topic_);
+    if (!check_donor(ownership, /*accepts_risk=*/false)) lineage = {};
+  }
+  if (!lineage.after(parts_.own)) lineage.inherits_after.emplace_back(parts_.own, written_);
+  lineage.copied_until = std::max(written_, copy_->last_seq());
+  return lineage;
 }
 
 }  // namespace toruscast::standby

@@ -66,6 +66,7 @@ class Takeover {
   bool must_renew(const Ownership& ownership, Time now) const;
   // Returns whether there is more to do at once.
   Result<bool> advance(const Ownership& ownership, Time now);
+  Lineage lineage_of_copy(const Ownership& ownership, const Controller* donor) const;
   Result<bool> copy_keys(const Ownership& ownership, Time now);
   tl::expected<Seq, Refusal> write(const TermRecord& record);
 

@@ -23,6 +23,21 @@ struct Term {
   auto fields() { return std::tie(version, number, source); }
 };
 
+// What has come down to a term, once some takeover has left keys out.
+struct Lineage {
+  // Each of these sources' values after that seq has, unless its key was deleted or is listed.
+  std::vector<std::pair<Source, Seq>> inherits_after{};
+  std::vector<uint64_t> left_out{};  // the first eight bytes of each key's slot
+  Seq copied_until;                  // the takeover's last message
+
+  std::optional<Seq> after(Source source) const {
+    const auto found = std::ranges::find(inherits_after, source, &std::pair<Source, Seq>::first);
+    return found == inherits_after.end() ? std::nullopt : std::optional(found->second);
+  }
+  bool operator==(const Lineage&) const = default;
+  auto fields() { return std::tie(inherits_after, left_out, copied_until); }
+};
+
 struct TermRecord {
   // What the controller's other rows of the topic are.
   enum Keys : uint8_t {
@@ -41,10 +56,13 @@ struct TermRecord {
   bool may_lack_keys = false;
   // The last term that began without some keys of the one before, which were not deleted; or 0.
   Term lost_keys_in;
+  Extension<1, Lineage> lineage{};
 
   bool has_lost_keys() const { return held.number > 0 && lost_keys_in == held; }
   bool operator==(const TermRecord&) const = default;
-  auto fields() { return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in); }
+  auto fields() {
+    return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in, lineage);
+  }
 
   Bytes encode() const {
     Bytes bytes;

@@ -83,15 +83,19 @@ std::vector<Slot> withheld_slots(const Controller& controller, const Table& tabl
   return slots;
 }
 
+bool may_have_forgotten_attackers_deletion(const Controller& controller, const Table& table,
+                                           std::string_view topic) {
+  return table.topics().find(topic)->second <= controller.fence() &&
+         table.tombstones().forgotten_seq() > good_state_until(controller);
+}
+
 bool has_distrusted_changes(const Controller& controller, const Table& table,
                             std::string_view topic) {
   const auto is_distrusted_deletion = [&](const Tombstone& gone) {
     return gone.topic == topic && is_distrusted(controller, gone.index, gone.seq);
   };
-  const bool may_have_forgotten_one =
-      table.topics().find(topic)->second <= controller.fence() &&
-      table.tombstones().forgotten_seq() > good_state_until(controller);
-  return may_have_forgotten_one || !withheld_slots(controller, table, topic).empty() ||
+  return may_have_forgotten_attackers_deletion(controller, table, topic) ||
+         !withheld_slots(controller, table, topic).empty() ||
          std::ranges::any_of(table.tombstones().by_seq() | std::views::values,
                              is_distrusted_deletion);
 }

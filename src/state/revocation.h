@@ -28,6 +28,8 @@ std::optional<std::pair<Seq, Slot>> first_in_force(const Controller& controller,
 std::vector<Slot> withheld_slots(const Controller& controller, const Table& table,
                                  std::string_view topic);
 
+bool may_have_forgotten_attackers_deletion(const Controller& controller, const Table& table,
+                                           std::string_view topic);
 // Whether a topic of the table has a withheld row, or may have lost a key to an attacker's
 // deletion.
 bool has_distrusted_changes(const Controller& controller, const Table& table,
