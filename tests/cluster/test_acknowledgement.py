@@ -1,0 +1,83 @@
+"""An acknowledgement means that a quorum of the sentinels have the message, unless the early one is asked for."""
+
+import json
+import os
+import signal
+import subprocess
+import unittest
+from pathlib import Path
+
+import raw_client as raw
+from faults import FaultTest, send_signal, start, stop
+from harness import BIN, PATIENCE_S, ClusterTest
+from raw_client import RawClient
+
+
+class BesideACutOffPlane(FaultTest):
+    CONTROLLERS = (0,)
+
+    def test_no_node_is_ready_without_an_acknowledged_order(self):
+        plane, others = self.nodes[:9], self.nodes[9:]
+        stop(others)
+        is_acknowledged = plane[0].try_command("publish", "--topic", "launch", "--key", "k", input=b"x").returncode == 0
+        stop(plane)
+        start(others)
+        others[0].wait_ready()
+        self.assertGreaterEqual(others[0].delivered(0), is_acknowledged, "it is ready without an acknowledged order")
+
+
+class WithoutAQuorum(ClusterTest):
+    """Only the controller and its neighbours run, which are one sentinel too few."""
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.controller, self.neighbour = self.nodes[:2]
+        self.far = [self.nodes[node] for node in (4, 5, 7, 8)]
+        send_signal(self.far, signal.SIGSTOP)
+        self.addCleanup(send_signal, self.far, signal.SIGCONT)
+
+    def test_orders_are_delivered_and_unknown_until_a_retry_finds_them_settled(self):
+        orders = {"small": b"x", "large": os.urandom(1 << 20)}
+        for id in (*orders, *orders):
+            done = self.controller.try_command("publish", "--topic", "launch", "--key", "k", "--id", id,
+                                               input=orders[id])
+            self.assert_fails(done, "is sent, but is not settled")
+        with RawClient(self.controller) as client:  # it asks for nothing, like a client of release 0.2.0
+            client.send(raw.publish_frame(b""))
+            client.expect(raw.UNKNOWN)
+        self.neighbour.wait_delivered(0, 3)
+
+        send_signal(self.far, signal.SIGCONT)
+        for node in (*self.far, self.controller):
+            node.wait_delivered(0, 3)
+            node.wait_ready()
+        self.assertEqual([self.controller.publish(data, "--id", id)["seq"] for id, data in orders.items()], [1, 2])
+
+    def test_the_early_answer_is_for_orders_alone(self):
+        for seq, data in enumerate((b"x", os.urandom(1 << 20)), 1):
+            self.assertEqual(self.controller.publish(data, "--wait", "early")["seq"], seq)
+        done = self.controller.try_command("publish", "--topic", "routes", "--key", "k", "--wait", "early")
+        self.assertEqual(done.returncode, 1, done)
+
+    def test_the_slurm_example_starts_a_job_whose_order_is_sent(self):
+        hook = (Path(__file__).parents[2] / "examples/slurm/hooks/publish-order").read_text()
+        job = {f"SLURM_JOB_{name}": "1" for name in ("ID", "NODELIST", "RESTART_COUNT", "UID", "PARTITION")}
+        for node, status in ((self.controller, 0), (self.neighbour, 1)):
+            done = subprocess.run(["/bin/sh", "-c", hook.replace("PATH=", f"PATH={BIN}:")], capture_output=True,
+                                  env=job | {"TORUSCAST_SOCKET": node.socket}, timeout=PATIENCE_S)
+            self.assertEqual(done.returncode, status, done)
+
+    def test_a_large_order_goes_ahead_of_its_receipts_and_its_answer_waits_for_them(self):
+        value = self.dir / "value"
+        value.write_bytes(os.urandom(1 << 20))
+        publish = self.spawn("publish", "--socket", self.controller.socket, "--topic", "launch", "--json", value,
+                             stdout=subprocess.PIPE)
+        self.neighbour.wait_delivered(0, 1)
+        self.assertIsNone(publish.poll())
+        send_signal(self.far, signal.SIGCONT)
+        self.assertEqual(json.loads(publish.communicate(timeout=PATIENCE_S)[0]), {"source": 0, "seq": 1})
+
+
+if __name__ == "__main__":
+    unittest.main()
