@@ -16,6 +16,7 @@ BIN = Path(os.environ.get("TORUSCAST_BIN", Path(__file__).parents[2] / "build/bi
 PATIENCE_S = int(os.environ.get("TORUSCAST_PATIENCE_S", 120))
 # With the daemon's default, `check` would warn wherever the tests' disk has less than 8 GiB free.
 RETAIN_MIB = 1024
+EARLY = ("--wait", "early")  # an order is then acknowledged without a quorum
 
 
 def run(program, *arguments, input=b""):
@@ -122,8 +123,8 @@ class Node:
         options = ["--topic", topic, "--key", key, "--json", *arguments]
         return json.loads(self.command("publish", *options, input=data))
 
-    def publish_lines(self, lines):
-        return json_lines(self.command("publish", "--jsonl", input=b"".join(lines)))
+    def publish_lines(self, lines, *arguments):
+        return json_lines(self.command("publish", "--jsonl", *arguments, input=b"".join(lines)))
 
     def dump(self):
         return json_lines(succeed("toruscast", "log", "dump", "--data", self.data, "--jsonl"))

@@ -290,7 +290,7 @@ class RestoredBlock(FaultTest):
     def test_if_it_is_forced_it_stops_once_the_rest_is_back(self):
         self.assert_fails(self.controller.try_command("force-recovery"), "come back from a backup")
         self.controller.command("force-recovery", "--accept-risk")
-        self.assertEqual(self.controller.publish(b"rival")["seq"], 2, "that is the risk")
+        self.assertEqual(self.controller.publish(b"rival", "--wait", "early")["seq"], 2, "that is the risk")
         start(self.others(self.block))
         wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
         self.assert_refuses_to_publish(self.controller)

@@ -138,7 +138,7 @@ class RenumberingTest(FaultTest, SiteTest):
     def stage_messages_and_cut_the_power(self):
         controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
         stop(self.others([controller, *acceptors]))
-        self.publish(3)
+        self.publish(3, early=True)
         stop([controller, *acceptors])
 
 
@@ -357,7 +357,7 @@ class Renumbering(RenumberingTest):
         self.end_epoch(sources=[26])
         self.assert_delivered()
         stop(self.others([controller, *acceptors]))
-        self.publish(1)
+        self.publish(1, early=True)
         # Three are too few to commit the end, and too many for a restart to miss it.
         stop(acceptors[3:])
         ending = self.spawn("end-epoch", "--socket", controller.socket, "--timeout", "1h", stderr=subprocess.DEVNULL)
@@ -388,7 +388,7 @@ class Renumbering(RenumberingTest):
         controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
         absent, far = acceptors[0], self.others([controller, *acceptors])
         stop(far)
-        self.publish(1)
+        self.publish(1, early=True)
         wait_until(lambda: b"not yet delivered" in run("toruscast", "log", "dump", "--data", absent.data).stderr,
                    "it is staged")
         stop([absent])
@@ -489,7 +489,7 @@ class Mishaps(RenumberingTest):
         self.end_epoch(sources=[26])
         self.assert_delivered()
         stop(far)
-        self.publish(1)
+        self.publish(1, early=True)
         stop([absent])
         send_signal(acceptors[1:5], signal.SIGSTOP)
         wait_status(controller, lambda status: links_up(status) == 1, "only one can get the end")

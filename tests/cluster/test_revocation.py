@@ -267,8 +267,8 @@ class LostNodeKey(KeysTest):
         for node in self.nodes:
             node.wait_ready()
         stop([node for node in self.nodes if node not in (controller, *acceptors[:4])])
-        # Five nodes can acknowledge an order, but no state.
-        self.assertEqual(controller.publish(b"acknowledged", topic="launch")["seq"], 1)
+        # Five nodes can acknowledge an order early, but no state.
+        self.assertEqual(controller.publish(b"acknowledged", "--wait", "early", topic="launch")["seq"], 1)
         stop([controller, *acceptors[:4]])
 
         # The controller's machine is stolen, and a neighbour loses its disk. Three hold the entry.
