@@ -7,7 +7,7 @@ import shutil
 import signal
 import tomllib
 
-from harness import BIN, EARLY, ClusterTest, is_running, message_line, succeed, wait_until
+from harness import BIN, ClusterTest, is_running, message_line, succeed, wait_until
 from manifests import refound, to_toml
 
 
@@ -133,7 +133,7 @@ class FaultTest(ClusterTest):
     def publish(self, count, source=0, size=500, early=False):
         """Each must get the next seq, whatever has happened to its controller."""
         payloads = [os.urandom(size) for _ in range(count)]
-        answers = self.nodes[source].publish_lines(map(message_line, payloads), *(EARLY if early else ()))
+        answers = self.nodes[source].publish_lines(map(message_line, payloads), *(["--wait", "early"] if early else []))
         for answer, payload in zip(answers, payloads, strict=True):
             self.sent[source].append(payload)
             self.assertEqual(answer, {"source": source, "seq": len(self.sent[source])})

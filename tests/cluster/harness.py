@@ -16,7 +16,6 @@ BIN = Path(os.environ.get("TORUSCAST_BIN", Path(__file__).parents[2] / "build/bi
 PATIENCE_S = int(os.environ.get("TORUSCAST_PATIENCE_S", 120))
 # With the daemon's default, `check` would warn wherever the tests' disk has less than 8 GiB free.
 RETAIN_MIB = 1024
-EARLY = ("--wait", "early")  # an order is then acknowledged without a quorum
 
 
 def run(program, *arguments, input=b""):

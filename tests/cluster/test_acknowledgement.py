@@ -27,13 +27,14 @@ class BesideACutOffPlane(FaultTest):
 
 
 class WithoutAQuorum(ClusterTest):
-    """Only the controller and its neighbours run, which are one sentinel too few."""
+    """Only the controller's plane runs, which is enough to deliver."""
+    SHAPE = "3x3x3"
     CONTROLLERS = (0,)
 
     def setUp(self):
         super().setUp()
         self.controller, self.neighbour = self.nodes[:2]
-        self.far = [self.nodes[node] for node in (4, 5, 7, 8)]
+        self.far = self.nodes[9:]
         send_signal(self.far, signal.SIGSTOP)
         self.addCleanup(send_signal, self.far, signal.SIGCONT)
 

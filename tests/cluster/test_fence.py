@@ -80,9 +80,9 @@ class PlaneIsAway(FaultTest):
     def test_what_it_delivers_while_it_is_cut_off_stands(self):
         cut = self.lay_cables()
         cut.set()
-        self.publish(3, source=26)
+        self.publish(3, source=26, early=True)
         self.revoke_and_wait_in_vain()
-        self.publish(3, source=26)
+        self.publish(3, source=26, early=True)
         self.inside.wait_delivered(26, 6)
         self.assertEqual(self.carrier.delivered(26), 0)
         cut.clear()
@@ -90,7 +90,7 @@ class PlaneIsAway(FaultTest):
 
     def test_what_it_delivered_before_a_pause_stands(self):
         stop(self.rest)
-        self.publish(3, source=26)
+        self.publish(3, source=26, early=True)
         send_signal(self.plane, signal.SIGSTOP)
         start(self.rest)
         self.revoke_and_wait_in_vain()
@@ -99,7 +99,7 @@ class PlaneIsAway(FaultTest):
 
     def test_what_it_delivered_before_a_crash_stands(self):
         stop(self.rest)
-        self.publish(1, source=26)
+        self.publish(1, source=26, early=True)
         self.inside.wait_delivered(26, 1)
         stop(self.plane)
         start(self.rest)
@@ -137,7 +137,7 @@ class PowerCutBeforeTheFence(FaultTest):
         good = controller.publish(b"good", "--wait", "all", topic="routes")["seq"]
         change = sign(self, options=("--revoke", 26, "--good-state-until", good))
         stop(rest)
-        last = controller.publish(b"only four neighbours have it")["seq"]
+        last = controller.publish(b"only four neighbours have it", "--wait", "early")["seq"]
         stop([controller, *holders])
         start(rest)
 

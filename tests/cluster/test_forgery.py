@@ -63,7 +63,7 @@ class Forgery(FaultTest):
     def test_without_the_key_every_other_relay_may_lie(self):
         gang = self.others(self.at(0, 13, 26))
         self.turn_liars(gang, {})
-        self.publish(10)
+        self.publish(10, early=True)
         # The liars fool each other too, so the forgery gets its majority somewhere.
         self.wait_for_an_alarm("lacks the controller's signature")
         self.assertEqual(self.victim.dump(), [])
@@ -141,7 +141,7 @@ class Forgery(FaultTest):
     def test_nor_can_it_with_the_help_of_all_its_neighbours(self):
         gang = [self.nodes[0], *self.neighbours(self.nodes[0])]
         self.widen_topics(gang)
-        self.nodes[0].publish_lines([message_line(b"halt", topic="firmware")])
+        self.nodes[0].publish_lines([message_line(b"halt", topic="firmware")], "--wait", "early")
         self.wait_for_an_alarm("a topic that the controller may not publish")
         self.publish(3, source=26)
         self.assert_delivered(self.others(gang))

@@ -232,7 +232,7 @@ class Metrics(ClusterTest):
         self.assertEqual(query('ALERTS{alertstate="firing"}'), [])
 
         stop([self.nodes[5], self.nodes[7]])
-        self.nodes[0].publish(b"stuck")
+        self.nodes[0].publish(b"stuck", "--wait", "early")
         wait_until(lambda: query('ALERTS{alertname="ToruscastStuck",alertstate="firing"}'), "it fires")
         stop([self.nodes[8]])
         wait_until(lambda: query('ALERTS{alertname="ToruscastDown"}'), "it is seen to be down")

@@ -1,4 +1,4 @@
-"""Real daemons acknowledge state, and `--wait settled`, only with a quorum of the sentinels."""
+"""Real daemons acknowledge a publish only with a quorum of the sentinels, but for an order with `--wait early`."""
 
 import json
 import os
@@ -61,8 +61,8 @@ class QuorumTest(FaultTest):
 
     def test_ten_sentinels_settle_nothing_and_eleven_do(self):
         stop(self.far[:6])
-        self.assertEqual(self.controller.publish(b"order")["seq"], 1)
-        for arguments in (["--topic", "routes"], ["--topic", "launch", "--wait", "settled"]):
+        self.assertEqual(self.controller.publish(b"order", "--wait", "early")["seq"], 1)
+        for arguments in (["--topic", "routes"], ["--topic", "launch"], ["--topic", "launch", "--wait", "settled"]):
             output, errors = self.begin_publish(*arguments).communicate()
             self.assertEqual(json.loads(output)["outcome"], "unknown", errors)
             self.assertIn("no quorum", json.loads(output)["error"])
@@ -83,7 +83,7 @@ class QuorumTest(FaultTest):
     def test_answers_keep_their_order_when_orders_follow_a_state_message_that_cannot_settle(self):
         stop(self.far[:6])
         lines = message_line(b"1") + message_line(b"2", "routes") + message_line(b"3")
-        answers = json_lines(self.controller.try_command("publish", "--jsonl", input=lines).stdout)
+        answers = json_lines(self.controller.try_command("publish", "--jsonl", "--wait", "early", input=lines).stdout)
         self.assertEqual([answer.get("seq", answer.get("outcome")) for answer in answers], [1, "unknown", 3])
 
     def test_half_a_torus_goes_on_with_orders_and_with_state_once_it_is_forced(self):
@@ -91,7 +91,7 @@ class QuorumTest(FaultTest):
         # The controller lies at the edge of the half that is left, so it keeps five of its neighbours.
         gone, left = self.nodes[32:], self.nodes[:32]
         stop(gone)
-        self.publish(20)
+        self.publish(20, early=True)
         for node in left:
             node.wait_delivered(0, 20)
         self.assert_fails(self.controller.try_command("force-quorum"), "--accept-risk")
@@ -118,7 +118,7 @@ class QuorumTest(FaultTest):
         away = [node for id, node in enumerate(self.nodes) if id // 16 == 2 or id // 4 % 4 == 2]
         stop(away)
         for _ in range(200):
-            self.controller.publish(os.urandom(60_000))
+            self.controller.publish(os.urandom(60_000), "--wait", "early")
         start(away)
         wait_status(self.controller, lambda status: status["quorum"]["heard"] == 16 and
                     list(states(status).values()).count("behind") >= 6, "it names those that are behind")

@@ -140,7 +140,8 @@ class WithoutAQuorum(Cluster):
         handed.touch()
         self.spawn("apply", "--socket", node.socket, "--topic", "launch", "--cursor", self.dir / "cursor",
                    "--", "sh", "-c", f"cat >>{handed}", stderr=subprocess.DEVNULL)
-        wait_until(lambda: self.nodes[0].publish(b"during") and b"during" in handed.read_bytes(), "it is applied")
+        wait_until(lambda: self.nodes[0].publish(b"during", "--wait", "early") and b"during" in handed.read_bytes(),
+                   "it is applied")
 
 
 if __name__ == "__main__":

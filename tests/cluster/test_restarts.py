@@ -185,7 +185,7 @@ class Regions(FaultTest):
         inside = [self.nodes[42], *self.neighbours(self.nodes[42])]
         self.publish(5)
         stop(block)
-        self.publish(300)
+        self.publish(300, early=True)
         wipe(inside[0])
         start(inside)
         status = wait_status(inside[0], lambda status: links_up(status) == 6, "its links are up")
@@ -197,7 +197,7 @@ class Regions(FaultTest):
     def test_a_plane_that_is_cut_off_says_so_and_catches_up(self):
         plane, walls = self.nodes[32:48], self.nodes[16:32] + self.nodes[48:]
         send_signal(walls, signal.SIGSTOP)
-        self.publish(100)
+        self.publish(100, early=True)
         for node in plane:  # each still has four links, which is no reason to believe them
             wait_status(node, lambda status: status["state"] == "catching-up", "it has noticed")
         send_signal(walls, signal.SIGCONT)

@@ -193,7 +193,7 @@ class SigningKey(Rotating):
             self.nodes[n].stop()
             start_rogue(self.nodes[n], {"kind": "lie", "stolen_keys": stolen})
         for _ in range(2):  # The liars spoil only the shards of every fourth entry, and forge the others whole.
-            self.controller.publish(b"order", topic="launch")
+            self.controller.publish(b"order", "--wait", "early", topic="launch")
         wait_status(victim, objects_to_a_signature, "it objects")
         logged, sent = ([line["sha256"] for line in node.dump()] for node in (victim, self.controller))
         self.assertIn(logged, (sent[:-2], sent[:-1]))

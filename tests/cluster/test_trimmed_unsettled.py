@@ -8,6 +8,7 @@ from harness import ClusterTest, known_issue, message_line, wait_until
 
 
 class TrimmedUnsettled(ClusterTest):
+    SHAPE = "3x3x3"
     CONTROLLERS = (0,)
 
     def setUp(self):
@@ -15,7 +16,7 @@ class TrimmedUnsettled(ClusterTest):
         # The logs are small, so that they turn over soon.
         begin_again(self, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
         self.controller = self.nodes[0]
-        far = [self.nodes[node] for node in (4, 5, 7, 8)]
+        far = self.nodes[9:]  # the controller's plane is enough to deliver
         stop(far)
         self.assert_fails(self.try_order("--id", "first"), "is not settled")
         while self.controller.dump()[0]["seq"] == 1:

@@ -14,10 +14,11 @@ MORE_THAN_IS_KEPT = 8300  # by a reconnecting publisher
 
 
 class Publishers(ClusterTest):
+    SHAPE = "3x3x3"
     CONTROLLERS = (0,)
 
     def lose_the_quorum(self):
-        far = [self.nodes[node] for node in (4, 5, 7, 8)]
+        far = self.nodes[9:]  # the controller's plane is enough to deliver
         send_signal(far, signal.SIGSTOP)
         self.addCleanup(send_signal, far, signal.SIGCONT)
         return far
