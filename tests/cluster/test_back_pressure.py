@@ -16,7 +16,7 @@ TABLE = bytes(60_000)
 
 
 class BackPressure(ClusterTest):
-    """On a ring, the controller needs only its two neighbours to acknowledge a message."""
+    """On a ring, the controller needs only its two neighbours to give the early answer."""
 
     SHAPE = "9"
     CONTROLLERS = (0,)
@@ -33,7 +33,7 @@ class BackPressure(ClusterTest):
         self.addCleanup(faults.send_signal, far, signal.SIGCONT)
 
         lines = b"".join(message_line(TABLE, **({"id": f"m{n}"} if n % 2 else {})) for n in range(200))
-        done = controller.try_command("publish", "--jsonl", "--max-wait", "0", input=lines)
+        done = controller.try_command("publish", "--jsonl", "--max-wait", "0", "--wait", "early", input=lines)
         answers = json_lines(done.stdout)
         seqs = [answer["seq"] for answer in answers if "seq" in answer]
         self.assertEqual(len(answers), 200)
