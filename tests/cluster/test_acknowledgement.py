@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 import raw_client as raw
-from faults import FaultTest, send_signal, start, stop
+from faults import FaultTest, send_signal, start, stop, stream, wait_status
 from harness import BIN, PATIENCE_S, ClusterTest
 from raw_client import RawClient
 
@@ -60,6 +60,14 @@ class WithoutAQuorum(ClusterTest):
             self.assertEqual(self.controller.publish(data, "--wait", "early")["seq"], seq)
         done = self.controller.try_command("publish", "--topic", "routes", "--key", "k", "--wait", "early")
         self.assertEqual(done.returncode, 1, done)
+
+    def test_the_retry_of_an_early_order_has_an_entry_hurry_the_sentinels(self):
+        self.controller.publish(b"", "--id", "job", "--wait", "early")
+        first = stream(self.controller.status())["last_entry"]
+        with RawClient(self.controller) as client:
+            client.send(raw.publish_frame(b"", id=b"job"))
+            status = wait_status(self.controller, lambda status: stream(status)["last_entry"] != first, "one follows")
+        self.assertEqual(stream(status)["delivered"], 1)
 
     def test_the_slurm_example_starts_a_job_whose_order_is_sent(self):
         hook = (Path(__file__).parents[2] / "examples/slurm/hooks/publish-order").read_text()

@@ -1,0 +1,34 @@
+# An order was acknowledged before it had settled
+
+**How it showed.** A controller's plane is cut off, and an order is published. It is acknowledged. The other nodes say `ready` without it, and `check` passes there. A block that is restored from a backup, `force-recovery` and `force-fence` could lose such an order, and use its seq again.
+
+**Found by** an independent test that checked its record of clients' requests against every promise.
+
+**Cause.** An order was acknowledged once the controller and four neighbours had it. Three things cannot all hold: that answer, that no node is `ready` without an acknowledged order, and that a controller which is cut off leaves the others `ready`.
+
+**Fix.** Every publish is acknowledged once it is settled. The early answer is for those who ask for it. The default is turned in the daemon, for old clients, and the clients send AwaitSettled with their first message, for old daemons.
+
+Turning the default alone would have made deliveries wait for answers, or given wrong ones:
+
+| trap | what is done |
+|---|---|
+| A large order would be held for a quorum's receipts, or refused. Yet a settled entry says nothing of the bytes. | It goes out as before. If receipts are lacking, the value is offered again behind its message, and only the answer waits. Nodes of 0.2.0 take that for a second publish of the same bytes, so it needs no level. Such offers take at most two of the four places. |
+| The daemon stopped reading at 4,096 unanswered publishes, for the 10 s until they were *unknown*. | Those that only wait to settle have a window of 16,384. Where answers are in the way, they are *unknown* after 2.5 s without a quorum. |
+| A reconnecting publisher sent only its oldest message until that was acknowledged, and tried for a minute. | The daemon says when the first message has gone out, and marks an *unknown* that only lacks the quorum. For an order that answer is final. |
+| A controller that was paused or cut off has heard no quorum for long, so it would answer *unknown* a moment before the message settled. | That time does not count. |
+| A retry hurried no sentinel, since its entry was closed. | An empty entry follows, unless the last one was awaited. |
+| Without a quorum the logs trim as usual. The sentinels then skip the order, the stream settles past it, and its retry would be acknowledged. | The controller notes which seqs its log has trimmed while nothing settled, and answers *unknown* for them. |
+| `end-epoch` would need a quorum. | It asks for the early answer, and waits for over half the nodes, as before. |
+| The Slurm example would requeue every job without a quorum. | It goes on once the order is sent, since each node's prolog waits for the order anyway. |
+
+We considered keeping unsettled orders in a reconnecting publisher, and asking again. A caller that waits for each answer would then send one order a minute.
+
+**What it costs.** A publisher that waits for each answer [gets fewer a second](../../docs/design/quorum.md#what-it-costs), and the sentinels speak more often. Without a quorum, `publish` fails although the order is delivered. A value that is offered again is read once more on every node.
+
+**Tests.** `tests/cluster/test_acknowledgement.py`, `test_unsettled_orders.py` and `test_trimmed_unsettled.py`, and in `test_large_values.py` the order for which no quorum has room.
+
+## What is left
+
+- When the quorum is lost, one connection can be held up once, for at most 2.5 s and a heartbeat: if it fills a window in that time, or sends a publish that is refused, since answers keep their order. If the sentinels are heard and the stream stalls, that takes up to 15 s.
+- The note of trimmed seqs is in memory, and is of the controller's own log. After a restart, or if its log is longer than its neighbours', the retry is acknowledged. The nodes that were away have reported the gap. This is known issue 40, and `test_it_is_still_unknown_after_a_restart` shows it.
+  A start cannot tell such seqs from old ones that had settled, and to doubt them all would make every late retry *unknown*. A full fix has the sentinels state what they have skipped, which changes their statements.
