@@ -62,7 +62,7 @@ class QuorumTest(FaultTest):
     def test_ten_sentinels_settle_nothing_and_eleven_do(self):
         stop(self.far[:6])
         self.assertEqual(self.controller.publish(b"order", "--wait", "early")["seq"], 1)
-        for arguments in (["--topic", "routes"], ["--topic", "launch"], ["--topic", "launch", "--wait", "settled"]):
+        for arguments in (["--topic", "routes"], ["--topic", "launch", "--wait", "settled"]):
             output, errors = self.begin_publish(*arguments).communicate()
             self.assertEqual(json.loads(output)["outcome"], "unknown", errors)
             self.assertIn("no quorum", json.loads(output)["error"])

@@ -209,7 +209,7 @@ class Renumbering(RenumberingTest):
         self.assert_delivered()
         controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
         stop(self.others([controller, *acceptors]))
-        self.publish(3)
+        self.publish(3, early=True)
         stop([controller, *acceptors])
         wipe(controller)
         said = b"".join(run("toruscast", "log", "dump", "--data", node.data).stderr for node in acceptors)
