@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
 .PHONY: all configure programs packages test-packages demo slurm-demo check test package sanitize races fuzz lint peers \
-        sanitize-build races-build fuzz-build format format-check clean
+        sanitize-build races-build fuzz-build upgrade-test format format-check clean
 
 # The programs, and the tests too if GoogleTest is installed.
 all: configure
@@ -40,6 +40,15 @@ test: test-packages
 	cmake -S . -B build -G Ninja
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build --output-on-failure --no-tests=error -j $(JOBS)
+
+# A rolling upgrade from the last release's own programs, which it builds from Git's history.
+LAST_RELEASE = bf29a673
+upgrade-test: programs build-$(LAST_RELEASE)/Makefile
+	$(MAKE) -C build-$(LAST_RELEASE) programs
+	TORUSCAST_BIN=build-$(LAST_RELEASE)/build/bin python3 -B tests/cluster/last_release_test.py -v
+
+build-$(LAST_RELEASE)/Makefile:
+	git archive --prefix=$(@D)/ $(LAST_RELEASE) | tar -x
 
 package: packages
 	@packaging/install-packages packaging/deb-packages.txt

@@ -1,0 +1,157 @@
+"""A cluster of the last release's own programs, with a past, is rolled to this build under traffic.
+
+`make upgrade-test` runs it. TORUSCAST_BIN names the folder with the last release's programs.
+"""
+
+import base64
+import json
+import os
+import signal
+import unittest
+from pathlib import Path
+
+from faults import stop, wipe
+from harness import BIN, json_lines, message_line, run, succeed, wait_until
+from manifests import edit_inventory, setting
+from rekeying import KeysTest
+from test_site import Traffic
+from test_standby import TOPIC, WithApply
+
+NEW = Path(__file__).resolve().parents[2] / "build/bin"
+RETAIN_BYTES = 24 << 20
+
+
+class Roll(WithApply, KeysTest):
+    NODES = 27
+    # The logs are short, so that they can turn over.
+    INVENTORY = f"""
+        cluster = "halvard"
+        shape = "3x3x3"
+        hosts = "cn[0-26]"
+        addresses = "127.{{}}.{{}}.[1-27]"
+        data_dir = "data"
+        allow_volatile_log = true
+        socket = "client.sock"
+        pid_file = "pid"
+        log.retain_bytes = {RETAIN_BYTES}
+
+        [[controller]]
+        host = "cn0"
+        topics = ["{TOPIC}"]
+        state_topics = ["{TOPIC}"]
+
+        [[controller]]
+        host = "cn13"
+        topics = ["launch", "fill", "jobs"]
+        standby_topics = ["{TOPIC}"]
+        """
+
+    def put(self, key, value, owner=None):
+        seq = (owner or self.owner).publish(value.encode(), topic=TOPIC, key=key)["seq"]
+        self.state[key] = value
+        return seq
+
+    def delete(self, key):
+        self.owner.command("delete", TOPIC, key)
+        del self.state[key]
+
+    def order(self):
+        """Each order is retried too, with its id."""
+        self.jobs.append(None)
+        for number, seq in enumerate(self.jobs):
+            self.jobs[number] = self.owner.publish(b"%d\n" % number, "--id", f"job-{number}", topic="jobs")["seq"]
+            self.assertIn(seq, (None, self.jobs[number]))
+
+    def make_a_past(self):
+        first, self.owner, self.reader = self.nodes[0], self.nodes[13], self.nodes[8]
+        self.state, self.jobs, self.runs = {}, [], self.dir / "runs"
+        self.boot()
+        for node in self.nodes:
+            node.wait_ready()
+        self.start_apply()
+        self.runs.touch()
+        options = ("--socket", self.reader.socket, "--topic", "jobs", "--cursor", self.dir / "jobs", "--from-start")
+        self.spawn("apply", *options, "--", "sh", "-c", 'cat >>"$0"', self.runs)
+        self.order()
+        for key in ("kept", "deleted"):
+            self.put(key, "good", first)
+        good = self.put("large", os.urandom(500_000).hex(), first)
+        first.stop()
+        wipe(first)
+        self.make_successor()
+        self.sign_and_push(
+            self.owner, "--revoke", "cn0", "--successor", "--good-state-until", good, nodes=self.nodes[1:]
+        )
+        self.push(first)
+        first.start()
+        first.wait_ready()
+        self.owner.command("take-over", TOPIC)
+        self.delete("deleted")
+        for _ in range(2 * RETAIN_BYTES // 1_000_000):
+            self.owner.publish_lines(message_line(os.urandom(50_000), topic="fill") for _ in range(30))
+            self.owner.publish(b"", "--wait", "all", topic="fill")
+        self.assertGreater(min(row["seq"] for row in self.reader.dump() if row["topic"] == "fill"), 100)
+
+    def assert_all_is_there(self):
+        self.order()
+        wanted = "".join(f"{number}\n" for number in range(len(self.jobs)))
+        wait_until(lambda: len(self.runs.read_text()) >= len(wanted), "every order has run")
+        self.assertEqual(self.runs.read_text(), wanted)
+        self.wait_applied(**self.state)
+        for node in self.nodes:
+            node.wait_delivered(13, self.jobs[-1])
+            node.wait_ready()
+            for key, value in self.state.items():
+                self.assertEqual(node.command("get", TOPIC, key), value.encode())
+            keys = [row["key"] for row in json_lines(node.command("list", TOPIC, "--jsonl"))]
+            self.assertCountEqual(keys, self.state)
+
+    def roll(self, folder):
+        def find_batches():
+            done = self.owner.try_command("batches", "--json")
+            batches = json.loads(done.stdout)["batches"] if done.returncode == 0 else []
+            return sum(map(len, batches)) == self.NODES and batches
+
+        for number, batch in enumerate(wait_until(find_batches, "all are well")):
+            nodes = [self.nodes[each] for each in batch]
+            self.assertEqual([link for node in nodes for link in node.status()["links"] if link["bad_frames"]], [])
+            stop(nodes, signal.SIGTERM)
+            for node in nodes:
+                node.start([folder / "toruscastd"])
+            for node in nodes:
+                node.wait_ready()
+            self.put(f"batch-{number}", os.urandom(8).hex())
+            self.traffic.flows()
+        self.delete("batch-0")
+        self.assert_all_is_there()
+
+    def raise_the_level(self):
+        level = self.owner.status()["manifest"]["level"] + 1
+        inventory = edit_inventory(self.dir / "site", setting(level=level))
+        succeed(NEW / "toruscast", "config", "sign", inventory, "--out", self.dir / "rise")
+        succeed(NEW / "toruscast", "config", "push", self.dir / "rise", "--socket", self.owner.socket)
+        for node in self.nodes:
+            wait_until(lambda node=node: node.status()["manifest"]["level"] == level, "it has risen")
+
+    def test_forward_back_and_forward_and_then_the_level_rises(self):
+        self.assertNotEqual(BIN, NEW)
+        self.make_a_past()
+        self.traffic = Traffic(self.owner)
+        self.addCleanup(self.traffic.finish)
+        for folder in (NEW, BIN, NEW):
+            self.roll(folder)
+        self.raise_the_level()
+        self.traffic.flows()
+        self.traffic.finish()
+        self.assert_all_is_there()
+        for node in self.nodes:
+            rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
+            logged = {row["seq"]: base64.b64decode(row["data"]) for row in rows if row["topic"] == "launch"}
+            self.assertEqual(logged, self.traffic.acknowledged)
+
+        self.reader.stop(signal.SIGTERM)
+        self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
+
+
+if __name__ == "__main__":
+    unittest.main()
