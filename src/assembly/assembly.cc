@@ -190,7 +190,14 @@ void Assembly::equip_controller() {
   settle_window_ =
       std::make_unique<SettleWindow>(*own, *log_, *quorum_, *node_, *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
-  standby::ControllerParts parts{settings_, *own, *node_, *keeper_, *quorum_, *owners_};
+  standby::ControllerParts parts{
+      settings_,
+      *own,
+      *node_,
+      *keeper_,
+      *quorum_,
+      *owners_,
+      std::bind_front(&VersionMarks::last_seq_before, &version_marks_, *own)};
   if (large_values_) {
     parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
     large_values_->outbox()->gates().may_send = [this] {

@@ -65,6 +65,15 @@ bool Controller::ever_had(std::string_view topic, ManifestVersion until) const {
 }
 
 // Before the manifest a stream could keep a topic that `state_topics` did not list.
+ManifestVersion Controller::state_dropped_in(std::string_view topic) const {
+  ManifestVersion last;
+  for (const TopicChange& change : changes_after(*this, ManifestVersion(), topic)) {
+    if (change.before >= TopicRight::kState && change.after < TopicRight::kState)
+      last = change.version;
+  }
+  return last;
+}
+
 bool Controller::has_dropped_state(std::string_view topic, ManifestVersion since) const {
   return std::ranges::any_of(changes_after(*this, since, topic), [](const TopicChange& change) {
     return (change.before >= TopicRight::kState && change.after < TopicRight::kState) ||

@@ -106,6 +106,8 @@ struct Controller {
   TopicRight right_under(ManifestVersion version, std::string_view topic) const;
   // Whether an entry of that version or an earlier one may have the topic.
   bool ever_had(std::string_view topic, ManifestVersion until) const;
+  // The last version that took the topic's keys away, or 0.
+  ManifestVersion state_dropped_in(std::string_view topic) const;
   // Whether a later version has taken away the keys that the topic had under this one.
   bool has_dropped_state(std::string_view topic, ManifestVersion since) const;
   // The topic's last seq, if it was retired before the manifest and that is known.

@@ -61,9 +61,6 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const Co
 
 void describe_dropped_values(std::string_view topic, const Core& core,
                              std::vector<DroppedValues>& all) {
-  const auto has_keys = [](TopicRight right) {
-    return right == TopicRight::kState || right == TopicRight::kFrozen;
-  };
   for (const auto& [source, member] : core.settings().standby_groups.find(topic)->second.members) {
     const Controller* controller = core.settings().controller(source);
     if (!controller) continue;
@@ -71,12 +68,7 @@ void describe_dropped_values(std::string_view topic, const Core& core,
     for (const ControllerKey& key : controller->keys) {
       if (key.starts_after && key.first_version <= member.joined_at) dropped_in = key.first_version;
     }
-    if (const auto changes = controller->topic_changes.find(topic);
-        changes != controller->topic_changes.end()) {
-      for (const auto& [version, before, after] : changes->second) {
-        if (has_keys(before) && !has_keys(after)) dropped_in = std::max(dropped_in, version);
-      }
-    }
+    dropped_in = std::max(dropped_in, controller->state_dropped_in(topic));
     if (dropped_in == ManifestVersion()) continue;
     const auto last_seq = core.assembly().version_marks().last_seq_before(source, dropped_in);
     all.push_back({std::string(topic), source, last_seq.value_or(Seq(UINT64_MAX))});

@@ -7,13 +7,15 @@
 namespace toruscast::standby {
 namespace {
 
-// A ticket with this bit names one membership. Any other is the number of memberships at the time,
-// since the topic may get its first standby while the publish waits.
+// A ticket with this bit names one membership. Any other is 0 for a topic that has never been this
+// controller's state, or counts from 1 in `kept_topics_`.
 constexpr StandbyService::Ticket kHasGroup = 1 << 14;
 // Answers come in order, so a publish that stays contested must not hold up the others for ever.
 constexpr Duration kContestPatience = 10s;
 
-constexpr std::string_view kDropped = "the manifest has dropped a topic that had standbys";
+constexpr std::string_view kDropped =
+    "the message is sent, but a change of the manifest has dropped this controller's keys of the "
+    "topic; see `toruscast get`";
 constexpr std::string_view kDeposed =
     "the message is sent, but the topic was being taken over, and the new owner may not have it; "
     "see `toruscast get`";
@@ -47,7 +49,15 @@ void StandbyService::adopt() {
     if (group.members.contains(parts_.own) && find(topic) == memberships_.size())
       memberships_.push_back({topic, group.formed_at});
   }
-  INVARIANT(memberships_.size() < kHasGroup);
+  const Controller& own = *parts_.settings.controller(parts_.own);
+  const auto note_kept = [&](const std::string& topic) {
+    if (std::ranges::count(kept_topics_, topic) == 0) kept_topics_.push_back(topic);
+  };
+  std::ranges::for_each(own.state_topics, note_kept);
+  for (const auto& [topic, changes] : own.topic_changes) {
+    if (own.state_dropped_in(topic) > ManifestVersion()) note_kept(topic);
+  }
+  INVARIANT(memberships_.size() < kHasGroup && kept_topics_.size() < kHasGroup);
   for (Membership& each : memberships_) {
     if (!group_of(each) || !parts_.settings.controller(parts_.own)->may_publish(each.topic)) {
       each.takeover.reset();
@@ -106,19 +116,30 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
 }
 
 StandbyService::Ticket StandbyService::ticket_for(std::string_view topic) const {
-  const size_t place = find(topic);
-  return static_cast<Ticket>(place < memberships_.size() ? kHasGroup | place : place);
+  if (const size_t place = find(topic); place < memberships_.size())
+    return static_cast<Ticket>(kHasGroup | place);
+  const auto kept = std::ranges::find(kept_topics_, topic);
+  return static_cast<Ticket>(kept == kept_topics_.end() ? 0 : kept - kept_topics_.begin() + 1);
 }
 
 Verdict StandbyService::may_acknowledge(Ticket ticket, Seq seq, Time now) {
-  if (ticket & kHasGroup) return may_acknowledge(memberships_[ticket ^ kHasGroup], seq, now);
-  for (Membership& later : std::span(memberships_).subspan(ticket)) {
-    const StandbyGroup* group = group_of(later);
-    // planted: an-early-publish-ignores-the-new-standby
-    if (group && group->first_owner != parts_.own) continue;
-    if (const Verdict may = may_acknowledge(later, seq, now); !may.value_or(false)) return may;
-  }
-  return true;
+  if (ticket == 0) return true;
+  const bool had_group = (ticket & kHasGroup) != 0;
+  const std::string& topic =
+      had_group ? memberships_[ticket ^ kHasGroup].topic : kept_topics_[ticket - 1];
+  if (has_dropped(topic, seq)) return tl::unexpected(kDropped);
+  // The topic may have got its first standby while the publish waited.
+  const size_t place = had_group ? ticket ^ kHasGroup : find(topic);
+  // planted: an-early-publish-ignores-the-new-standby
+  if (place == memberships_.size()) return true;
+  return may_acknowledge(memberships_[place], seq, now);
+}
+
+// Nothing settles here before this node has every version that is in force.
+bool StandbyService::has_dropped(std::string_view topic, Seq seq) const {
+  const ManifestVersion version = parts_.settings.controller(parts_.own)->state_dropped_in(topic);
+  return version > ManifestVersion() && seq <= parts_.quorum.settled_seq(parts_.own) &&
+         seq <= parts_.last_seq_before(version).value_or(seq);
 }
 
 Verdict StandbyService::may_acknowledge(Membership& membership, Seq seq, Time now) {

@@ -50,11 +50,14 @@ class StandbyService {
   const StandbyGroup* group_of(const Membership& membership) const;
   // Its place in `memberships_`, or their number.
   size_t find(std::string_view topic) const;
+  bool has_dropped(std::string_view topic, Seq seq) const;
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;
   Time challenged_for_;  // the latest publish for which the sentinels have been asked
-  std::vector<Membership> memberships_;  // It only grows, so tickets stay good.
+  // These two only grow, so tickets stay good.
+  std::vector<Membership> memberships_;
+  std::vector<std::string> kept_topics_;
 };
 
 }  // namespace toruscast::standby

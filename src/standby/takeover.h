@@ -15,6 +15,8 @@ struct ControllerParts {
   state::Keeper& keeper;
   quorum::QuorumService& quorum;
   Owners& owners;
+  // No later message of its own is of an earlier version. Nothing if one may yet come.
+  std::function<std::optional<Seq>(ManifestVersion)> last_seq_before;
   BlobParts blobs;
 };
 

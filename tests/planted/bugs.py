@@ -457,7 +457,7 @@ BUGS = {
         ("owner && seq <= owner->copied_after", "false"),
     ],
     "an-early-publish-ignores-the-new-standby": [
-        (WHOLE, "continue;"),
+        ("place == memberships_.size()", "!had_group"),
     ],
     "a-later-version-settles": [
         ("current_ & has_manifest_.newest", "current_"),

@@ -1,0 +1,43 @@
+"""A controller loses a state topic while it is cut off, and a client of it goes on publishing."""
+
+import subprocess
+import unittest
+
+import test_fence
+from faults import FaultTest
+from harness import PATIENCE_S, wait_until
+from manifests import controller_setting, push, sign
+
+LOCK = ("--topic", "routes", "--key", "lock", "--id", "mine", "--timeout", str(PATIENCE_S))
+
+
+class CutOffKeeper(FaultTest):
+    lay_cables = test_fence.PlaneIsAway.lay_cables
+
+    def give_topic_to(self, keeper, other):
+        keeps = controller_setting(keeper, topics=["launch", "routes"], state_topics=["routes"])
+        push(self.nodes[0], sign(self, keeps, controller_setting(other, topics=["launch"], state_topics=[])))
+
+    def test_it_acknowledges_neither_that_publish_nor_its_retry(self):
+        self.plane, keeper = self.nodes[18:], self.nodes[26]
+        self.give_topic_to(26, other=0)
+        cut = self.lay_cables()
+        before = keeper.publish(b"", "--wait", "all", topic="routes")["seq"]
+        cut.set()
+        self.give_topic_to(0, other=26)
+        publish = self.spawn(
+            "publish", "--socket", keeper.socket, *LOCK, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
+        wait_until(lambda: keeper.delivered(26) > before or publish.poll() is not None, "its plane has the message")
+        cut.clear()
+        self.assertIn(b"has dropped this controller's keys", publish.communicate(timeout=PATIENCE_S)[1])
+        self.assertNotEqual(publish.returncode, 0)
+
+        self.give_topic_to(26, other=0)
+        self.assert_fails(keeper.try_command("publish", *LOCK), "has dropped this controller's keys")
+        keeper.publish(b"anew", topic="routes", key="lock")
+        self.assertEqual(keeper.command("get", "routes", "lock"), b"anew")
+
+
+if __name__ == "__main__":
+    unittest.main()
