@@ -204,8 +204,12 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const auto& [names_source, source] = request.if_source.value;
   const auto if_source = names_source ? std::optional(source) : std::nullopt;
   if (publish_asked_at_ == Time::max()) publish_asked_at_ = core_.time_for_answer();
-  const std::optional<Refusal> not_owner =
+  std::optional<Refusal> not_owner =
       standby ? standby->check_publish(message, if_source, publish_asked_at_) : std::nullopt;
+  // The conditions of a retry were judged at its first try, whatever other keepers have done since.
+  if (not_owner && !if_source && !standby->takeover(message.topic)) {
+    if (const auto id = core_.node().pin_id(message); id && id->first_try) not_owner.reset();
+  }
   if (not_owner && not_owner->kind == Refusal::kInvalid)
     return turn_down(request, not_owner->reason);
   if (request.value_bytes.is_set() && !not_owner) {
