@@ -122,8 +122,8 @@ class Node:
         options = ["--topic", topic, "--key", key, "--json", *arguments]
         return json.loads(self.command("publish", *options, input=data))
 
-    def publish_lines(self, lines):
-        return json_lines(self.command("publish", "--jsonl", input=b"".join(lines)))
+    def publish_lines(self, lines, *arguments):
+        return json_lines(self.command("publish", "--jsonl", *arguments, input=b"".join(lines)))
 
     def dump(self):
         return json_lines(succeed("toruscast", "log", "dump", "--data", self.data, "--jsonl"))

@@ -392,6 +392,18 @@ class Disks(ValueCluster):
         succeed("toruscast", *apply)
         self.assertEqual(self.applied(self.far), [sha256(data), sha256(b"small")])
 
+    def test_an_order_is_delivered_but_not_acknowledged_until_a_quorum_have_room_for_it(self):
+        ballast = [self.move_to_small_disk(self.nodes[node]) for node in (4, 5, 7, 8)]
+        file, _ = self.new_file(20 * MIB)
+        publish = ("publish", "--topic", "launch", "--id", "order", "--json", file)
+        self.assert_fails(self.controller.try_command(*publish), "is sent, but is not settled: the disks of nodes")
+        self.assertEqual(self.controller.publish(b"so its entry has settled")["seq"], 2)
+        self.assertEqual(self.subscribe(self.nodes[1], 1), [(1, sha256(file.read_bytes()))])
+        self.assert_fails(self.controller.try_command(*publish), "is sent, but is not settled")
+        for each in ballast:
+            each.unlink()
+        self.assertEqual(json.loads(self.controller.command(*publish))["seq"], 1)
+
     def test_a_log_that_has_filled_its_disk_makes_room(self):
         self.move_to_small_disk(self.far, ballast_mib=40, retain_mib=1024)
         for _ in range(40):
