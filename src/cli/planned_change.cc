@@ -1,5 +1,6 @@
 #include "cli/planned_change.h"
 
+#include "cli/output.h"
 #include "cli/revocation_options.h"
 #include "config/files.h"
 #include "config/hostlist.h"
@@ -19,6 +20,7 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
   Result<ManifestArchive> archive = site.load_archive(options.base);
   TRY(archive);
   if (!options.revocation.state_of.empty()) TRY(check_fences_of_base(site, options));
+  const Manifest last_signed = archive->newest();
   if (options.after) TRY(archive->discard_after(ManifestVersion(*options.after)));
   if (const Result<> known = check_level_is_known(archive->newest().site.level); !known) {
     return fail(
@@ -31,6 +33,16 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
   const auto revocation =
       plan_revocation(options.revocation, site.inventory(), *archive, draft->manifest);
   TRY(revocation);
+  for (const auto& kept : archive->newest().controllers) {
+    const ControllerPolicy& policy = kept->policy;
+    if (last_signed.has_revoked(policy.signing_key) &&
+        std::ranges::count(revocation->revoked, policy.source, &Revocation::source) == 0) {
+      warn(
+          fmt::format("--after gives up the REVOCATION of source {}, which can then publish again. "
+                      "Revoke it anew before that if it is compromised",
+                      policy.source));
+    }
+  }
   ManifestChange change = diff(archive->newest(), draft->manifest, revocation->revoked);
   change.good_state = revocation->good_state;
   if (!revocation->repeated_host.empty() && !change.changes_nothing()) {

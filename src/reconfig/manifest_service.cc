@@ -70,20 +70,8 @@ bool ManifestService::receive(Port port, ByteSpan frame) {
   });
 }
 
-// Its push may have ended long ago, and its message may have left the log.
-void ManifestService::offer_queued_revocation() {
-  if (!voter_ || queued_.changes().empty()) return;
-  const ManifestChange& change = queued_.changes().front();
-  if (change.version != store_.history().version() + 1) return;
-  if (std::exchange(offered_, change.version) != change.version &&
-      apply_change(*store_.history().newest(), change)) {
-    voter_->candidates().add(change);
-  }
-}
-
 Time ManifestService::step(Time now) {
   Time wake = queued_.step(now);
-  offer_queued_revocation();
   if (voter_) wake = std::min(wake, voter_->step(*quorum_, now));
   wake = std::min(wake, fences_->step(quorum_->is_in_doubt(), now));
   return std::min(

@@ -53,14 +53,12 @@ class ManifestService final : public Service, public ManifestExchange {
  private:
   struct Chore;
 
-  void offer_queued_revocation();
   bool has_unsaved_files() const;
 
   const Settings& settings_;
   ManifestStore& store_;
   Disk& disk_;
   QueuedRevocations queued_;
-  ManifestVersion offered_;  // the last version for which the voter was shown the queue
   quorum::QuorumService* quorum_ = nullptr;
   std::optional<ManifestSync> sync_;
   std::optional<FenceAgreement> fences_;

@@ -14,11 +14,8 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   const ManifestHistory& history = store_.history();
   const bool is_ours = change.cluster == settings_.cluster;
   if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
-  const ManifestVersion last_awaited =
-      std::max(history.version() + (history.newest()->awaits_fence() ? 1 : 0),
-               queued_.last_version() ? queued_.last_version()->version : ManifestVersion());
-  if (is_ours && change.version > history.version() + 1 && change.version <= last_awaited + 1)
-    return queue(change, now);
+  const bool is_held_up = history.newest()->awaits_fence() || queued_.last_version();
+  if (is_ours && is_held_up && change.version > history.version() + 1) return queue(change, now);
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
     if (change.version > history.version() + 1) {
@@ -76,28 +73,71 @@ std::string Pusher::publish(const ManifestChange& change, bool confirms, Time no
   return pending_.refusal;
 }
 
-// Any other change than a revocation only waits.
+// Any other change only waits, until a revocation follows it.
 Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now) {
   std::string wait = fences_.obstacle();
   if (wait.empty()) wait = "the revocation before it has no fence yet";
-  const ManifestPtr& last = queued_.last_version();
-  if (!last) return ChangeProgress{kValid, wait};
+  if (!queued_.last_version()) return ChangeProgress{kValid, wait};
   const auto queued =
       std::ranges::find(queued_.changes(), change.version, &ManifestChange::version);
-  if (queued != queued_.changes().end()) {
-    if (queued->id() == change.id())
-      return ChangeProgress{kValid, wait + ". Meanwhile it stops the controllers that it revokes"};
+  if (queued == queued_.changes().end()) {
+    const Result<const ManifestChange*> first = first_to_queue(change);
+    TRY(first);
+    TRY(check_may_carry(change));
+    if (change.revoked.empty()) {
+      waiting_.insert_or_assign(change.version, change);
+      return ChangeProgress{kValid, wait};
+    }
+    const std::string obstacle = publish(**first, /*confirms=*/false, now);
+    return ChangeProgress{kValid,
+                          obstacle.empty() ? "this controller has yet to deliver it" : obstacle};
+  }
+  if (queued->id() != change.id()) {
     return fail(
-        "it is a second draft of version {}, for which a revocation waits. Sign it again after "
-        "that",
+        "it is a second draft of version {}, for which another waits. Sign it again after that",
         change.version);
   }
-  if (change.revoked.empty()) return ChangeProgress{kValid, wait};
-  TRY(apply_change(*last, change));
-  TRY(check_may_carry(change));
-  const std::string obstacle = publish(change, /*confirms=*/false, now);
-  return ChangeProgress{kValid,
-                        obstacle.empty() ? "this controller has yet to deliver it" : obstacle};
+  if (!change.revoked.empty()) {
+    wait += settings_.level > kFirstLevel
+                ? ". Meanwhile it stops the controllers that it revokes"
+                : ". Nodes of release 0.2.0 stop no controller for it until then";
+  }
+  return ChangeProgress{kValid, wait};
+}
+
+// Checks the way from the queue's end to this change, and returns its first step.
+Result<const ManifestChange*> Pusher::first_to_queue(const ManifestChange& change) const {
+  ManifestPtr parent = queued_.last_version();
+  const ManifestChange* first = nullptr;
+  while (parent->version + 1 < change.version) {
+    const auto waiting = waiting_.find(parent->version + 1);
+    const ManifestPtr next = waiting == waiting_.end()
+                                 ? nullptr
+                                 : apply_change(*parent, waiting->second).value_or(nullptr);
+    if (!next || next->site.level != parent->site.level) {
+      return fail("it follows version {}, which {}. To give that up, sign again with `--after {}`",
+                  parent->version + 1,
+                  next ? "raises the level"
+                       : "must first be pushed on this controller, though it will wait",
+                  parent->version);
+    }
+    if (first == nullptr) first = &waiting->second;
+    parent = next;
+  }
+  TRY(apply_change(*parent, change));
+  return first == nullptr ? &change : first;
+}
+
+// Its own push may have ended long ago, so every controller goes on with it.
+Time Pusher::push_queued(Time now) {
+  if (queued_.changes().empty() || settings_.running_controller() == nullptr) return Time::max();
+  const ManifestChange& next = queued_.changes().front();
+  if (next.version != store_.history().version() + 1) return Time::max();
+  if (now >= push_queued_at_) {
+    push_queued_at_ = now + kRepublishAfter;
+    std::ignore = push(next, now);
+  }
+  return push_queued_at_;
 }
 
 // A draft that would only split the vote is kept from the sentinels. Liars alone cannot cause that.
@@ -147,15 +187,16 @@ Result<ChangeProgress> Pusher::follow_certified(const ManifestChange& change, Ti
 }
 
 Time Pusher::step(Time now) {
-  if (pending_.data.empty()) return Time::max();
+  const Time wake = push_queued(now);
+  if (pending_.data.empty()) return wake;
   if (now >= pending_.asked_at + kPushPatience || pending_.parent < store_.history().version()) {
     pending_.data = Bytes();
-    return Time::max();
+    return wake;
   }
   const std::string key = message_key(pending_.parent).append(pending_.confirms ? kConfirmed : "");
   const auto seq = publish_({.topic = kManifestTopic, .key = key, .data = pending_.data});
   pending_.refusal = seq ? "" : seq.error().reason;
-  if (!seq) return Time::max();
+  if (!seq) return wake;
   pending_.data = Bytes();
   pending_.published_at = now;
   return now;

@@ -53,6 +53,8 @@ class Pusher {
   // Returns what keeps it from being published, if anything does.
   std::string publish(const ManifestChange& change, bool confirms, Time now);
   Result<ChangeProgress> queue(const ManifestChange& change, Time now);
+  Result<const ManifestChange*> first_to_queue(const ManifestChange& change) const;
+  Time push_queued(Time now);
   Result<ChangeProgress> follow_certified(const ManifestChange& change, Time now) const;
   Result<size_t> count_supporters(const ManifestChange& change, Time now) const;
 
@@ -63,6 +65,8 @@ class Pusher {
   const QueuedRevocations& queued_;
   const Publish publish_;
   Pending pending_;
+  std::map<ManifestVersion, ManifestChange> waiting_;  // pushed here while a fence waited
+  Time push_queued_at_;
 };
 
 }  // namespace toruscast::reconfig

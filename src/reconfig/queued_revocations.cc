@@ -34,9 +34,8 @@ void QueuedRevocations::follow(const ManifestPtr& adopted) {
 }
 
 bool QueuedRevocations::append(const ManifestChange& change) {
-  if (change.revoked.empty()) return false;
   const Result<ManifestPtr> next = apply_change(*last_, change);
-  if (!next) return false;
+  if (!next || !check_pushable(change) || (*next)->site.level != last_->site.level) return false;
   last_ = past_fence(*next);
   changes_.push_back(change);
   return true;

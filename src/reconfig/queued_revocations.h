@@ -23,7 +23,7 @@ class QueuedRevocations {
   // Returns when to call it again.
   Time step(Time now);
 
-  // Each follows the fence of the one before.
+  // With any other changes that they follow.
   const std::vector<ManifestChange>& changes() const { return changes_; }
   bool revokes(Source source) const;
   // The version that one more would have to follow. Null if nothing waits.

@@ -4,7 +4,7 @@ import unittest
 
 from faults import FaultTest, start, stop
 from harness import run, wait_until
-from manifests import manifest_version, push, sign
+from manifests import controller_setting, manifest_version, push, sign
 
 
 class WhileAFenceWaits(FaultTest):
@@ -32,11 +32,16 @@ class WhileAFenceWaits(FaultTest):
         rest = self.others([first, second, third, *away])
         change = sign(self, options=("--revoke", self.nodes.index(first)))
         wait_until(lambda: b"its fence waits" in self.try_to_push(change).stderr, "the first is stopping")
+        between = sign(self, controller_setting(0, max_bytes_per_s=10_000_000))
+        self.assert_fails(self.try_to_push(between), "its fence waits")
 
         for attacker in (second, third):
             change = sign(self, options=("--revoke", self.nodes.index(attacker)))
             wait_until(lambda: b"Meanwhile it stops" in self.try_to_push(change).stderr, "it is queued")
             self.assert_is_stopped(attacker, rest)
+
+        given_up = run("toruscast", "config", "sign", self.dir / "site/inventory.toml", "--after", 6, "--dry-run")
+        self.assertIn(b"gives up the REVOCATION of source 10", given_up.stderr)
 
         stop([second, third, *rest])
         start([second, third, *rest])
