@@ -265,11 +265,13 @@ void Assembly::own_up_to_lost_pledges(ManifestVersion known) {
   }
 }
 
-// No neighbour is asked for the stream of a source that the manifest does not have.
+// No neighbour is asked for the stream of a source that the manifest does not have. But the
+// node may have lost the version that added it, which its entries then name.
 void Assembly::give_up_retired_holes() {
   damage_events_ = log_->damage_events();
   for (const Source source : log_->sources()) {
-    if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0) {
+    if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0 &&
+        !version_marks_.last_seq_before(source, settings_.manifest + 1)) {
       log_->give_up_holes(source);
       log_->give_up_newest(source);
     }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRound = 1s;
 constexpr Duration kHurriedRound = 1ms;
+constexpr int kVerifiedInStep = 8;
 
 }  // namespace
 
@@ -228,7 +229,33 @@ Time Keeper::step(Time now, bool is_log_waiting) {
   const Time search_at = search_for_deletions() ? now + kReadWait : Time::max();
   const Time round_at = run_round(now, is_log_waiting ? kHurriedRound : kRound);
   remove_superseded();
-  return std::min(search_at, round_at);
+  return std::min({search_at, round_at, verify_suspects(now)});
+}
+
+// Damage seldom comes alone, and a reader of many keys is refused at the first that it meets.
+void Keeper::suspect_all_files() {
+  if (!suspects_.empty()) return;
+  for (const auto& [source, table] : tables_) {
+    for (const auto& [slot, row] : table.rows()) {
+      if (shelf_.saved().contains({source, row.hash})) suspects_.emplace_back(source, slot);
+    }
+  }
+}
+
+// A file on a bad sector may never be at hand, and is passed over.
+Time Keeper::verify_suspects(Time now) {
+  for (int left = kVerifiedInStep; left > 0 && !suspects_.empty(); --left) {
+    const auto [source, slot] = suspects_.back();
+    pass_suspect_at_ = std::min(pass_suspect_at_, now + kRound);
+    if (is_at_hand(source, slot)) {
+      read(source, slot);
+    } else if (now < pass_suspect_at_) {
+      break;
+    }
+    suspects_.pop_back();
+    pass_suspect_at_ = Time::max();
+  }
+  return suspects_.empty() ? Time::max() : now + kReadWait;
 }
 
 Time Keeper::run_round(Time now, Duration round) {
@@ -333,6 +360,7 @@ std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
     if (auto value = shelf_.read(label)) return value;
     agendas_[source].strays.emplace(Index(), File{label});
     enlist(source, slot, row);
+    suspect_all_files();
   }
   if (const EntryPtr entry = row.logged ? log_->read(source, row.index) : nullptr) {
     const StoredMessage message =

@@ -116,6 +116,8 @@ class Keeper {
   Time run_round(Time now, Duration round);
   void supersede(File file);
   void remove_superseded();
+  void suspect_all_files();
+  Time verify_suspects(Time now);
   void note_newest(const Entry& entry, Shown& shown);
   void note_deletions(const Entry& entry);
   void discard_found_files(Source source, const Slot& slot, Seq deleted_at);
@@ -144,6 +146,8 @@ class Keeper {
   // Files that no row names. Each goes once the log is durable up to the entry that proves that.
   std::deque<std::pair<Lsn, File>> superseded_;
   std::map<Source, Search> searches_;  // For each table that is unproven since the start.
+  std::vector<std::pair<Source, Slot>> suspects_;  // whose files are yet to be read again
+  Time pass_suspect_at_ = Time::max();
   Lsn round_lsn_;
   Time last_round_ = Time::min();
 };
