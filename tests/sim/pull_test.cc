@@ -198,24 +198,27 @@ TEST_F(FullLinks, CarryOverHalfOfTheirRateForOneSourceAndEachByteOnce) {
     EXPECT_LT(received[node].entry_bytes, delivered * 4 / 3) << node.value;
 }
 
-TEST_F(FullLinks, CanCarryThreeQuartersOfTheirRateForOneSource) {
-  set_rates(kBytesPerS);
-  storm(1s);
-  EXPECT_GT(storm(2s), 2 * kBytesPerS * 3 / 4);
-}
-
-// This is the worst of the first six seeds.
-class KnownIssueOfSlowLinks : public FullLinks {
- protected:
-  KnownIssueOfSlowLinks() : FullLinks(/*seed=*/6) {}
-};
-
+// Any change of timing deals the shares out anew, so no one seed can stand for the best or worst.
 // See journal/bugs/slow-links-half-used.md.
-TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
-  set_rates(kBytesPerS);
-  storm(1s);
-  const size_t delivered = storm(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered, 2 * kBytesPerS * 3 / 4), "delivered");
+TEST(KnownIssueOfSlowLinks, OneSourceGetsThreeQuartersOfTheirRateOnlyWithSomeSeeds) {
+  struct Trial : FullLinks {
+    explicit Trial(uint64_t seed) : FullLinks(seed) {}
+    void TestBody() override {}
+    double share_of_rate() {
+      SetUp();
+      set_rates(kBytesPerS);
+      storm(1s);
+      const size_t delivered = storm(2s);
+      TearDown();
+      return static_cast<double>(delivered) / (2 * kBytesPerS);
+    }
+  };
+  std::vector<double> shares;
+  for (uint64_t seed = 1; seed <= 6; ++seed) shares.push_back(Trial(seed).share_of_rate());
+  RecordProperty("shares", testing::PrintToString(shares));
+  EXPECT_GT(std::ranges::max(shares), 0.75);
+  EXPECT_GT(std::ranges::min(shares), 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(std::ranges::min(shares), 0.75), "shares");
 }
 
 // Each source is guaranteed one such message a second, and sends three. The links carry five.
