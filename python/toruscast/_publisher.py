@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import dataclasses
+import itertools
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, Optional, Union
@@ -63,10 +64,12 @@ def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 
 class Pending:
     """A message that has been sent, and whose answer may not have come yet."""
 
-    __slots__ = ("_publisher", "_outcome")
+    __slots__ = ("_publisher", "_number", "_outcome")
+    _numbers = itertools.count()
 
     def __init__(self, publisher: Publisher) -> None:
         self._publisher = publisher
+        self._number = next(self._numbers)
         self._outcome: Outcome | None = None
 
     def result(self, timeout: float | None = None) -> tuple[int, int]:
@@ -168,7 +171,8 @@ class Publisher(Closeable):
             self._take_answer(deadline)
         failures, self._unseen_failures = self._unseen_failures, {}
         if failures:
-            raise next(iter(failures.values()))
+            # A message that is too long fails at once, ahead of the earlier ones.
+            raise failures[min(failures, key=lambda pending: pending._number)]
 
     def close(self) -> None:
         self._give_up(Error("the publisher was closed before the answer came"))

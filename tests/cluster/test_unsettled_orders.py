@@ -62,6 +62,13 @@ class Publishers(ClusterTest):
         self.nodes[1].wait_delivered(0, 2 * (MORE_THAN_IS_KEPT + 1))
         self.assertEqual(self.nodes[0].delivered(0), 2 * (MORE_THAN_IS_KEPT + 1))
 
+    def test_flush_raises_the_failure_of_the_first_message_and_not_the_soonest(self):
+        self.lose_the_quorum()
+        with toruscast.Publisher(self.nodes[0].socket) as publisher:
+            for data in (b"", bytes(70_000)):
+                publisher.send("launch", "k", data)
+            self.assertRaises(toruscast.Unknown, publisher.flush, timeout=0.1)
+
     def test_they_get_either_answer_from_a_daemon_that_answers_early_unasked(self):
         frames = []
 
