@@ -17,7 +17,7 @@ Turning the default alone would have made deliveries wait for answers, or given 
 | A reconnecting publisher sent only its oldest message until that was acknowledged, and tried for a minute. | The daemon says when the first message has gone out, and marks an *unknown* that only lacks the quorum. For an order that answer is final. |
 | A controller that was paused or cut off has heard no quorum for long, so it would answer *unknown* a moment before the message settled. | That time does not count. |
 | A retry hurried no sentinel, since its entry was closed. | An empty entry follows, unless the last one was awaited. |
-| Without a quorum the logs trim as usual. The sentinels then skip the order, the stream settles past it, and its retry would be acknowledged. | The controller notes which seqs its log has trimmed while nothing settled, and answers *unknown* for them. |
+| Without a quorum the logs trim as usual. The sentinels then skip the order, the stream settles past it, and its retry would be acknowledged. | The controller saves where an outage began, and which seqs it or three sentinels have trimmed since. It answers *unknown* for them. |
 | `end-epoch` would need a quorum. | It asks for the early answer, and waits for over half the nodes, as before. |
 | The Slurm example would requeue every job without a quorum. | It goes on once the order is sent, since each node's prolog waits for the order anyway. |
 
@@ -30,5 +30,5 @@ We considered keeping unsettled orders in a reconnecting publisher, and asking a
 ## What is left
 
 - When the quorum is lost, one connection can be held up once, for at most 2.5 s and a heartbeat: if it fills a window in that time, or sends a publish that is refused, since answers keep their order. If the sentinels are heard and the stream stalls, that takes up to 15 s.
-- The note of trimmed seqs is in memory, and is of the controller's own log. After a restart, or if its log is longer than its neighbours', the retry is acknowledged. The nodes that were away have reported the gap. This is known issue 40, and `test_it_is_still_unknown_after_a_restart` shows it.
-  A start cannot tell such seqs from old ones that had settled, and to doubt them all would make every late retry *unknown*. A full fix has the sentinels state what they have skipped, which changes their statements.
+- The note of trimmed seqs is on the controller's disk alone, and for one epoch. Once that is lost or rolled back, the retry is acknowledged. The nodes that were away have reported the gap. This is known issue 40, and `test_it_is_still_unknown_after_the_controller_has_lost_its_disk` shows it.
+  Such a controller cannot tell these seqs from old ones that had settled, and to doubt them all would make every late retry *unknown*. The sentinels' word on what they have trimmed does not help, since one that restarts names all that it has ever trimmed. A full fix puts the note into the stream, which changes its format.

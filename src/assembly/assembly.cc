@@ -100,6 +100,9 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   version_marks_file_ = std::make_unique<results::ResultFile>(
       disk_, version_marks_, settings_,
       results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
+  unsettled_trims_file_ = std::make_unique<results::ResultFile>(
+      disk_, unsettled_trims_, settings_,
+      results::ResultFile::Options{"unsettled-trims", 0, /*syncs_per_s=*/1});
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);

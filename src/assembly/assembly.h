@@ -7,6 +7,7 @@
 #include "assembly/lost_disk_mark.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
+#include "assembly/unsettled_trims.h"
 #include "assembly/version_marks.h"
 #include "node/router.h"
 #include "quorum/quorum_service.h"
@@ -87,11 +88,13 @@ class Assembly {
   results::Collector* result_collector() const { return result_service_->collector(); }
   results::CursorService& cursor_service() const { return cursors_->service(); }
   const VersionMarks& version_marks() const { return version_marks_; }
+  UnsettledTrims& unsettled_trims() { return unsettled_trims_; }
   Pacer& pacer() { return pacer_; }
 
  private:
-  std::array<results::ResultFile*, 3> small_files() const {
-    return {version_marks_file_.get(), &cursors_->file(), result_file_.get()};
+  std::array<results::ResultFile*, 4> small_files() const {
+    return {version_marks_file_.get(), &cursors_->file(), result_file_.get(),
+            unsettled_trims_file_.get()};
   }
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
@@ -109,6 +112,8 @@ class Assembly {
   std::unique_ptr<Log> log_;
   VersionMarks version_marks_;
   std::unique_ptr<results::ResultFile> version_marks_file_;
+  UnsettledTrims unsettled_trims_;
+  std::unique_ptr<results::ResultFile> unsettled_trims_file_;
   bool has_lost_disk_ = false;  // until its mark is removed
   Lsn owned_up_at_;
   std::unique_ptr<state::Notary> notary_;  // on a controller

@@ -26,12 +26,43 @@ void SettleWatch::step(Time now) {
   if (now > run_.committed_at + kAwayAfter) away_at_ = now;
 
   if (!run_.began_after && !node.is_recovering()) run_.began_after = run_.committed;
-  if (!run_.began_after) return;
-  const Seq settled = std::max(assembly_.quorum().settled_seq(*run_.source), *run_.began_after);
-  if (settled >= run_.committed) return;
-  const SeqRange held = assembly_.log().held_around(*run_.source, settled + 1);
-  if (const Seq gone = held.last - held.count; gone > settled && obstacle(kFreshFor, now))
-    run_.trimmed_unsettled[settled + 1] = gone;
+  watch_trims(*run_.source, now);
+}
+
+void SettleWatch::watch_trims(Source source, Time now) {
+  UnsettledTrims& trims = assembly_.unsettled_trims();
+  const Seq settled = assembly_.quorum().settled_seq(source);
+  std::optional<Seq> before = trims.outage_after(source);
+  if (run_.began_after && std::max(settled, *run_.began_after) < run_.committed &&
+      obstacle(kFreshFor, now)) {
+    run_.outage_until = run_.committed;
+    if (!before) {
+      before = std::max(settled, *run_.began_after);
+      trims.set_outage_after(source, before);
+    }
+  }
+  if (!before) return;
+
+  if (!run_.outage_until) run_.outage_until = assembly_.log().delivered(source);
+  // What has settled in this very step may have done so by being skipped.
+  const Seq safe = std::max(*before, std::exchange(run_.settled, settled));
+  if (const Seq gone = last_trimmed(source, safe); gone > safe) trims.add(source, safe + 1, gone);
+  if (settled >= *run_.outage_until) trims.set_outage_after(source, std::nullopt);
+}
+
+// The other nodes' logs may be shorter than this one's.
+Seq SettleWatch::last_trimmed(Source source, Seq after) {
+  Log& log = assembly_.log();
+  const SeqRange held = log.held_around(source, after + 1);
+  Seq gone = held.last - held.count;
+  const Index elsewhere = assembly_.quorum().trimmed_elsewhere(source);
+  if (elsewhere > run_.trimmed_elsewhere && elsewhere < log.next(source) &&
+      log.is_at_hand(source, elsewhere)) {
+    run_.trimmed_elsewhere = elsewhere;
+    if (const EntryPtr entry = log.read(source, elsewhere))
+      gone = std::max(gone, entry->header().last_seq());
+  }
+  return gone;
 }
 
 std::optional<std::string_view> SettleWatch::obstacle(Duration patience, Time now) const {
@@ -46,8 +77,7 @@ std::optional<std::string_view> SettleWatch::obstacle(Duration patience, Time no
 }
 
 bool SettleWatch::was_trimmed_unsettled(Seq seq) const {
-  const auto after = run_.trimmed_unsettled.upper_bound(seq);
-  return after != run_.trimmed_unsettled.begin() && seq <= std::prev(after)->second;
+  return run_.source && assembly_.unsettled_trims().contains(*run_.source, seq);
 }
 
 }  // namespace toruscast

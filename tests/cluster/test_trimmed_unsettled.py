@@ -3,7 +3,7 @@
 import os
 import unittest
 
-from faults import begin_again, start, stop
+from faults import begin_again, configure, start, stop, wipe
 from harness import ClusterTest, known_issue, message_line, wait_until
 
 
@@ -16,10 +16,12 @@ class TrimmedUnsettled(ClusterTest):
         # The logs are small, so that they turn over soon.
         begin_again(self, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
         self.controller = self.nodes[0]
+
+    def trim_an_order_without_a_quorum(self):
         far = self.nodes[9:]  # the controller's plane is enough to deliver
         stop(far)
         self.assert_fails(self.try_order("--id", "first"), "is not settled")
-        while self.controller.dump()[0]["seq"] == 1:
+        while any(line["seq"] == 1 for node in self.nodes[1:9] for line in node.dump()):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
         start(far)
@@ -31,16 +33,32 @@ class TrimmedUnsettled(ClusterTest):
     def await_settling(self):
         wait_until(lambda: self.try_order().returncode == 0, "the stream settles")
 
-    def test_the_retry_of_such_an_order_is_unknown(self):
-        self.assert_fails(self.try_order("--id", "first"), "trimmed it before a quorum")
+    def assert_retry_is_unknown(self):
+        done = self.try_order("--id", "first")
+        self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
+        self.assert_fails(done, "trimmed it before a quorum")
 
-    @known_issue("acknowledged an order that no quorum has had")
-    def test_it_is_still_unknown_after_a_restart(self):
+    def test_the_retry_is_unknown_also_after_a_restart_and_though_the_controller_still_has_the_order(self):
+        self.controller.stop()
+        configure(self.controller, log={"retain_bytes": 1 << 30})
+        self.controller.start()
+        self.controller.wait_ready()
+        self.trim_an_order_without_a_quorum()
+        self.assert_retry_is_unknown()
         self.controller.stop()
         self.controller.start()
         self.await_settling()
-        self.assertEqual(self.try_order("--id", "first").returncode, 1,
-                         "it has acknowledged an order that no quorum has had")
+        self.assert_retry_is_unknown()
+
+    @known_issue("acknowledged an order that no quorum has had")
+    def test_it_is_still_unknown_after_the_controller_has_lost_its_disk(self):
+        self.trim_an_order_without_a_quorum()
+        self.assert_fails(self.try_order("--id", "first"), "trimmed it before a quorum")
+        self.controller.stop()
+        wipe(self.controller)
+        self.controller.start()
+        self.await_settling()
+        self.assert_retry_is_unknown()
 
 
 if __name__ == "__main__":

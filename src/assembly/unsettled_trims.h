@@ -1,0 +1,83 @@
+// Which of its own messages a controller has seen trimmed before they settled. The sentinels skip
+// those, so the stream settles past messages that no quorum has had.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "results/record_store.h"
+#include "wire/codec.h"
+#include "wire/entry.h"
+
+namespace toruscast {
+
+class UnsettledTrims final : public results::RecordStore {
+ public:
+  // While the stream is in an outage, the seq that had settled before. This is saved at the start
+  // of the outage, long before any trim, because a restart forgets what has settled.
+  std::optional<Seq> outage_after(Source source) const {
+    const auto found = streams_.find(source);
+    if (found == streams_.end() || !found->second.is_in_outage) return std::nullopt;
+    return found->second.settled;
+  }
+
+  void set_outage_after(Source source, std::optional<Seq> settled) {
+    Stream& stream = streams_[source];
+    stream.is_in_outage = settled.has_value();
+    stream.settled = settled.value_or(Seq());
+    ++version_;
+  }
+
+  void add(Source source, Seq first, Seq last) {
+    auto& ranges = streams_[source].ranges;
+    if (!ranges.empty() && last <= ranges.back().second) return;
+    if (ranges.empty() || first > ranges.back().second + 1) ranges.emplace_back(first, last);
+    ranges.back().second = last;
+    if (ranges.size() > kMaxRanges) {
+      ranges[1].first = ranges[0].first;
+      ranges.erase(ranges.begin());
+    }
+    ++version_;
+  }
+
+  bool contains(Source source, Seq seq) const {
+    const auto found = streams_.find(source);
+    const auto has_it = [seq](const auto& range) {
+      return range.first <= seq && seq <= range.second;
+    };
+    return found != streams_.end() && std::ranges::any_of(found->second.ranges, has_it);
+  }
+
+  uint64_t version() const override { return version_; }
+  std::optional<Bytes> take_records() override { return std::nullopt; }
+  Bytes snapshot() const override {
+    Bytes bytes;
+    for (const auto& [source, stream] : streams_)
+      Writer{bytes}(source, stream.is_in_outage, stream.settled, stream.ranges);
+    return bytes;
+  }
+  void replay(ByteSpan records) override {
+    for (Reader in(records); in.ok() && !in.rest().empty();) {
+      Source source;
+      Stream stream;
+      in(source, stream.is_in_outage, stream.settled, stream.ranges);
+      if (in.ok()) streams_[source] = std::move(stream);
+    }
+  }
+
+ private:
+  // Past this the oldest two are joined, which only adds doubt.
+  static constexpr size_t kMaxRanges = 16;
+
+  struct Stream {
+    bool is_in_outage = false;
+    Seq settled;
+    std::vector<std::pair<Seq, Seq>> ranges;  // the first and the last seq of each, oldest first
+  };
+
+  std::map<Source, Stream> streams_;
+  uint64_t version_ = 0;
+};
+
+}  // namespace toruscast
