@@ -1,0 +1,17 @@
+# The sentinels' statements starved slow links
+
+**Found by** the simulator's tests of slow nodes, once every order waited to settle. It was never released for orders.
+
+**How it showed.** A slow block delivered 310 kB where its test asks for 18 MB. Links of 2 MB/s carried 41% of their rate. A slow node fell 14 MB behind its controller, with logs of 6 MiB, and did not catch up.
+
+**Cause.** After an entry that somebody waits for, each sentinel speaks up to 50 times a second, and every node got all of that. A node that had not seen the entry settle within 60 ms also asked all six neighbours. So the slowest nodes took the most statements.
+
+**Fix.** Only its controller waits for an order. A statement for orders alone is now *interim*, and goes only to neighbours that ask for those. A controller asks while it waits, and a node that is asked in turn asks the one neighbour that feeds it. Once a second each sentinel still makes a statement for everybody, so freshness is as before.
+
+A statement has no room for a new field, and a relay could falsify a mark outside the signature. So the statement's number tells the two kinds apart. Release 0.2.0 needs only that numbers rise, and its subscriptions count as asking for everything.
+
+**Cost.** Other nodes learn up to a second later that an order has settled, as in 0.2.0. Liars on all of a controller's paths to six sentinels can hold its answers for up to a second.
+
+**What remains.** Statements for state still go to every node, since `get` waits for them. By reading, a steady stream of state does to slow links what orders did here.
+
+**Test.** `SlowNode`, `SlowBlock`, `Overload` and `FullLinks` in `tests/sim` now run with the default answer. `tests/quorum/interim_test.cc` counts the signature checks.
