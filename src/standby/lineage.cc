@@ -34,7 +34,7 @@ Lineage lineage_of(const LoggedRecord& record, std::string_view topic, const Set
 }
 
 void note_copy(Lineage& lineage, const Controller& donor, const state::Table& table,
-               std::string_view topic) {
+               std::string_view topic, Seq term_after) {
   std::set<uint64_t> left_out(lineage.left_out.begin(), lineage.left_out.end());
   if (!left_out.empty()) {
     for (const auto& [seq, slot] : table.changed_after(topic, lineage.copied_until, SIZE_MAX))
@@ -43,7 +43,7 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
   for (const state::Slot& slot : state::withheld_slots(donor, table, topic))
     left_out.insert(short_slot(slot));
   for (const auto& [seq, gone] : table.tombstones().by_seq()) {
-    if (gone.topic != topic) continue;
+    if (gone.topic != topic || seq <= term_after) continue;
     if (state::is_distrusted(donor, gone.index, seq)) {
       left_out.insert(short_slot(gone.slot));
     } else if (seq > lineage.copied_until) {

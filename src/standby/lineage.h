@@ -9,9 +9,9 @@ namespace toruscast::standby {
 Lineage lineage_of(const LoggedRecord& record, std::string_view topic, const Settings& settings,
                    Owners& owners);
 
-// Makes the lineage of a donor's table that of a copy of it.
+// Makes the lineage of a donor's table that of a copy of it. Its term began after that seq.
 void note_copy(Lineage& lineage, const Controller& donor, const state::Table& table,
-               std::string_view topic);
+               std::string_view topic, Seq term_after);
 // Gives up every other source's values, and this one's up to that seq.
 void inherit_only(Lineage& lineage, Source source, Seq after = {});
 

@@ -302,9 +302,10 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
 Lineage Takeover::lineage_of_copy(const Ownership& ownership, const Controller* donor) const {
   Lineage lineage;
   if (donor) {
-    lineage =
-        lineage_of(*donor_of(ownership, accepts_risk_), topic_, parts_.settings, parts_.owners);
-    note_copy(lineage, *donor, parts_.keeper.table(donor->source), topic_);
+    const LoggedRecord& record = *donor_of(ownership, accepts_risk_);
+    lineage = lineage_of(record, topic_, parts_.settings, parts_.owners);
+    note_copy(lineage, *donor, parts_.keeper.table(donor->source), topic_,
+              record.is_presumed ? Seq() : record.copied_after);
     if (!check_donor(ownership, /*accepts_risk=*/false)) lineage = {};
   }
   if (!lineage.after(parts_.own)) lineage.inherits_after.emplace_back(parts_.own, written_);

@@ -25,6 +25,8 @@ class LeftOutKeys(WithApply, KeysTest):
         good = self.put(self.controller, "deny", "good")
         self.apply_until(allow="good", deny="good")
         self.put(self.controller, "deny", "evil")
+        self.put(self.controller, "guest", "evil")
+        self.controller.command("delete", TOPIC, "guest")
         self.controller.stop()
         wipe(self.controller)
         self.make_successor()
@@ -69,6 +71,15 @@ class LeftOutKeys(WithApply, KeysTest):
             self.standby.command("delete", TOPIC, key)
         self.controller.command("take-over", TOPIC)
         self.assert_program_ends_with(self.controller)
+
+    def test_so_is_one_that_the_attacker_had_deleted_in_an_earlier_term(self):
+        self.standby.command("take-over", TOPIC)
+        self.put(self.standby, "guest", "new")
+        self.apply_until(allow="good", deny="good", guest="new")
+        self.standby.command("delete", TOPIC, "guest")
+        for owner in (self.controller, self.standby):
+            owner.command("take-over", TOPIC)
+        self.assert_program_ends_with(self.standby, allow="good", deny="good")
 
 
 if __name__ == "__main__":
