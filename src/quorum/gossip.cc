@@ -138,6 +138,7 @@ uint64_t Gossip::time_us(SentinelId sentinel) const {
 
 // A subscription grows at once, but shrinks only when it has brought a duplicate. A wish for
 // interim statements goes on only to the feeder, which had the news sooner, so it cannot circle.
+// A node that has lost its feeder asks everybody until the next news.
 Time Gossip::send(const Needs& needs, Time now) {
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
@@ -148,7 +149,7 @@ Time Gossip::send(const Needs& needs, Time now) {
     for (const Peer& other : peers_) {
       if (&other != &peer) interim |= other.wants_interim;
     }
-    interim = (interim & peer.feeds) | needs.overdue_interim;
+    interim = (interim & (peer.feeds | without_feeder_)) | needs.overdue_interim;
     const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
     if (peer.must_subscribe || (wanted & ~peer.asked).any() || interim != peer.asked_interim ||
         (may_shrink && wanted != peer.asked)) {
