@@ -108,3 +108,6 @@ Their neighbours then live on the spares: the peak had 35 to 47 million spare co
 
 Two things in those runs are ours to mend. The busiest controller fell 35 to 45 s behind, while its `status` mostly named 100 to 200 slow nodes, and several of their machines fell past retention all the same.
 And every node left `ready` at some time. The one that we sampled lacked entries of one source or another for over a second. We have not found the cause of either.
+
+The simulator shows a wait of the first kind on 80 nodes (`KnownIssueOfSlowBlocks`, which is expected to fail). Two blocks took three quarters of the load. After 40 s the busiest controller's orders were 25 s late, and another's not at all.
+More than a few slow nodes must be waited for, so some publisher has to wait. But the busiest makes the whole cut, probably because controllers of equal weight get equal shares of a full link.

@@ -11,4 +11,6 @@ The limit of 4,096 values now makes a new value wait too.
 
 **Cost.** None that is known.
 
-**Test.** `Eviction.BringsValuesThatCameTogetherBackWithinTheLimit`.
+**Still open.** The limit is passed for those 20 s. To evict sooner would lose acknowledged orders. To let offers wait for each other would deadlock: nodes hear two controllers' offers in different orders, so each could hold the room at half of the sentinels, and neither get its quorum.
+
+**Test.** `Eviction.BringsValuesThatCameTogetherBackWithinTheLimit`. `KnownIssue.ValuesThatCameTogetherStayWithinTheLimit` is expected to fail.

@@ -10,6 +10,13 @@
 
 **Cost.** Deliveries pause while the state is saved, if the whole log turns over within a few seconds.
 
-**Still open.** A commit may have 3 MiB, and a segment takes three commits before the next can begin. So segments of less than 9 MiB overrun, which is any `retain_bytes` below 72 MiB. A backlog in proportion to the segment should close that, and has not been tried.
+**Large commits.** A commit may have 3 MiB, and a segment took commits until the next was prepared. So small segments overran, and to trim one could also take most of the history that back-pressure counts on.
+Now a full segment takes no more entries if the log is near its limit, or the segment has an eighth of it. They wait for the next, which is begun at once. The room for that one and for a spare is counted by the largest segment that the log has.
 
-**Test.** `SmallDisk.UnsavedStateDoesNotTakeALogPastItsLimit`. `RetentionTest.KnownIssueOfCommitsThatAreLargerThanASegment` is expected to fail.
+The tester's load still reached 15.4 MiB with the first of those rules alone, since a controller's neighbours repeat their staged entries in each opening. So a controller with a small log now has at most a sixteenth of its history uncommitted. Two runs then reached 11.8 and 12.1 MiB.
+
+That costs a wait of a few syncs where the next segment is late. A `retain_bytes` below 103 MiB also limits what one round of commits can carry, to 480 KiB at 12 MiB.
+
+**Still open.** A segment may always take 512 KiB, and one and a half times its opening. Otherwise every few entries would wait for several syncs. So a log of under 16 MiB may still pass its limit.
+
+**Test.** `SmallDisk.UnsavedStateDoesNotTakeALogPastItsLimit` and `LargeCommits.DoNotTakeALogPastItsLimit`. `LargeCommits.KnownIssueOfATinyLog` is expected to fail.

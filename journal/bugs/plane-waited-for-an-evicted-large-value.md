@@ -6,9 +6,9 @@
 
 **Cause.** Giving up takes three neighbours that say so, and a node of a plane has two outside it.
 
-**Fix.** A node that hears it from two at first hand passes that on, in a status with marks. Such word is not passed on again: that would let two liars start a chain through a block that is cut off.
-Two adjacent planes that were both off still wait, and `check` advises `skip-gap`.
+**Fix.** The word goes down the source's trees: a node that has no supplier tells each child what its parent in the same tree has said. Three neighbours' word has then come by three disjoint paths, so one is honest. The controller lies on all six, so its own word is not passed on.
+An earlier fix passed on what two neighbours had said at first hand. That freed one plane, but not two adjacent ones.
 
 **Cost.** None that is known. Earlier releases read the status as a plain "gone".
 
-**Test.** `CatchingUp.APlaneGivesUpWhatTheRestHasEvicted`, and `CatchingUp.TwoLiarsCannotMakeNodesThatAreCutOffGiveAValueUp`.
+**Test.** `CatchingUp.APlaneGivesUpWhatTheRestHasEvicted`, `CatchingUp.SoDoAdjacentPlanes` and `CatchingUp.TwoLiarsCannotMakeNodesThatAreCutOffGiveAValueUp`.

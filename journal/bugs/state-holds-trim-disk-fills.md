@@ -44,12 +44,13 @@ one of which cuts the power at every write. No format has changed.
 **Spares.** A tester found that `spare_bytes` took no notice of the disk. A start wrote spares until the disk was full, and failed, and a running daemon stopped for lack of room beside unused spares.
 A start now writes only as many as the disk has room for, and all but one are deleted when other files need their room (`SparesGiveWayToState`, `AStartWritesNoMoreSparesThanItHasRoomFor`).
 
-**Still open.** Large commits can take a log up to 18 MiB past its limit. The log leaves that much free only if the disk has 41 MiB beside its state, since it shares a smaller room between that margin and history. So a disk with less can still fill.
-A `KnownIssue` test shows it with 12 MB of state on 20 MiB. With 20 MB of state and segments of 128 KiB, a real daemon stopped in 7 of 13 bursts on 40 MiB, and in none of 4 on 52 MiB.
+**A value in every segment.** A start then had no segment that it could delete. It now cuts off what follows a surplus segment's last unsaved value, saves that value in the room, and so works back to the segment's start.
+A value that was staged needs the later record that decided it, so the cut spares that too. A start that dies meanwhile leaves a segment that the next one reports as damaged, and that held only history which was due to go. Two of the three tests cut the power at every write.
+
+**Still open.** Unsaved state, staged entries and their copy in an opening need up to 18 MiB. The log leaves that much free only if the disk has 41 MiB beside its state, since it shares a smaller room between that margin and history. So a disk with less can still fill.
+A `KnownIssue` test shows it with 12 MB of state on 20 MiB. With 20 MB of state and segments of 128 KiB, and before [a full segment was closed](log-passes-retain-bytes.md), a real daemon stopped in 7 of 13 bursts on 40 MiB, and in none of 4 on 52 MiB.
 To give the margin all of the room would leave so little history that a node which is a moment behind could not catch up, so we left it.
 In none of those runs did the early trims give a prompt subscriber a gap.
 
-If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
-delete, and fails. No value is lost. The pause above is meant to keep a log from filling its own disk in this way, so it takes
-another writer on the disk, or a log that an older version left. Free a little room, and start again. We looked at three fixes on paper, and
-built none. History that is not yet due has unsaved values too. To cut a segment's tail could take the record that decides an earlier value in it. And a reserve file would have to be as large as the files of a whole segment's values. A `KnownIssue` test in the same file shows it.
+If the disk has no free block, and every surplus segment *ends* with an unsaved value, a start has nothing that it may delete or cut, and fails. No value is lost. It takes
+another writer on the disk, or a log that an older version left. Free a little room, and start again. History that is not yet due has unsaved values too, and a reserve file would have to be as large as the files of a whole segment's values. A `KnownIssue` test in the same file shows it.

@@ -72,6 +72,12 @@ class Witness final : public Store, public Links {
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }
   double retention_used() const override { return store_.retention_used(); }
+  double retention_used_since(Source source, Index index) const override {
+    return store_.retention_used_since(source, index);
+  }
+  void keep_for_neighbours(Source source, std::optional<Index> from) override {
+    store_.keep_for_neighbours(source, from);
+  }
   bool congested(Source source) const override { return store_.congested(source); }
 
  private:

@@ -86,8 +86,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   const Result<LostDiskMark::Loss> marked = LostDiskMark::find_or_make(disk_);
   TRY(marked);
   has_lost_disk_ = *marked == LostDiskMark::Loss::kWhole;
-  options.on_recovered = [this, marked = *marked](const TailDamage& damage) {
+  options.on_recovered = [this, limits, marked = *marked](const TailDamage& damage) {
     keeper_->discard_replaced_files();
+    // A file of the state that cannot be read may name any of the large values.
+    if (large_values_ && keeper_->shelf().was_read_whole())
+      large_values_->make_room_for_start(disk_, limits);
     return own_up_to(damage, marked);
   };
   if (std::ranges::count(settings_.sentinels, settings_.self, &Sentinel::node) > 0) {

@@ -3,6 +3,25 @@
 #include "log/retention.h"
 
 namespace toruscast {
+namespace {
+
+// See "A disk that is too small" in docs/reference/log-format.md.
+blobs::BlobHost::LogRoom needs_of_log(const LogLimits& limits) {
+  constexpr uint64_t kLeastSegments = 5;  // with a spare
+  const uint64_t segment = Retention(limits).segment_bytes();
+  return {.least_bytes = limits.retain_bytes > 0 ? kLeastSegments * segment : UINT64_MAX,
+          .margin_bytes = std::max<uint64_t>(segment, 4 * kLogBacklogBytes)};
+}
+
+uint64_t bytes_of_segments(Disk& disk) {
+  uint64_t bytes = 0;
+  const Listing listing = list_files(disk).value_or(Listing());
+  for (const auto& [number, name] : listing.segments)
+    bytes += disk.open(name).and_then([](const auto& file) { return file->size(); }).value_or(0);
+  return bytes;
+}
+
+}  // namespace
 
 void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
                                std::optional<blobs::Blob::Key> key) {
@@ -15,6 +34,7 @@ void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
 
 void LargeValues::note_entry(const Entry& entry) {
   const Source source = entry.source();
+  if (!log_) recovered_ends_[source] = std::max(recovered_ends_[source], entry.header().last_seq());
   if (service_) service_->charge_entry(source, entry.counted_size());
   if (entry.names_blobs()) {
     Seq next = entry.header().first_seq;
@@ -62,13 +82,24 @@ void LargeValues::note_value(Source source, const state::Value& value) {
   note_message({source, *ref}, value.index, value.seq, key);
 }
 
-// See "A disk that is too small" in docs/reference/log-format.md.
+// As in the Allocator, what the log can trim counts as room, and half of its margin is enough.
+void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
+  const LogRoom needs = needs_of_log(limits);
+  const auto lacks_room = [&](uint64_t trimmable_bytes) {
+    const std::optional<uint64_t> free = log_disk.free_bytes();
+    return free && *free + trimmable_bytes < needs.margin_bytes / 2;
+  };
+  if (store_.blobs().empty() || !lacks_room(0)) return;
+  const uint64_t log_bytes = bytes_of_segments(log_disk);
+  const auto last_seq = [this](Source source) { return recovered_ends_[source]; };
+  while (lacks_room(log_bytes - std::min(log_bytes, needs.least_bytes))) {
+    if (!store_.make_room_for_start(last_seq)) break;
+  }
+}
+
 void LargeValues::note_log(Log& log, const LogLimits& limits) {
-  constexpr uint64_t kLeastSegments = 5;  // with a spare
-  const uint64_t segment = Retention(limits).segment_bytes();
   log_ = &log;
-  log_needs_ = {.least_bytes = limits.retain_bytes > 0 ? kLeastSegments * segment : UINT64_MAX,
-                .margin_bytes = std::max<uint64_t>(segment, 4 * kLogBacklogBytes)};
+  log_needs_ = needs_of_log(limits);
 }
 
 void LargeValues::start(Node& node, const Quorum& quorum, Time now) {

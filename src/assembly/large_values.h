@@ -24,6 +24,9 @@ class LargeValues final : private blobs::BlobHost {
   void note_value(Source source, const state::Value& value);
   void note_message(const blobs::BlobId& id, Index index, Seq seq,
                     std::optional<blobs::Blob::Key> key);
+  // Between the log's recovery and its first write: values that are not state give way until the
+  // log has room to start.
+  void make_room_for_start(Disk& log_disk, const LogLimits& limits);
   void note_log(Log& log, const LogLimits& limits);
   void start(Node& node, const Quorum& quorum, Time now);
   // The node has adopted a new version. If it has stepped down as a controller, no publish of a
@@ -77,6 +80,7 @@ class LargeValues final : private blobs::BlobHost {
   std::optional<blobs::Outbox> outbox_;
   std::optional<Source> own_source_;        // whose outbox that is
   std::map<Source, Newest> newest_offers_;  // the entry whose offers are in force
+  std::map<Source, Seq> recovered_ends_;    // the last seq that the log's recovery has shown
   std::optional<uint64_t> shrink_to_free_;
 };
 

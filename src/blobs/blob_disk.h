@@ -44,6 +44,8 @@ class BlobDisk {
   // Records beside a complete blob that this message names it. A power cut may undo that.
   virtual void save_seq(const BlobId& id, Seq seq) = 0;
   virtual void measure_free(Done<uint64_t> done) = 0;
+  // Only for a start. Unlike the other calls it waits, until the above have taken effect.
+  virtual void flush() {}
 
   // Checks a chunk of an unfinished blob, and writes it if it is authentic.
   virtual void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) = 0;

@@ -82,7 +82,6 @@ bool BlobService::take(Port port, const BlobStatus& status) {
   Transfer& transfer = *found->second;
   Transfer::Neighbour& neighbour = transfer.neighbours[port.value];
   neighbour.holding = static_cast<BlobStatus::Holding>(status.holding);
-  neighbour.has_dropped = status.holding == BlobStatus::kGone && status.marks.empty();
   if (status.wants_answer) neighbour.tell_at = Time::min();
   if (status.holding == BlobStatus::kAll) {
     transfer.picker.set_has_all(port);
@@ -308,7 +307,11 @@ void BlobService::announce(Transfer& transfer, const Blob& blob) {
   if (!blob.refusal.empty()) holding = BlobStatus::kNoRoom;
   if (blob.phase == Blob::kStored && !blob.is_suspect) holding = BlobStatus::kAll;
   if (holding != BlobStatus::kSome) transfer.receipts.sign(holding == BlobStatus::kAll);
-  if (should_pass_on_gone(transfer, blob)) holding = BlobStatus::kGone;
+  for (Port port; port.value < peers_.size(); ++port) {
+    Transfer::Neighbour& child = transfer.neighbours[port.value];
+    const bool is_gone = is_gone_above(port, transfer, blob);
+    if (std::exchange(child.is_gone_above, is_gone) != is_gone) child.tell_at = now_;
+  }
   if (transfer.released) {
     const size_t majority = std::min(settings_.shape.majority(), peers_.size());
     const ChunkNumber end = transfer.picker.held_by(majority) + kReleaseWindowChunks;
@@ -334,14 +337,23 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.tell_all(now_);
 }
 
-// A node of a plane that was off has only as many neighbours outside it as may lie, so it needs
-// the word of those inside too. Liars cannot exploit that: two adjacent nodes have at most one
-// neighbour in common, so no node hears both all the liars and another node that hears them all.
-bool BlobService::should_pass_on_gone(const Transfer& transfer, const Blob& blob) const {
-  const size_t dropped =
-      std::ranges::count(transfer.neighbours, true, &Transfer::Neighbour::has_dropped);
-  return dropped >= std::max<size_t>(settings_.fault_budget, 2) && blob.is_lacking() &&
-         blob.is_history() && !transfer.picker.is_complete() && !transfer.picker.has_supplier();
+// A node in a block that was off has few neighbours outside it, or none. So the word that a blob is
+// gone goes down the source's trees, as copies do. A node's paths meet only at the controller,
+// whose word is not passed on, so each liar still speaks on only one of its links.
+bool BlobService::is_gone_above(Port child, const Transfer& transfer, const Blob& blob) const {
+  if (transfer.count(BlobStatus::kGone) == 0 || !blob.is_lacking() || !blob.is_history() ||
+      transfer.picker.is_complete() || transfer.picker.has_supplier()) {
+    return false;
+  }
+  const Controller* controller = settings_.controller(transfer.id.source);
+  if (!controller || controller->node == settings_.self) return false;
+  const Routes& routes = origins_.at(transfer.id.source).routes;
+  for (Port parent; parent.value < peers_.size(); ++parent) {
+    if (routes.in[parent.value] != routes.out[child.value]) continue;
+    return transfer.neighbours[parent.value].holding == BlobStatus::kGone &&
+           parent != settings_.port_to(controller->node);
+  }
+  return false;
 }
 
 // Time alone is no reason, since a partition may last for any time. More neighbours than may lie
@@ -380,7 +392,7 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
   if (now_ >= neighbour.tell_at) {
     neighbour.tell_at = Time::max();
     BlobStatus status{.id = transfer.id,
-                      .holding = transfer.holding,
+                      .holding = neighbour.is_gone_above ? BlobStatus::kGone : transfer.holding,
                       .wants_answer = std::exchange(neighbour.is_polled, false),
                       .seq = blob.last_seq,
                       .ticket = transfer.receipts.ticket(),
@@ -398,9 +410,11 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
 Time BlobService::ask(Port port) {
   Peer& peer = peers_[port.value];
   Time wake = Time::max();
+  const size_t most_chunks =
+      std::clamp<size_t>(settings_.most_bytes_under_way() / kChunkBytes, 1, kChunksPerLink);
   auto next = transfers_.upper_bound(peer.last_served);
-  for (size_t idle = 0; idle < transfers_.size() && peer.is_up &&
-                        peer.requests.size() + peer.writes < kChunksPerLink;
+  for (size_t idle = 0;
+       idle < transfers_.size() && peer.is_up && peer.requests.size() + peer.writes < most_chunks;
        ++next) {
     if (next == transfers_.end()) next = transfers_.begin();
     const auto& [id, transfer] = *next;

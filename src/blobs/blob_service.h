@@ -15,8 +15,8 @@ struct Transfer {
   struct Neighbour {
     std::optional<BlobStatus::Holding> holding;  // nothing until it has spoken on this connection
     Time tell_at = Time::min();
-    bool is_polled = true;     // the next status asks for its own
-    bool has_dropped = false;  // it has said kGone of itself, and not of its neighbours
+    bool is_polled = true;       // the next status asks for its own
+    bool is_gone_above = false;  // in the tree in which it is this node's child
   };
 
   BlobId id;
@@ -101,7 +101,7 @@ class BlobService final : public Service {
   void announce(Transfer& transfer, const Blob& blob);
   void verify(const BlobId& id);
   RateLimit& rate_for(const BlobId& id, const Blob& blob);
-  bool should_pass_on_gone(const Transfer& transfer, const Blob& blob) const;
+  bool is_gone_above(Port child, const Transfer& transfer, const Blob& blob) const;
   bool should_give_up(const Transfer& transfer, const Blob& blob) const;
   void poll(Transfer& transfer, const Blob& blob);
   Time tell(Port port, Transfer& transfer, const Blob& blob);

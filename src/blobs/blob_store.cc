@@ -29,6 +29,25 @@ void BlobStore::restore(const FoundBlob& found) {
                       .used_at = Time() - found.age};
 }
 
+bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq) {
+  sweep();
+  const std::optional<BlobId> id = next_to_evict();
+  if (!id) return false;
+  Blob& blob = blobs_.at(*id);
+  if (is_young(blob) && blob.is_named()) {
+    // Its readers have not had their time, so it is fetched again once there is room.
+    discard(*id);
+  } else {
+    if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id->source));
+    blob.known_seq = std::min(blob.known_seq, blob.last_seq);
+    evict(*id);
+    // Until now the disk may have had no room even for this.
+    disk_.save_floor(id->source, floors_[id->source].saved);
+  }
+  disk_.flush();
+  return true;
+}
+
 // A start reads only the end of the log. The message of any other file may be anywhere before, so
 // the file stays for as long as the newest of them does.
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {

@@ -87,6 +87,9 @@ class BlobStore {
   // Before all else: a complete blob that the disk has, and a floor that was saved.
   void restore(const FoundBlob& found);
   void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
+  // For a log that has no room to open, once all messages and all state have been noted. It deletes
+  // the blob that is the first to give way, and waits for that. False if there is none.
+  bool make_room_for_start(const std::function<Seq(Source)>& last_seq);
   // Once the log is open. It gives the last seq of the source that the log holds, even staged.
   void start(const std::function<Seq(Source)>& last_seq, Time now);
 

@@ -18,7 +18,7 @@ struct BlobStatus {
     kAll,     // and it is synced
     kNoRoom,  // its disk cannot take the blob
     // Its retention has passed the message, so it never will have the blob. With marks, it only
-    // passes on that as many of its neighbours as may lie have said so without marks.
+    // passes on that word from its parent in the tree in which the receiver is its child.
     kGone,
   };
   BlobId id;

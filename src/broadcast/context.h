@@ -76,6 +76,7 @@ struct Context {
     Source source;
     uint32_t weight = 0;
     Duration lag{};
+    double retention_used = 0;
     Time until;
   } furthest_behind;
   std::vector<Port> ports;

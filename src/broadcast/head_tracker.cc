@@ -10,7 +10,8 @@ HeadTracker::HeadTracker(const Settings& settings)
       fault_budget_(settings.fault_budget) {}
 
 void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
-  replace(tree, {extent.floor, extent.head, extent.hole_end, true, extent.is_second_hand});
+  replace(tree, {extent.floor, extent.head, extent.hole_end, true, extent.is_second_hand,
+                 extent.retention_used.value});
 }
 
 void HeadTracker::forget(Tree tree) { replace(tree, {}); }
@@ -33,6 +34,7 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
   if (child_next > own.head) {
     if (parent.floor > own.head + 1) own.floor = parent.floor;
     own.hole_end = parent.hole_end;
+    own.retention_used = {parent.retention_used};
   }
   if (parent.head > own.head) {
     own.head = parent.head;
@@ -51,6 +53,12 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
   return heads.reached_by(count);
 }
 
+double HeadTracker::retention_used() const {
+  Claims<uint32_t> used;
+  for (size_t tree = 0; tree < trees_; ++tree) used.add(claims_[tree].retention_used);
+  return 1.0 * used.reached_by(fault_budget_ + 1) / RangeAdvert::kWholeRetention;
+}
+
 // Silence is no evidence: a tree that is quiet may be an honest one that restarts, beside liars
 // that claim to keep nothing. So only trees that say so count as lacking an entry.
 Index HeadTracker::first_within_reach() const {
@@ -58,13 +66,13 @@ Index HeadTracker::first_within_reach() const {
   for (size_t tree = 0; tree < trees_; ++tree) floors.add(claims_[tree].floor);
   // A liar's floor may be past the end.
   // planted: a-liar-widens-a-gap
-  return std::min(floors.reached_by(trees_ - majority_ + 1), head());
+  return std::min(floors.reached_by(trees_ - majority_ + 1), end());
 }
 
 Index HeadTracker::first_on_offer() const {
   Claims<Index> starts;
   for (Tree tree; tree.value < trees_; ++tree) starts.add(start(tree));
-  return std::min(starts.reached_by(trees_ - majority_ + 1), head());
+  return std::min(starts.reached_by(trees_ - majority_ + 1), end());
 }
 
 Index HeadTracker::nearest_start_after(Index next) const {
@@ -73,7 +81,7 @@ Index HeadTracker::nearest_start_after(Index next) const {
   for (Tree tree; tree.value < trees_; ++tree) {
     if (start(tree) > next) starts.add(start(tree));
   }
-  return std::max(next, std::min(starts.reached_by(starts.size()), head()));
+  return std::max(next, std::min(starts.reached_by(starts.size()), end()));
 }
 
 }  // namespace toruscast

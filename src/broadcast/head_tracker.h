@@ -31,6 +31,14 @@ class HeadTracker {
   // The highest head that `count` trees other than `tree` claim at first hand.
   Index head_without(Tree tree, size_t count) const;
 
+  // How much of their retention has passed since the trees' logs took the entry that this node
+  // needs next. An honest tree says at least this much.
+  double retention_used() const;
+
+  // The stream is known to reach this far, whatever the trees say. The three answers below lie no
+  // further than this or head().
+  void set_known_end(Index end) { known_end_ = end; }
+  bool has_start_after(Index next) const { return highest_start_ > next; }
   // So many trees no longer keep each entry before this one that the rest are no majority.
   Index first_within_reach() const;
   // The same, if the holes in the trees' logs are never filled.
@@ -45,13 +53,16 @@ class HeadTracker {
     Index hole_end;
     bool is_heard = false;
     bool is_second_hand = false;
+    uint32_t retention_used = 0;
   };
 
+  Index end() const { return std::max(head_, known_end_); }
   void replace(Tree tree, Claim claim);
 
   // These two are asked for at every step, so replace() keeps them up to date.
   Index head_;
   Index highest_start_;
+  Index known_end_;
 
   size_t trees_;
   size_t majority_;

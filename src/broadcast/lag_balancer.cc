@@ -6,14 +6,32 @@ namespace {
 // Sources whose lags differ by less than this share the links as usual. So a node that is only
 // briefly behind on one source delays no other.
 constexpr Duration kLagTolerance = 300ms;
+// The neighbours' word waits for a tick, and then in the queues of the full links.
+constexpr Duration kAdvertTolerance = 1s;
 // A source that has decided nothing for this long is not waited for. A round trip comes on top,
 // since its next entry waits in the queues of the full links.
 constexpr Duration kStalledAfter = 500ms;
+// Once this part of a source's retention has passed, all other sources wait for it.
+constexpr double kEndangeredPart = 0.5;
 
 // The whole guarantees of many sources could take all that a slow node has.
 RateLimit allowance_of(const Controller& controller) {
   const int64_t bytes_per_s = std::max<uint64_t>(1, controller.rate.guaranteed_bytes_per_s / 4);
   return RateLimit::per_second(bytes_per_s, bytes_per_s);
+}
+
+bool is_trimmed_clearly_sooner(const Context::FurthestBehind& one,
+                               const Context::FurthestBehind& other) {
+  return one.lag > kAdvertTolerance && other.retention_used > 0 &&
+         one.retention_used * (one.lag - kAdvertTolerance) / one.lag > other.retention_used;
+}
+
+// A node hears of all the entries of an outage at its end, so its own lags cannot tell which are
+// the oldest. They count only where the neighbours' word leaves doubt.
+bool is_further_behind(const Context::FurthestBehind& one, const Context::FurthestBehind& other,
+                       Duration tolerance) {
+  return is_trimmed_clearly_sooner(one, other) ||
+         (one.lag > other.lag + tolerance && !is_trimmed_clearly_sooner(other, one));
 }
 
 }  // namespace
@@ -23,7 +41,8 @@ LagBalancer::LagBalancer(Context& context, const Controller& controller)
 
 void LagBalancer::adopt() { allowance_ = allowance_of(controller_); }
 
-void LagBalancer::track(Index next, Index head) {
+void LagBalancer::track(Index next, Index head, double retention_used) {
+  retention_used_ = head < next ? 0 : retention_used;
   next_ = next;
   head_ = head;
   if (head < next) {
@@ -34,8 +53,6 @@ void LagBalancer::track(Index next, Index head) {
   }
   if (!behind_since_) {
     behind_since_ = context_.now;
-    first_lacked_ = next;
-    first_head_ = head;
     arrivals_.clear();
   }
   arrivals_.track(next, head, context_.now);
@@ -45,14 +62,6 @@ Duration LagBalancer::lag() const {
   return behind_since_ && next_ <= head_ ? context_.now - arrivals_.of(next_) : Duration();
 }
 
-// A guess at the age of the next entry. A node hears of all the entries of an outage at its end.
-// They count as spread over a time before it, so that the sources go through theirs side by side.
-Duration LagBalancer::age() const {
-  if (!behind_since_ || next_ > std::min(head_, first_head_)) return lag();
-  const double left = 1.0 * (first_head_ - next_) / (first_head_ - first_lacked_ + 1);
-  return lag() + std::chrono::duration_cast<Duration>(left * (context_.now - *behind_since_));
-}
-
 void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
   next_ = entry.index() + 1;
   Context::FurthestBehind& furthest = context_.furthest_behind;
@@ -60,17 +69,24 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
   if (!is_vacant && allowance_.available_at() <= context_.now) {
     allowance_.spend(entry.bytes().size(), context_.now);
   }
-  if (is_outpaced && (is_vacant || furthest.source == controller_.source || age() > furthest.lag)) {
-    const Time stalled_at = context_.now + kStalledAfter + context_.round_trips.round_trip();
-    furthest = {controller_.source, controller_.weight, age(), stalled_at};
-  }
+  if (!is_outpaced) return;
+  const Time stalled_at = context_.now + kStalledAfter + context_.round_trips.round_trip();
+  const Context::FurthestBehind own{controller_.source, controller_.weight, lag(), retention_used_,
+                                    stalled_at};
+  if (is_vacant || furthest.source == controller_.source || is_further_behind(own, furthest, 0s))
+    furthest = own;
 }
 
 bool LagBalancer::must_wait() {
   const Context::FurthestBehind& furthest = context_.furthest_behind;
-  return context_.now < furthest.until && controller_.weight <= furthest.weight &&
-         age() + kLagTolerance < furthest.lag && context_.is_congested() &&
-         !context_.can_afford(allowance_);
+  if (context_.now >= furthest.until || furthest.source == controller_.source) return false;
+  // A controller needs its neighbours, so they keep it waiting only to avoid a loss.
+  const bool goes_first =
+      controller_.weight > furthest.weight || context_.settings.port_to(controller_.node);
+  return (!goes_first || furthest.retention_used > kEndangeredPart) &&
+         is_further_behind(furthest, {.lag = lag(), .retention_used = retention_used_},
+                           kLagTolerance) &&
+         context_.is_congested() && !context_.can_afford(allowance_);
 }
 
 }  // namespace toruscast

@@ -8,10 +8,12 @@ namespace toruscast {
 
 // Retention trims all sources at the same age, so a node loses messages as soon as its worst source
 // is that far behind. Equal shares of its links would leave the busiest source far behind the
-// others. So while the links are full, a source waits for the one that is furthest behind.
+// others. So while the links are full, a source waits for the one that is furthest behind, which is
+// the one whose next entry the neighbours will trim first.
 //
-// No source waits for one that has stalled or has a lower weight. Each may always use a quarter of
-// its guaranteed rate, so a quiet one stays up to date at little cost.
+// No source waits for one that has stalled, nor for one of a lower weight until half of that one's
+// retention has passed. Each may always use a quarter of its guaranteed rate, so a quiet one stays
+// up to date at little cost.
 class LagBalancer {
  public:
   LagBalancer(Context& context, const Controller& controller);
@@ -20,7 +22,8 @@ class LagBalancer {
   void adopt();
 
   // At each step. `head` is the newest entry that the stream is known to have.
-  void track(Index next, Index head);
+  // `retention_used` is the neighbours' word on the entry at `next`, or 0 if there is none.
+  void track(Index next, Index head, double retention_used);
   // `is_outpaced` says that this node, and not the stream, is what is slow.
   void note_decided(const Entry& entry, bool is_outpaced);
   // The lag before a gap says nothing of the lag after it.
@@ -31,16 +34,13 @@ class LagBalancer {
   Duration lag() const;
 
  private:
-  Duration age() const;
-
   Context& context_;
   const Controller& controller_;
   std::optional<Time> behind_since_;  // it has lacked some entry ever since
-  Index first_lacked_;                // at that time
-  Index first_head_;                  // likewise
   ArrivalTimes arrivals_;
   Index next_;
   Index head_;
+  double retention_used_ = 0;
   RateLimit allowance_;
 };
 

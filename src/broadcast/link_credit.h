@@ -1,6 +1,7 @@
 // How much may be under way on one link.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -62,6 +63,10 @@ class LinkCredit {
   // Of the round trip, `step_gaps` may have been spent waiting for the two nodes and not for the
   // link.
   void acknowledge(uint32_t number, Duration step_gaps, Time now);
+  // Narrows the window to so many bytes, but not below the least.
+  void limit_window(size_t bytes) {
+    window_ = std::min(window_, std::max(bytes, kLeastWindowBytes));
+  }
   bool is_acknowledged(uint32_t number) const { return last_number_ - number >= marks_.size(); }
 
  private:

@@ -18,6 +18,8 @@ constexpr size_t kBusyBytes = 32 * KiB;
 // A congested node that tries parity again in vain wastes some tens of milliseconds of its links.
 constexpr Duration kCongestedFor = 1s;
 constexpr uint64_t kBytesPerRepairByte = 4;
+// Past this round trip the limit on a window grows with the path, or it would make the node slow.
+constexpr Duration kLongPath = 100ms;
 
 bool is_repair(const Frame& frame) {
   return std::holds_alternative<BackfillReply>(frame) || std::holds_alternative<Fetched>(frame) ||
@@ -92,6 +94,10 @@ void LinkScheduler::collect_credit(Time now) {
     if (!answer) continue;
     const Duration for_the_nodes = step_gap_ + 1us * answer->step_gap_us + packet_wait_;
     link.credit.acknowledge(answer->number, for_the_nodes, now);
+    const double path = std::max(1.0, 1.0 * link.credit.least_round_trip() / kLongPath);
+    const size_t most_bytes =
+        std::clamp(most_window_bytes_, LinkCredit::kLeastWindowBytes, LinkCredit::kMostWindowBytes);
+    link.credit.limit_window(static_cast<size_t>(path * static_cast<double>(most_bytes)));
     const bool is_receiving = received_ - std::exchange(link.received, received_) >= kBusyBytes;
     if (link.credit.is_full() || (is_receiving && link.credit.has_long_queue()))
       note_full(port, now);

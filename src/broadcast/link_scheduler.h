@@ -72,6 +72,7 @@ class LinkScheduler final : public Links {
   void pong(Port port, uint32_t number);
   // So much of each round trip does not count as a queue, besides the two nodes' rests.
   void set_packet_wait(Duration wait) { packet_wait_ = wait; }
+  void set_most_window(size_t bytes) { most_window_bytes_ = bytes; }
 
   const LinkCredit& credit(Port port) const { return state_[port.value].credit; }
   // Whether this node's links have lately had no room to spare. That takes more links than may have
@@ -107,6 +108,7 @@ class LinkScheduler final : public Links {
   Time last_step_;
   Duration step_gap_{};  // the longest recent time between two steps
   Duration packet_wait_{};
+  size_t most_window_bytes_ = LinkCredit::kMostWindowBytes;
 };
 
 }  // namespace toruscast

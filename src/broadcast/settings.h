@@ -95,6 +95,11 @@ struct Settings {
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.
   size_t least_lane_bytes() const;
+  // For one link. If a node's links slow down to the declared rate, what is under way on them all
+  // still arrives within a second. The node would otherwise be silent for long, and count as dead.
+  size_t most_bytes_under_way() const {
+    return site_bytes_per_s / std::max<size_t>(shape.links(), 1);
+  }
   // How many other trees must agree before a controller's neighbour passes on the controller's own
   // word. That is one more than the accomplices that a lying controller may have.
   size_t confirmations() const {

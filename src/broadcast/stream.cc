@@ -175,9 +175,9 @@ EntryPtr Stream::decide() {
   if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) return nullptr;
-  // A controller needs its neighbours, so they never keep it waiting. And an entry whose bytes are
-  // being pulled is seen through, or the wait would count against its suppliers.
-  yields_ = !is_own() && !source_port() && !own_.tally().is_starved() && lag_balancer_.must_wait();
+  // An entry whose bytes are being pulled is seen through, or the wait would count against its
+  // suppliers.
+  yields_ = !is_own() && !own_.tally().is_starved() && lag_balancer_.must_wait();
   if (yields_) return nullptr;
   EntryPtr entry = decide_by(own_);
   // A compromised controller can do this alone: its neighbours confirm only a plain copy's digest.

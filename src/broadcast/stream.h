@@ -131,6 +131,7 @@ class Stream final : public Flow {
   bool is_outpaced() const;
   bool choose_demand();
   void weigh_source_range();
+  std::optional<Index> first_lacked_by_neighbours() const;
   void track_head(Time now);
   void mind_retention(Time now);
   void review_by(Time time) { review_at_ = std::min(review_at_, time); }

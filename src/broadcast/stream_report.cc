@@ -37,6 +37,7 @@ void Stream::report(Time now, bool tick) {
   agenda_.wake_by(review_at_);
   if (!tick || committed_ >= next()) agenda_.ask_for_tick();
   if (in_full) {
+    context_.store.keep_for_neighbours(source(), first_lacked_by_neighbours());
     agenda_.wake_by(backfill_.step(now));
     if (backfill_.is_busy()) stir();
   } else if (!has_moved && !demand_has_changed && spares_.active().empty()) {
@@ -52,6 +53,18 @@ void Stream::report(Time now, bool tick) {
   if (tick) next_at_tick_ = next();
 }
 
+// Nothing that this node could keep would help a neighbour that its floor has passed.
+std::optional<Index> Stream::first_lacked_by_neighbours() const {
+  const Index floor = context_.store.floor(source());
+  std::optional<Index> first;
+  for (Port port : context_.ports) {
+    const ChildProgress& child = own_.relay().child(port);
+    if (child.is_open() && child.next() >= floor)
+      first = std::min(child.next(), first.value_or(child.next()));
+  }
+  return first;
+}
+
 // Its own trees bring all that it needs, and it lacks nothing that the extents have named.
 bool Stream::keeps_up() const {
   return heads_.head() < next() && !is_after_gap() && !own_.tally().is_starved() &&
@@ -63,7 +76,7 @@ void Stream::review(Time now, bool tick) {
   if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
   track_head(now);
   stats_.date(now, is_owed());
-  lag_balancer_.track(next(), heads_.head());
+  lag_balancer_.track(next(), heads_.head(), heads_.retention_used());
   const bool lags = lag_balancer_.lag() >= kMaxLag || heads_.head() >= next() + kWindowEntries;
   stats_.note_lag(now, lags ? lag_entries() : 0);
   if (is_outpaced()) puller_.fall_behind();
@@ -137,7 +150,8 @@ void Stream::report_range(Port port, bool tick) {
 
 RangeAdvert Stream::range_for(Port port) const {
   RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
-  const Index child_next = own_.relay().child(port).next();
+  const ChildProgress& child = own_.relay().child(port);
+  const Index child_next = child.next();
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
@@ -147,6 +161,11 @@ RangeAdvert Stream::range_for(Port port) const {
       child_next > context_.quorum->settled_anywhere(source())) {
     const Index parents_floor = heads_.floor(routes().out[port.value]);
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
+  }
+  // Only a child that has been outpaced for a while has use for this: see choose_demand().
+  if (child_next < next_at_tick_ && !child.wants_shards() && !child.is_pulling()) {
+    const double used = std::min(context_.store.retention_used_since(source(), child_next), 2.0);
+    extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
   if (controller_.generation() > Generation() && !is_past_fence())
@@ -193,8 +212,17 @@ void Stream::weigh_source_range() {
 
 void Stream::track_head(Time now) {
   if (source_port()) weigh_source_range();
+  // Behind a plane that is off, too few trees can name the head. The sentinels then vouch that
+  // entries have been trimmed, and that there are later ones. Their news brings no review.
+  if (heads_.has_start_after(next())) {
+    const Quorum& quorum = *context_.quorum;
+    const bool is_passed = is_after_gap() || quorum.trimmed_elsewhere(source()) >= next();
+    heads_.set_known_end(is_passed ? quorum.logged_elsewhere(source()) : Index());
+    if (heads_.head() <= next()) review_by(now + kHeartbeatInterval);
+  }
 
-  if (!waiting_since_ && window_open_ && (heads_.head() >= next() || !own_.tally().empty())) {
+  const bool is_owed_more = heads_.head() >= next() || heads_.nearest_start_after(next()) > next();
+  if (!waiting_since_ && window_open_ && (is_owed_more || !own_.tally().empty())) {
     waiting_since_ = now;
   }
   mind_retention(now);

@@ -6,6 +6,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <ranges>
 #include <thread>
@@ -198,6 +199,13 @@ void BlobWorkers::save_seq(const BlobId& id, Seq seq) {
 
 void BlobWorkers::measure_free(Done<uint64_t> done) {
   run<uint64_t>(*folder_, &BlobFiles::measure_free, std::move(done));
+}
+
+void BlobWorkers::flush() {
+  const auto flushed = std::make_shared<std::promise<void>>();
+  const std::future<void> done = flushed->get_future();
+  folder_->push([flushed] { flushed->set_value(); });
+  done.wait();
 }
 
 void BlobWorkers::verify(const BlobId& id, Done<Write> done) {

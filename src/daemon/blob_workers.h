@@ -26,6 +26,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   void save_floor(Source source, Seq floor) override;
   void save_seq(const blobs::BlobId& id, Seq seq) override;
   void measure_free(Done<uint64_t> done) override;
+  void flush() override;
   void verify(const blobs::BlobId& id, Done<Write> done) override;
   void write(const blobs::BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
              Done<Write> done) override;

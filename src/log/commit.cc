@@ -105,6 +105,7 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
   grown_bytes_ = writer_->grown_bytes();
   kept_bytes_ = manager_->bytes();
+  choose_segment_end();
   scrubber_.start(own_now);
 
   // Damage may have taken pages of the index, and their slots must leave memory before it is
@@ -227,7 +228,7 @@ void SegmentedLog::note_durable(Location end) {
 // Only an opening records the clock by which segments age, so a quiet log rolls too, for as long as
 // it has entries that are to expire.
 bool SegmentedLog::is_roll_due(WallTime now) const {
-  return segments_.back().damaged || last_number_ < room_from_ ||
+  return segments_.back().damaged || last_number_ < room_from_ || is_segment_closed() ||
          (last_file_ && last_file_->header.node_key_tag != options_.node_key_tag) ||
          (retention_.has_spanned_its_share(began_, now) &&
           std::ranges::any_of(segments_, [](const Segment& each) { return each.entries > 0; })) ||
@@ -256,6 +257,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   in_flight_bytes_ = commit->batch.size();
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
+  choose_segment_end();
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
                     is_roll_due(now))) {
     roll(now);
@@ -278,6 +280,8 @@ bool SegmentedLog::gather_batch(WallTime now) {
     roll(now);
     seal_at_ = now;
   }
+  // The next segment is prepared only once a later group has proven this one's opening.
+  if (unproven_ && is_segment_closed()) seal_at_ = now;
   if (!seal_at_ || (now < *seal_at_ && !stopping_)) return false;
   if (pending_.empty()) {
     pending_.add({RecordType::kSeal});
@@ -380,6 +384,11 @@ void SegmentedLog::roll(WallTime now) {
   unopened_ = std::exchange(prepared_, {});
   plan_opening(unopened_->header, now, /*may_defer_trim=*/true);
   unproven_ = unopened_->header;
+  choose_segment_end();
+}
+
+void SegmentedLog::choose_segment_end() {
+  closes_at_ = retention_.closing_offset(segments_.back(), opening_bytes_, disk_bytes());
 }
 
 }  // namespace toruscast

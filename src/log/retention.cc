@@ -15,6 +15,11 @@ constexpr int kFewestSegmentsInLimit = 4;
 // However small segments are, one takes three commits before the next begins, and what that one
 // trims is deleted only after two more. A commit has two thirds of the backlog, or a little more.
 constexpr uint64_t kOverrunBytes = 4 * kLogBacklogBytes;
+// However small segments are, one may take this much before entries wait for the next. That wait
+// takes several syncs, which would otherwise come with every few entries.
+constexpr uint64_t kLeastClosedBytes = 512 * KiB;
+// The entry that fills a segment ends at most this far past the offset at which it was admitted.
+constexpr uint64_t kLastEntryBytes = kMaxEntryBytes + kMostEntryPaddingBytes;
 // An audit of a damaged segment holds a slot for each of its entries.
 constexpr uint64_t kMaxSegmentEntries = 256 * 1024;
 // The limit on entries is sure to leave this many.
@@ -64,6 +69,18 @@ bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t gr
   // With a long chain staged, a new segment could be full as soon as it opened.
   const uint64_t room = std::max<uint64_t>(segment_bytes_, 2 * opening_bytes);
   return last.bytes + group_bytes > room || last.entries >= kMaxSegmentEntries;
+}
+
+// A segment goes on taking commits until the next is prepared. That must neither take the log past
+// its limit, nor make one trim cost more of the history than least_history_bytes() allows for.
+uint64_t Retention::closing_offset(const Segment& last, uint32_t opening_bytes,
+                                   uint64_t disk_bytes) const {
+  const uint64_t limit = limits_.retain_bytes;
+  if (limit == 0) return UINT64_MAX;
+  const uint64_t to_spare = limit - std::min(limit, disk_bytes + segment_bytes_);
+  const uint64_t overrun = std::min(limit / kSegmentsInLimit, last.bytes + to_spare);
+  return std::max({segment_bytes_, overrun, kLeastClosedBytes, uint64_t{opening_bytes} * 3 / 2}) -
+         kLastEntryBytes;
 }
 
 // All logs fill at the same rate, and those that share a device should not all prepare at once. So
@@ -124,15 +141,27 @@ uint64_t Retention::most_segments() const {
 }
 
 double Retention::share_used(const Segments& segments) const {
-  if (segments.empty()) return 0;
-  const auto [bytes, entries] = usage(segments);
-  double share = 1.0 * entries / kMaxIndexedEntries;
+  return segments.empty() ? 0 : share_used_since(segments, segments.front().number, 0);
+}
+
+double Retention::share_used_since(const Segments& segments, SegmentNumber number,
+                                   uint32_t offset) const {
+  const auto first = std::ranges::lower_bound(segments, number, {}, &Segment::number);
+  if (first == segments.end()) return 0;
+  const double part_before = std::min(1.0, offset / std::max<double>(1, first->bytes));
+  double bytes = -part_before * first->bytes;
+  double entries = -part_before * first->entries;
+  for (auto segment = first; segment != segments.end(); ++segment) {
+    bytes += segment->bytes;
+    entries += segment->entries;
+  }
+  double share = entries / kMaxIndexedEntries;
   if (limits_.retain_bytes) {
-    const double reserved = usage({}).bytes;
-    share = std::max(share, (bytes - reserved) / std::max(1.0, target_bytes_ - reserved));
+    const double reserved = 2.0 * segment_bytes_;
+    share = std::max(share, bytes / std::max(1.0, target_bytes_ - reserved));
   }
   if (limits_.retain_age > 0s) {
-    const auto span = segments.back().written - segments.front().written;
+    const auto span = segments.back().written - first->written;
     share = std::max(share, 1.0 * span / limits_.retain_age);
   }
   return share;
@@ -181,12 +210,25 @@ uint64_t Retention::unsettled_share_bytes(size_t sources) const {
   return std::min(kMaxUnsettledShareBytes, static_cast<uint64_t>(share));
 }
 
+// Back-pressure lets a node lack as much.
+uint64_t Retention::lacked_share_bytes(size_t sources) const {
+  if (sure_bytes() <= 0) return 0;
+  return std::min(kMaxUnsettledShareBytes,
+                  least_history_bytes() / 2 / std::max<size_t>(1, sources));
+}
+
 Retention::Usage Retention::usage(const Segments& segments) const {
-  Usage total{.bytes = 2 * segment_bytes_};  // the new segment and a spare
+  Usage total;
+  uint64_t largest = 0;
   for (const Segment& segment : segments) {
     total.bytes += segment.bytes;
     total.entries += segment.entries;
+    largest = std::max<uint64_t>(largest, segment.bytes);
   }
+  // The new segment and a spare count too. Small segments may overrun, as the earlier ones have.
+  total.bytes +=
+      2 * std::max(segment_bytes_,
+                   std::min({largest, least_limit() / kSegmentsInLimit, 2 * kMaxProposedBytes}));
   return total;
 }
 

@@ -40,6 +40,8 @@ class Retention {
   // Whether the last segment, which opened with `opening_bytes` and has just taken a group of
   // `group_bytes`, should be closed.
   bool is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const;
+  // The offset from which that segment should take no more entries, if the files have `disk_bytes`.
+  uint64_t closing_offset(const Segment& last, uint32_t opening_bytes, uint64_t disk_bytes) const;
   // Whether it is time to prepare the next one.
   bool is_well_filled(const Segment& last) const;
   // Whether a segment that began at `began` has had its share of the limit on age.
@@ -52,6 +54,8 @@ class Retention {
   size_t next_surplus(const Segments& segments, WallTime now) const;
   // The share of its history that the log holds by now, by the nearest of its limits.
   double share_used(const Segments& segments) const;
+  // The same for what follows this offset in one of the segments.
+  double share_used_since(const Segments& segments, SegmentNumber number, uint32_t offset) const;
   // Whether the log has come half way to any of its limits.
   bool is_half_used(const Segments& segments, WallTime now) const;
 
@@ -67,6 +71,8 @@ class Retention {
   std::chrono::milliseconds least_time(SourceRate total) const;
   // How much each of so many sources may keep past its turn because it is not settled.
   uint64_t unsettled_share_bytes(size_t sources) const;
+  // The same for entries that a neighbour lacks.
+  uint64_t lacked_share_bytes(size_t sources) const;
   bool expired(const Segment& segment, WallTime now) const;
 
  private:

@@ -2,7 +2,8 @@
 // writes a quiet source's newest entries before a busy source's old ones, so the oldest segment may
 // hold entries that are younger than the least retention time. Those are written again before it
 // goes, and so are entries that are not settled, since one stream that is stuck must neither lose
-// them to the others' traffic nor hold up the trimming of all. See "Retention" in
+// them to the others' traffic nor hold up the trimming of all. For the same reason, so are entries
+// that a connected neighbour still lacks. See "Retention" in
 // docs/reference/log-format.md.
 #include "log/segmented_log.h"
 
@@ -33,6 +34,8 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
   // Nothing is appended during a rewrite, so one that came round to its own copies might never end.
   if (rewrites_.empty()) rewriting_since_ = last_number_;
   rewrites_.clear();
+  has_urgent_rewrites_ = false;
+  rewritten_bytes_ = appended_in_rewrite_ = 0;
   const std::chrono::milliseconds least_time = least_retention();
 
   size_t going = surplus;
@@ -47,11 +50,13 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
       if (runs.empty()) continue;
       const Index young =
           may_have_young ? first_young(source, rate, least_time, runs) : runs.back().end();
-      const Index kept = std::min(young, first_in_share(source, runs));
+      const Index promised = std::min(young, first_in_share(source, runs));
+      const Index lacked = first_for_neighbours(source, runs);
       for (const RunOutline& run : runs) {
-        const Index first = std::max(run.first, kept);
+        const Index first = std::max(run.first, std::min(promised, lacked));
         if (first >= run.end()) continue;
-        rewrites_.push_back({source, segment.number, first, run.end(), young});
+        rewrites_.push_back({source, segment.number, first, run.end(), std::min(young, lacked)});
+        has_urgent_rewrites_ |= promised < run.end() || i < surplus;
         going = std::min(going, i);
       }
     }
@@ -98,6 +103,15 @@ Index SegmentedLog::first_in_share(Source source, std::span<const RunOutline> ru
   return first;
 }
 
+// The newest that fit in the source's share are kept even if one neighbour lacks more, since
+// another may lack only those. With nothing to keep, the answer is the end of these runs.
+Index SegmentedLog::first_for_neighbours(Source source, std::span<const RunOutline> runs) {
+  const std::optional<Index> lacked = lacked_by_neighbours_[source];
+  const uint64_t share = retention_.lacked_share_bytes(options_.rates.size());
+  if (!lacked || *lacked >= runs.back().end() || share == 0) return runs.back().end();
+  return first_within(source, static_cast<double>(share), std::max(*lacked, runs.front().first));
+}
+
 // The first entry, from `lowest` on, that no more than `bytes` of its source have followed.
 Index SegmentedLog::first_within(Source source, double bytes, Index lowest) {
   EntryIndex& held = streams_[source].held();
@@ -126,9 +140,9 @@ void SegmentedLog::rewrite_piece() {
   const uint64_t most_bytes =
       std::min(kMostPieceBytes, retention_.segment_bytes() / kPiecesInSegment);
   for (uint64_t bytes = 0; !rewrites_.empty() && bytes < most_bytes;) {
-    auto& [source, segment, next, end, young] = rewrites_.front();
+    auto& [source, segment, next, end, kept] = rewrites_.front();
     // At a start nothing is known to be settled, but that changes within a few round trips.
-    next = std::clamp(std::min(young, first_unsettled(source)), next, end);
+    next = std::clamp(std::min(kept, first_unsettled(source)), next, end);
     const EntryIndex& held = stream(source).held();
     std::vector<EntryPtr> entries;
     while (next < end && bytes < most_bytes) {
@@ -138,6 +152,7 @@ void SegmentedLog::rewrite_piece() {
       EntryPtr entry = is_there ? read(source, index) : nullptr;
       if (!entry) break;
       bytes += entry->bytes().size();
+      rewritten_bytes_ += entry->bytes().size();
       entries.push_back(std::move(entry));
     }
     if (!entries.empty()) restore(std::move(entries));

@@ -34,6 +34,10 @@ class SegmentManager {
   Result<> remove(const std::set<SegmentNumber>& numbers);
   // The same without the mark, for a segment that follows one which must stay for now.
   Result<> remove_unmarked(SegmentNumber number);
+  // The same for all but the first `kept_bytes` of the segment.
+  Result<> cut(SegmentNumber number, uint32_t kept_bytes) {
+    return shrink(names_.at(number), round_up_to_block(kept_bytes));
+  }
 
   // Of all files, less what commits have added since adopt(). So it may be negative.
   int64_t bytes() const { return bytes_; }

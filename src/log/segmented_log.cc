@@ -167,6 +167,14 @@ NextEntry SegmentedLog::try_read_from(Source source, Index index) {
   return {read(source, *held)};
 }
 
+// Without its page of the index, an entry counts as the first of its segment.
+double SegmentedLog::retention_used_since(Source source, Index index) const {
+  const EntryIndex& held = stream(source).held();
+  if (!held.holds(index)) return 0;
+  return retention_.share_used_since(segments_, held.segment_of(index),
+                                     held.find(index).value_or(Location()).offset);
+}
+
 bool SegmentedLog::lacks_all_from(Cursor cursor) const {
   const LoggedStream& from = stream(cursor.source);
   return cursor.next <= from.delivered.last_seq && !from.held().find(cursor.next) &&
@@ -178,6 +186,7 @@ void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());
   note_ids(*entry);
+  appended_in_rewrite_ += entry->bytes().size();
   const Location location = write_decided(entry);
   to.hold(EntryLabel::of(*entry), location);
   newest_bytes_ += EntryCache::cost(*entry);

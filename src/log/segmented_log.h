@@ -62,8 +62,13 @@ class SegmentedLog final : public Log {
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }
   double retention_used() const override { return retention_.share_used(segments_); }
+  double retention_used_since(Source source, Index index) const override;
+  void keep_for_neighbours(Source source, std::optional<Index> from) override {
+    lacked_by_neighbours_[source] = from;
+  }
   bool congested(Source source) const override {
-    return !rewrites_.empty() || waits_for_state_ || backlog_.is_used_up(source, backlog_bytes());
+    return waits_for_rewrites() || waits_for_state_ || is_segment_closed() ||
+           backlog_.is_used_up(source, backlog_bytes());
   }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
@@ -143,7 +148,7 @@ class SegmentedLog final : public Log {
     SegmentNumber segment;
     Index next;
     Index end;
-    Index young;  // those before this one need no copy once they are settled
+    Index kept;  // those before this one need no copy once they are settled
   };
   // These are in rewrite.cc.
   size_t plan_rewrites(size_t surplus, WallTime now);
@@ -151,9 +156,13 @@ class SegmentedLog final : public Log {
                     std::span<const RunOutline> runs);
   Index first_unsettled(Source source) const;
   Index first_in_share(Source source, std::span<const RunOutline> runs);
+  Index first_for_neighbours(Source source, std::span<const RunOutline> runs);
   Index first_within(Source source, double bytes, Index lowest);
   bool has_unsettled_in_oldest(size_t count) const;
   void rewrite_piece();
+  bool waits_for_rewrites() const {
+    return !rewrites_.empty() && (has_urgent_rewrites_ || appended_in_rewrite_ > rewritten_bytes_);
+  }
 
   struct PlannedCommit;
   struct PlannedChore;
@@ -165,6 +174,9 @@ class SegmentedLog final : public Log {
   size_t backlog_bytes() const {
     return in_flight_bytes_ + pending_.size() + (written_ - durable_) * kRecordOverheadBytes;
   }
+  // The last segment takes no more entries, so they wait for the next one.
+  bool is_segment_closed() const { return pending_.end() >= closes_at_; }
+  void choose_segment_end();
   void shrink_cache();
   Location write(Source source, Record record);
   Location write_decided(const EntryPtr& entry);
@@ -175,9 +187,11 @@ class SegmentedLog final : public Log {
   std::optional<SegmentFile> file_to_resume(const SegmentHeader& header, WallTime now) const;
   Result<> resume_segment(const SegmentFile& last);
   Result<> begin_first_segment(WallTime now, bool is_full);
+  // These three are in full_disk_start.cc.
   Result<> make_room_for_opening(WallTime now);
   std::set<SegmentNumber> deletable_of(size_t count) const;
   Result<> save_state_of_surplus(WallTime now);
+
   void note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes);
   uint64_t spare_bytes_to_free(uint64_t own_bytes) const;
   void note_wait_for_state(WallTime now);
@@ -236,6 +250,7 @@ class SegmentedLog final : public Log {
   Location durable_end_;
   std::optional<SegmentFile> last_file_;  // for check_files(), since the writer's is the commit's
   uint32_t opening_bytes_ = 0;            // of the last segment
+  uint64_t closes_at_ = UINT64_MAX;       // an offset in the last segment
   WallTime began_;                        // the last segment
   int64_t kept_bytes_ = 0;                // these two add up to the size of the files
   int64_t grown_bytes_ = 0;
@@ -258,7 +273,13 @@ class SegmentedLog final : public Log {
   bool doing_chore_ = false;
   bool saving_for_trim_ = false;  // the ids being saved include those that the next trim needs
 
-  std::deque<Rewrite> rewrites_;    // while there are any, all sources are congested()
+  // All sources are congested() during a rewrite. But a liar can ask for entries to be kept, so if
+  // it is only for the neighbours, as many bytes may be appended meanwhile as are rewritten.
+  std::deque<Rewrite> rewrites_;
+  bool has_urgent_rewrites_ = false;
+  uint64_t rewritten_bytes_ = 0;  // these two since the rewrites were planned
+  uint64_t appended_in_rewrite_ = 0;
+  SourceMap<std::optional<Index>> lacked_by_neighbours_;
   SegmentNumber rewriting_since_;   // the segment in which that began
   bool has_deferred_trim_ = false;  // a surplus segment has stayed, and has the spare's room
   SourceMap<Index> old_before_;     // those entries are known to be past the least retention time

@@ -280,6 +280,7 @@ void Node::Parts::begin_step(Time now) {
   context.now = now;
   if (owes_version) announce_version();
   for (ReadBudget& budget : context.reads) budget.renew(now);
+  context.links.set_most_window(context.settings.most_bytes_under_way());
   context.links.collect_credit(now);
   context.round_trips.step();
 }

@@ -128,6 +128,11 @@ class Store {
 
   // How far the log has come towards the nearest of its limits. At about 1 it trims.
   virtual double retention_used() const = 0;
+  // The same for what has been logged since this entry, or 0 if it is not held.
+  virtual double retention_used_since(Source, Index) const = 0;
+  // A connected neighbour lacks the entries from this one on. Retention spares them for as long as
+  // they fit in their source's share of the log.
+  virtual void keep_for_neighbours(Source, std::optional<Index>) = 0;
 
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;

@@ -67,6 +67,13 @@ float clear_of_the_edge(float allowed_lag, float lag, float taken, float retaine
   return std::max(safe_lag, std::clamp(allowed_lag - taken / 2, lag - taken / 2, lag + taken / 2));
 }
 
+// The neighbours repeat what is not yet committed at the start of each segment. That must leave
+// most of a segment free, or a small log would pass its limit. The smallest logs cannot be helped.
+uint64_t most_uncommitted_bytes(uint64_t history_window_bytes) {
+  const uint64_t bytes = history_window_bytes / 8;
+  return bytes < 4 * kMaxDataBytes || bytes >= kMaxUnsettledBytes ? UINT64_MAX : bytes;
+}
+
 ValueBackstop::Rates rates_of(const BackPressure::Options& options) {
   return {double(options.guaranteed_bytes_per_s), double(options.site_bytes_per_s),
           options.own_part};
@@ -118,6 +125,10 @@ size_t BackPressure::most_bytes(size_t nodes) {
 
 // It calls again when half of what the last reports allow is used, so that the answer is in time.
 bool BackPressure::may_admit() {
+  if (admitted_.end() - committed_ >= most_uncommitted_bytes(history_.size())) {
+    note_no_room();
+    return false;
+  }
   if (guarantee_.has_tokens()) return true;
   const uint64_t allowed = std::min({reported_limit_, cluster_backstop(), minority_limit()});
   wants_round_ |= rounds_.empty() || now_ >= rounds_.back().begun + kLongestCallGap ||
@@ -312,7 +323,12 @@ bool BackPressure::keeps_up(const Follower& node) const {
 }
 
 bool BackPressure::is_followed(const Follower& node) const {
-  return !node.is_away && !node.is_late && (node.forgiven == 0 || !keeps_up(node));
+  return !node.is_away && !node.is_late && !node.is_hidden &&
+         (node.forgiven == 0 || !keeps_up(node));
+}
+
+bool BackPressure::may_bind_cluster(const Follower& node) const {
+  return !node.is_gone && (!node.is_hidden || node.lag >= window_of(node) / 2);
 }
 
 // What was not yet committed at the round does not count as lag, so a controller whose neighbours
@@ -362,15 +378,22 @@ bool BackPressure::is_near_backstop(const Follower& node) const {
 
 void BackPressure::update_backstops() {
   std::vector<uint64_t> all;
-  for (const Follower& node : followers_) all.push_back(backstop_of(node));
-  if (all.empty()) all.push_back(backstop_of({}));
+  std::vector<uint64_t> of_cluster;
+  for (const Follower& node : followers_) {
+    all.push_back(backstop_of(node));
+    of_cluster.push_back(may_bind_cluster(node) ? all.back() : UINT64_MAX);
+  }
+  if (all.empty()) all = of_cluster = {backstop_of({})};
   std::ranges::sort(all);
+  const auto cluster =
+      of_cluster.begin() + std::ptrdiff_t(std::min(slow_minority(), all.size() - 1));
+  std::ranges::nth_element(of_cluster, cluster);
   const auto slack = uint64_t(meter_.own_bytes_per_s() * seconds(kMeasuringSlack));
   const uint64_t binding =
       std::min(admitted_.end(), history_.old_end() + options_.most_window_bytes);
   const auto nearby =
       std::ranges::lower_bound(all, excess(binding, options_.most_window_bytes + slack));
-  backstops_ = {.cluster = all[std::min(slow_minority(), all.size() - 1)],
+  backstops_ = {.cluster = *cluster,
                 .slowest = all.front(),
                 .nearby = nearby == all.end() ? UINT64_MAX : *nearby};
   if (hidden_position_) {
@@ -385,8 +408,8 @@ void BackPressure::update_cluster_position() {
   for (const Follower& node : followers_) {
     const bool may_be_old =
         earlier_bytes_lacking(node) > 0 || (options_.retain_age > 0s && node.lag > window_of(node));
-    positions.emplace_back(node.is_gone ? UINT64_MAX : admitted_.after(node.decided));
-    if (may_be_old && !node.is_gone) positions.back().reset();
+    positions.emplace_back(may_bind_cluster(node) ? admitted_.after(node.decided) : UINT64_MAX);
+    if (may_be_old && may_bind_cluster(node)) positions.back().reset();
   }
   std::ranges::sort(positions);
   cluster_position_ = positions[std::min(slow_minority(), positions.size() - 1)];
@@ -403,6 +426,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   std::vector<Follower*> silent;
   size_t late = 0;
   size_t lagging = 0;
+  size_t hidden = 0;
   for (size_t id = 0; id < followers_.size(); ++id) {
     Follower& node = followers_[id];
     node.waited_s += waited_s;
@@ -411,11 +435,14 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const std::optional<Position>& position = positions[id];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
-    node.is_late = node.is_silent || position->rounds_ago > 0;
+    if (!node.is_silent) node.is_hidden = position->is_hidden;
+    node.is_late = node.is_silent || node.is_hidden || position->rounds_ago > 0;
     if (node.is_silent) {
       silent.push_back(&node);
       if (node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2)
         give_up(node, GivenUp::kSilent);
+    } else if (node.is_hidden) {
+      ++hidden;
     } else {
       late += position->rounds_ago > 0;
       lagging += !node.is_away && !keeps_up(node);
@@ -431,9 +458,10 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   }
   // When more than a minority are silent, the reports may be stuck in queues. But a plane that is
   // off can hide half of a small torus too, and then the nodes that answer are up to date.
-  const bool is_outage = silent.size() * kSilentMinority <= followers_.size() ||
-                         (lagging <= options_.fault_budget &&
-                          (followers_.size() - silent.size()) * 4 > followers_.size());
+  const size_t missing = silent.size() + hidden;
+  const bool is_outage =
+      missing * kSilentMinority <= followers_.size() ||
+      (lagging <= options_.fault_budget && (followers_.size() - missing) * 4 > followers_.size());
   for (Follower* node : silent) node->is_away |= is_outage && keeps_up(*node);
   leave_out_late_nodes();
   update_cluster_position();

@@ -94,7 +94,8 @@ class BackPressure final : public AdmissionControl {
   // The controller's log no longer has the messages up to `trimmed`.
   void begin_round(Time now, Seq trimmed);
   // Call before end_round(), with the lowest position of the nodes that too few trees reach to be
-  // believed. A liar may have made it up, so it denies only what exceeds the site's rate.
+  // believed, and that have sent no MAC. A liar may have made it up, so it denies only what exceeds
+  // the site's rate.
   void note_hidden_position(std::optional<Seq> lowest) { hidden_position_ = lowest; }
   // By node, the latest that is known of it. False if many reports were late, or many missing.
   bool end_round(std::span<const std::optional<Position>> positions, Time now);
@@ -139,6 +140,9 @@ class BackPressure final : public AdmissionControl {
     bool is_silent : 1 = false;  // the last round brought no news of it
     bool is_late : 1 = false;  // it has missed the last round, and is left out until it is in time
     bool is_away : 1 = false;
+    // A liar may be on the only path of its reports, and delay them. So it has no window, and
+    // counts as more than a minority only while it has itself said that it lags.
+    bool is_hidden : 1 = false;
     bool is_left_behind : 1 = false;  // it is past its backstop, and the controller goes on
     bool is_gone : 1 = false;         // not even the backstop waits for it
     uint8_t untold : 4 = 0;           // a bit for each GivenUp that take_given_up() has yet to tell
@@ -173,6 +177,7 @@ class BackPressure final : public AdmissionControl {
   float window_of(const Follower& node) const;
   bool keeps_up(const Follower& node) const;
   bool is_followed(const Follower& node) const;
+  bool may_bind_cluster(const Follower& node) const;
   uint64_t limit_of(const Follower& node, Time now) const;
   float earlier_bytes_lacking(const Follower& node) const;
   uint64_t earlier_messages_lacking(Seq decided) const;

@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "rollcall/position_tag.h"
+#include "torus/shortest_paths.h"
+
 namespace toruscast::rollcall {
 namespace {
 
@@ -202,8 +205,11 @@ void Clerk::step_calls(Calls& calls, Time now) {
     const std::function<Bytes(Round, Seq)> own_report = [&](Round round, Seq seq) {
       Bytes encoded;
       if (calls.question == kPositionQuestion) {
-        append_report(encoded,
-                      PositionReport::of(round, reporter_.position(calls.controller->source)));
+        const Controller& caller = *calls.controller;
+        const auto report = PositionReport::of(round, reporter_.position(caller.source));
+        const bool names_key = seq > Seq() && seq.value <= caller.keys.size();
+        const auto key = names_key ? caller.keys[seq.value - 1].mac_key : std::nullopt;
+        append_report(encoded, key ? with_tag(report, caller.source, *key) : report);
       } else {
         Report report = reporter_.make_report(*calls.controller, seq, now);
         report.round = round;
@@ -251,6 +257,7 @@ void Clerk::finish_positions(Time now) {
   std::vector<std::optional<Position>> positions;
   const Seq trimmed = reporter_.trimmed(own_->source);
   std::optional<Seq> hidden;
+  bool wants_tags = false;
   std::array<Position, kMaxLinks> room;
   for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
     const std::span<Position> versions = positions_of(node, committed, room);
@@ -258,10 +265,21 @@ void Clerk::finish_positions(Time now) {
         positions.emplace_back(believe(versions, enough(node)));
     if (believed && believed->rounds_ago <= kRecentRounds) continue;
     // Behind a plane that is off, a healthy node is reached by only one or two trees.
+    const std::optional<Position> tagged = tagged_position_of(node, committed);
+    if (tagged) positions.back() = tagged;
     for (const Position& version : versions) {
-      if (version.rounds_ago <= kRecentRounds && version.decided >= trimmed)
+      if (version.rounds_ago > kRecentRounds) continue;
+      wants_tags = true;
+      if (!tagged && version.decided >= trimmed)
         hidden = std::min(version.decided, hidden.value_or(version.decided));
     }
+  }
+  positions_.seq = wants_tags ? key_number_for_tags() : Seq();
+  if (positions_.seq > Seq() && key_places_.empty()) {
+    key_places_.resize(settings_.shape.nodes());
+    for (uint32_t place = 0;
+         const NodeId node : shortest_path_preorder(settings_.shape, settings_.self))
+      key_places_[node.value] = place++;
   }
   back_pressure_->note_hidden_position(hidden);
   if (!back_pressure_->end_round(positions, now)) {
@@ -283,10 +301,38 @@ std::span<Position> Clerk::positions_of(NodeId node, Seq committed,
     const ByteSpan reports = positions_.calls->branches[tree]->reports();
     if (reports.empty()) continue;
     const PositionReport report = read_position(reports, place_of(node, tree));
-    if (report.is_filled())
-      room[count++] = {positions_.begun - report.round, report.seq_near(committed)};
+    const Round round =
+        key_places_.empty() ? report.round : round_of_tagged(report, positions_.begun);
+    if (report.is_filled()) room[count++] = {positions_.begun - round, report.seq_near(committed)};
   }
   return std::span(room).first(count);
+}
+
+// That of the key with which this controller signs, or 0 if it shares no keys with the nodes. The
+// first of those keys is the one for its own node.
+Seq Clerk::key_number_for_tags() const {
+  if (!settings_.mac_keys) return {};
+  const auto key = std::ranges::find(own_->keys, std::optional(settings_.mac_keys->front()),
+                                     &ControllerKey::mac_key);
+  return key == own_->keys.end() ? Seq() : Seq(key - own_->keys.begin() + 1);
+}
+
+// The newest of the node's recent reports that has its MAC.
+std::optional<Position> Clerk::tagged_position_of(NodeId node, Seq committed) const {
+  if (key_places_.empty() || !settings_.mac_keys) return std::nullopt;
+  const MacKey& key = (*settings_.mac_keys)[key_places_[node.value]];
+  std::optional<Position> newest;
+  for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
+    const ByteSpan reports = positions_.calls->branches[tree]->reports();
+    if (reports.empty()) continue;
+    const PositionReport report = read_position(reports, place_of(node, tree));
+    const uint32_t rounds_ago = positions_.begun - round_of_tagged(report, positions_.begun);
+    if (report.is_filled() && rounds_ago <= (newest ? newest->rounds_ago : kRecentRounds) &&
+        has_good_tag(report, positions_.begun, own_->source, key)) {
+      newest = {rounds_ago, report.seq_near(committed), /*is_hidden=*/true};
+    }
+  }
+  return newest;
 }
 
 Round Clerk::ask(Seq seq) {

@@ -111,6 +111,8 @@ class Clerk final : public Service {
   Time tell_given_up(Time now);
   std::span<Position> positions_of(NodeId node, Seq committed,
                                    std::array<Position, kMaxLinks>& room) const;
+  Seq key_number_for_tags() const;
+  std::optional<Position> tagged_position_of(NodeId node, Seq committed) const;
   uint32_t place_of(NodeId node, size_t tree) const {
     return places_[tree * settings_.shape.nodes() + node.value];
   }
@@ -126,8 +128,9 @@ class Clerk final : public Service {
   // For a controller.
   const Controller* own_ = nullptr;
   ManifestVersion own_since_;
-  std::vector<uint32_t> places_;  // by tree, and then by node
-  uint32_t levels_ = 0;           // of the highest tree
+  std::vector<uint32_t> places_;      // by tree, and then by node
+  std::vector<uint32_t> key_places_;  // by node, in Settings::mac_keys; empty until one is hidden
+  uint32_t levels_ = 0;               // of the highest tree
   Report own_report_;
   bool wants_health_ = false;
   Rounds health_;

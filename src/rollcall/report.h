@@ -95,6 +95,7 @@ constexpr size_t report_bytes(Question question) {
 struct Position {
   uint32_t rounds_ago = 0;
   Seq decided;
+  bool is_hidden = false;  // too few trees reach the node, so only its own MAC bears this out
 };
 
 // All but `round`, `delivered`, `held`, `generation` and the troubles that a Status does not show,

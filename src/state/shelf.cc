@@ -118,6 +118,7 @@ Result<> Shelf::open(const OnFile& on_file) {
   if (std::ranges::any_of(*names, [](const auto& name) { return name.starts_with(kPrefix); })) {
     TRY(disk_.sync_directory());
   }
+  was_read_whole_ = true;
   for (const std::string& name : *names) {
     const std::optional<Label> label = label_of(name);
     if (!label) continue;
@@ -125,6 +126,7 @@ Result<> Shelf::open(const OnFile& on_file) {
     if (!content && first_read_error_.empty()) first_read_error_ = content.error();
     const Bytes bytes = std::move(content).value_or(Bytes());
     const auto value = sha256(bytes) == label->second ? decode_value(bytes) : std::nullopt;
+    was_read_whole_ &= value.has_value();
     if (value) saved_.insert(*label);
     if (value && observer_) observer_(label->first, *value);
     on_file(*label, value ? &*value : nullptr);

@@ -26,6 +26,8 @@ class Shelf {
   Result<> open(const OnFile& on_file);
   // Why open() could not read a file, or empty. That may be the permissions, and no damage.
   const std::string& first_read_error() const { return first_read_error_; }
+  // Whether open() has run, and has found every file sound.
+  bool was_read_whole() const { return was_read_whole_; }
 
   // The `max_state_keys` under which the folder was last used for state, or 0.
   size_t recorded_limit() const;
@@ -78,6 +80,7 @@ class Shelf {
   std::vector<Label> unwanted_;
   std::optional<size_t> limit_to_record_;
   std::string first_read_error_;
+  bool was_read_whole_ = false;
   bool busy_ = false;
 };
 

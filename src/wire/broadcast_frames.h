@@ -80,11 +80,16 @@ struct RangeAdvert {
   // Of the controller's key in my config, or 0 if I have delivered past its fence. Tag 1 is
   // retired.
   Extension<2, uint16_t> generation{};
+  // How much of my retention has passed since I logged the entry that the child needs next. It is 0
+  // if that entry is new, and about kWholeRetention when I trim it.
+  Extension<3, uint32_t> retention_used{};
+  static constexpr uint32_t kWholeRetention = 1U << 30;
   // On a slow link these frames are a percent of all bytes, so their indexes are kept short.
   auto fields() {
     using std::ref;
     return std::make_tuple(ref(source), Varint{floor.value}, Varint{head.value},
-                           ref(is_second_hand), Varint{hole_end.value}, ref(generation));
+                           ref(is_second_hand), Varint{hole_end.value}, ref(generation),
+                           ref(retention_used));
   }
 };
 

@@ -18,7 +18,8 @@ struct RollCall {
   uint32_t round = 0;
   Question question = kHealthQuestion;
   uint8_t patience_ms = 0;  // for each level of the tree
-  // A message that a publisher waits for. Back-pressure names none, and calls over full links.
+  // A message that a publisher waits for. A call for positions names none, but may ask for MACs
+  // under the controller's key with this number, counted from 1.
   Extension<1, Seq> seq{};
   auto fields() { return std::tie(source, round, question, patience_ms, seq); }
 };

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include "tests/blobs/torus.h"
@@ -80,6 +82,24 @@ TEST(Eviction, BringsValuesThatCameTogetherBackWithinTheLimit) {
   EXPECT_EQ(torus[4].disk.used(), 8 * MiB);
   torus.run(kLeastRetention);
   EXPECT_EQ(torus[4].disk.used(), 3 * MiB);
+}
+
+// See journal/bugs/large-values-passed-their-limit.md.
+TEST(KnownIssue, ValuesThatCameTogetherStayWithinTheLimit) {
+  Torus torus("3x3", {.retain_bytes = MiB});
+  std::array<std::shared_ptr<Outgoing>, 2> both;
+  for (const uint32_t source : {0, 1})
+    both[source] = torus[source].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now);
+  torus.run(1s);
+  for (const uint32_t source : {0, 1}) {
+    const Value value(MiB, source);
+    torus[source].disk.files.at(both[source]->id) = value.files;
+    torus[source].outbox->finish_upload(both[source], value.ref);
+  }
+  torus.run(1s);
+  for (const auto& outgoing : both) torus.log_message(outgoing->id);
+  torus.run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(torus[4].disk.used(), MiB), "disk.used()");
 }
 
 TEST(Eviction, GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf) {
@@ -198,6 +218,21 @@ TEST(CatchingUp, APlaneGivesUpWhatTheRestHasEvicted) {
   torus.run(5s);
   for (const Member& member : torus.members) EXPECT_TRUE(member.store->pending().empty());
   EXPECT_TRUE(torus.all_hold(id_of(kept, 1)));
+}
+
+TEST(CatchingUp, SoDoAdjacentPlanes) {
+  for (const uint32_t planes : {2, 3}) {
+    Torus torus("3x3x8", {.retain_bytes = MiB});
+    const Value evicted(MiB, 1);
+    torus.log_message(id_of(evicted));
+    torus.run(100ms);
+    for (Member& member : torus.members) {
+      const uint32_t plane = member.settings.self.value / 9;
+      if (plane < 1 || plane > planes) member.store->give_up(id_of(evicted));
+    }
+    torus.run(5s);
+    for (const Member& member : torus.members) EXPECT_TRUE(member.store->pending().empty());
+  }
 }
 
 // Up to symmetry, these are all the places of a second liar.

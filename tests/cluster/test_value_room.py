@@ -6,12 +6,11 @@ import subprocess
 import unittest
 
 from faults import configure
-from harness import BIN, PATIENCE_S, known_issue, wait_until
+from harness import BIN, PATIENCE_S, wait_until
 from test_large_values import MIB, ValueCluster
 
 
-class KnownIssueOfAStartBesideALargeOrder(ValueCluster):
-    @known_issue("No space left on device")
+class AStartBesideALargeOrder(ValueCluster):
     def test_the_order_gives_way_to_the_log(self):
         """See journal/bugs/old-large-order-filled-the-disk.md."""
         node, mount = self.far, self.far.folder / "small"

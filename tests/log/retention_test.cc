@@ -1,6 +1,6 @@
-#include "log/retention.h"
-
 #include <gtest/gtest-spi.h>
+
+#include "log/retention.h"
 
 #include "tests/log/fixture.h"
 
@@ -153,20 +153,35 @@ TEST_F(RetentionTest, CommitsThatAreLargerThanASegmentDoNotFillASmallDisk) {
   EXPECT_GT(subscribe(kFar).size() * data_bytes, log->least_history_bytes() / 2);
 }
 
-TEST_F(RetentionTest, KnownIssueOfCommitsThatAreLargerThanASegment) {
-  options.limits = {.retain_bytes = 12 * MiB};
-  data_bytes = 60'000;
-  reopen();
-  uint64_t most_bytes = 0;
-  for (int commits = 0; commits < 40; ++commits) {
-    while (!log->congested(kFar)) log->append(entry(kFar, log->next(kFar).value));
-    auto commit = log->begin_commit(now);
-    ASSERT_TRUE(commit->run());
-    log->finish_commit(std::move(commit));
-    most_bytes = std::max(most_bytes, log->disk_bytes());
-    ASSERT_TRUE(do_chores(*log, now));
+class LargeCommits : public RetentionTest {
+ protected:
+  uint64_t most_bytes_under(uint64_t limit) {
+    options.limits = {.retain_bytes = limit};
+    data_bytes = 60'000;
+    reopen();
+    uint64_t most_bytes = 0;
+    for (int commits = 0; commits < 40; ++commits) {
+      while (!log->congested(kFar)) log->append(entry(kFar, log->next(kFar).value));
+      auto commit = log->begin_commit(now);
+      EXPECT_TRUE(commit->run());
+      log->finish_commit(std::move(commit));
+      most_bytes = std::max(most_bytes, log->disk_bytes());
+      EXPECT_TRUE(do_chores(*log, now));
+    }
+    return most_bytes;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_bytes, 12 * MiB) << "past its limit", "past its limit");
+};
+
+TEST_F(LargeCommits, DoNotTakeALogPastItsLimit) {
+  EXPECT_LE(most_bytes_under(12 * MiB), 12 * MiB);
+  EXPECT_GT(subscribe(kFar).size() * (data_bytes + kMostEntryPaddingBytes),
+            log->least_history_bytes());
+}
+
+// See journal/bugs/log-passes-retain-bytes.md.
+TEST_F(LargeCommits, KnownIssueOfATinyLog) {
+  const uint64_t most_bytes = most_bytes_under(MiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_bytes, MiB) << "past its limit", "past its limit");
 }
 
 // The backstop counts three blocks for each entry, and so then stays within the limit on entries.

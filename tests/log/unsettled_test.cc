@@ -69,6 +69,24 @@ TEST_F(UnsettledTest, ASourceKeepsOnlyTheNewestThatFitItsShare) {
   EXPECT_GE(log->floor(kNear), Index(2 * entries_in_share - 1));
 }
 
+TEST_F(UnsettledTest, SettledEntriesStayWhileANeighbourLacksThemAndTheyFitTheirShare) {
+  settled[kNear] = Index(kEntriesInLog);
+  append(kNear, 80);
+  log->keep_for_neighbours(kNear, Index(11));
+  append(kFar, 3 * kEntriesInLog);
+  EXPECT_EQ(log->floor(kNear), Index(11));
+  EXPECT_TRUE(holds_all(kNear, 11, 80));
+
+  append(kNear, 80);
+  append(kFar, 2 * kEntriesInLog);
+  EXPECT_GT(log->floor(kNear), Index(70));
+  EXPECT_TRUE(holds_all(kNear, 81, 160));
+
+  log->keep_for_neighbours(kNear, std::nullopt);
+  append(kFar, 2 * kEntriesInLog);
+  EXPECT_EQ(log->floor(kNear), Index(160));
+}
+
 TEST_F(UnsettledTest, TheLogKeepsToItsLimitWhileNothingSettles) {
   settled.clear();
   for (int round = 0; round < 3; ++round) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "pressure_rig.h"
 
 namespace toruscast::rollcall {
@@ -31,14 +29,6 @@ TEST_F(SlowUnderSurplus, ANodeThatHasSkippedIsWaitedForUntilItIsClearOfTheEdge) 
   EXPECT_GT(run_for(30s), 2 * kDeclared);
   EXPECT_LT(worst_lag_s_[kSlow] * 4 * kDeclared, 1.2 * retain_bytes_);
   EXPECT_LT(lag_bytes(kSlow), 0.7 * retain_bytes_);
-}
-
-// It passes only while the bug shows. See journal/bugs/links-turn-slow-in-a-flood.md.
-TEST_F(SlowUnderSurplus, KnownIssueOfLinksThatTurnSlowInAFlood) {
-  run_for(3s);
-  set(kSlow, 1, 4 * kDeclared, /*is_silent=*/true);
-  run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_bytes(kSlow), retain_bytes_), "retain_bytes_");
 }
 
 }  // namespace

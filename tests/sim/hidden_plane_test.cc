@@ -1,5 +1,4 @@
 // A plane that is off hides the next one from most trees of the controller's roll call.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/sim/world.h"
@@ -42,9 +41,26 @@ TEST(HiddenPlane, ANodeThatTakesTheDeclaredRateIsWaitedFor) {
 }
 
 // See journal/bugs/dead-plane-hides-slow-nodes.md.
-TEST(KnownIssueOfAHiddenPlane, ItIsNotWaitedForBelowTheDeclaredRate) {
+TEST(HiddenPlane, ItIsWaitedForBelowTheDeclaredRate) {
   const uint64_t lag = lag_behind_a_dead_plane(kDefaultSiteBytesPerS, /*is_its_plane_slow=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag, kRetainBytes / 2), "lag");
+  EXPECT_LT(lag, kRetainBytes / 2);
+}
+
+// The liar says that all nodes below it are slow, also those that are off or hidden.
+TEST(HiddenPlane, ALiarCannotSpeakForItBelowTheDeclaredRate) {
+  World world({.shape = *Shape::parse("4x4x4"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = kRetainBytes}}});
+  ASSERT_TRUE(world.settle(5s));
+  for (const NodeId node : world.nodes()) world.machine(node).set_paused(node.value / 16 == 1);
+  world.machine(NodeId(48)).set_plan({{.kind = Act::kLie}});
+  const auto offer = [&](Duration length) {
+    for (Duration passed{}; passed < length; passed += 20ms, world.run_for(20ms))
+      world.publish(kSource, kMessageBytes, false, Content::kPooled);
+    return world.controller(kSource).clerk().back_pressure()->status().held_back_for;
+  };
+  const Duration for_the_outage = offer(5s);
+  EXPECT_EQ(offer(6s), for_the_outage);
 }
 
 // Whether the hidden plane goes on after retention has passed it, while that other plane stays off.
@@ -72,10 +88,9 @@ bool passes_its_gap(uint32_t dead_plane) {
 }
 
 // See journal/bugs/plane-behind-a-dead-plane-cannot-skip.md.
-TEST(KnownIssueOfAHiddenPlane, ItCannotPassAGap) {
+TEST(HiddenPlane, ItPassesAGap) {
   EXPECT_TRUE(passes_its_gap(/*dead_plane=*/3));
-  const bool has_passed = passes_its_gap(/*dead_plane=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
+  EXPECT_TRUE(passes_its_gap(/*dead_plane=*/1));
 }
 
 }  // namespace

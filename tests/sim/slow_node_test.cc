@@ -1,7 +1,6 @@
 // Nodes whose links carry only half of the load. They should use what they have, harm nobody, fall
 // behind on all sources alike, and say how long they have left. All times are simulated.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/sim/campaigns.h"
 
@@ -75,16 +74,15 @@ TEST_F(SlowNode, FallsNoFurtherBehindOnASourceThatIsQuietAfterABurst) {
   EXPECT_LT(lag_ms(kLight), lag_ms(kBusy) + 1500);
 }
 
-// Nothing tells a node when in its outage an entry was sent, so retention may take it first.
-TEST_F(SlowNode, KnownIssueOfMessagesFromEarlyInAnOutage) {
+// Only its neighbours can tell a node which entries of its outage retention will take first.
+TEST_F(SlowNode, TakesMessagesFromEarlyInAnOutageFirst) {
   slow.lose_power();
   for (int i = 0; i < 1200; ++i, world.run_for(kGap)) publish(i < 200 ? kLight : kBusy);
   set_rate(kSlowBytesPerS);
   slow.start();
   world.run_for(12s);
   ASSERT_GT(slow.delivered(kBusy), Seq(100));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_ms(kLight), lag_ms(kBusy) + 1500) << "the oldest wait",
-                          "the oldest wait");
+  EXPECT_LT(lag_ms(kLight), lag_ms(kBusy) + 1500);
 }
 
 TEST_F(SlowNode, CatchesUpOnAllSourcesAlikeAfterAnOutage) {

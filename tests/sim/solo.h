@@ -259,6 +259,12 @@ class Solo final : private Store, private Links {
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }
   double retention_used() const override { return log->retention_used(); }
+  double retention_used_since(Source source, Index index) const override {
+    return log->retention_used_since(source, index);
+  }
+  void keep_for_neighbours(Source source, std::optional<Index> from) override {
+    log->keep_for_neighbours(source, from);
+  }
   bool congested(Source source) const override { return log->congested(source); }
 
   std::array<std::optional<uint32_t>, kMaxLinks> unanswered_;  // by port: the last ping

@@ -1,5 +1,4 @@
 // A slow node beside busy controllers of a high weight, and a modest one of a low weight.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/sim/world.h"
@@ -9,10 +8,15 @@ namespace {
 
 constexpr std::array kHeavy{Source(0), Source(6), Source(18)};
 constexpr Source kLight(2);
-constexpr NodeId kSlow(13);
+
+// The parameter is the slow node. Node 13 is no controller's neighbour, and node 3 is that of two
+// heavy ones.
+using UnequalWeights = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(, UnequalWeights, testing::Values(13, 3));
 
 // See journal/bugs/heavy-controllers-starve-a-light-one.md.
-TEST(KnownIssueOfUnequalWeights, ANodeThatTakesTheDeclaredRateFallsPastRetention) {
+TEST_P(UnequalWeights, ANodeThatTakesTheDeclaredRateStaysWithinRetention) {
+  const NodeId slow(GetParam());
   World world({.shape = *Shape::parse("3x3x3"),
                .controllers = {NodeId(0), NodeId(2), NodeId(6), NodeId(18)},
                .machine = {.log = {.retain_bytes = 16 * MiB}},
@@ -25,10 +29,10 @@ TEST(KnownIssueOfUnequalWeights, ANodeThatTakesTheDeclaredRateFallsPastRetention
     machine.start();
   }
   ASSERT_TRUE(world.settle(30s));
-  world.network().set_receive_rate(kSlow, 1'000'000);
+  world.network().set_receive_rate(slow, 1'000'000);
 
   const auto is_past_retention = [&] {
-    return world.machine(kSlow).store().next(kLight) <
+    return world.machine(slow).store().next(kLight) <
            world.controller(kLight).store().floor(kLight);
   };
   for (Duration passed{}; passed < 90s && !is_past_retention(); passed += 33ms) {
@@ -39,7 +43,7 @@ TEST(KnownIssueOfUnequalWeights, ANodeThatTakesTheDeclaredRateFallsPastRetention
     world.publish(kLight, 2'000, false, Content::kPooled);
     world.run_for(33ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_past_retention()), "is_past_retention");
+  EXPECT_FALSE(is_past_retention());
 }
 
 }  // namespace

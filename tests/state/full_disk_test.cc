@@ -57,6 +57,56 @@ TEST(FullDisk, APowerCutAtAnyPointOfThatStartLosesNoValue) {
   }
 }
 
+TEST(FullDisk, AStartFindsRoomWithAnUnsavedValueInEverySegment) {
+  FullDisk full(1);
+  for (int start = 0; start < 2; ++start) {
+    ASSERT_TRUE(full.node.try_open());
+    EXPECT_TRUE(full.node.log->findings().empty());
+    full.expect_all_values();
+  }
+}
+
+TEST(FullDisk, APowerCutWhileItCutsSegmentsLosesNoValue) {
+  for (uint64_t changes = 0, finished = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    FullDisk full(1);
+    full.node.disk.fail_after(changes);
+    finished = full.node.try_open().has_value();
+    full.node.disk.crash();
+    full.node.disk.set_capacity({});
+    ASSERT_TRUE(full.node.try_open());
+    full.expect_all_values();
+    ASSERT_LT(changes, 2000);
+  }
+}
+
+// At a controller's neighbour, other records lie between a value and the one that decides it.
+TEST(FullDisk, ACutSparesTheRecordThatDecidedAStagedValue) {
+  for (uint64_t changes = 0, finished = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    Author author;
+    Holder node;
+    node.staging_for = {kKeeping};
+    node.open();
+    for (int i = 0; i < 30; ++i) {
+      const EntryPtr value = author.publish("routes", std::to_string(i), "v");
+      const EntryPtr order = author.publish("launch", "", kFiller);
+      for (const EntryPtr& entry : {value, order}) node.log->stage({entry, true});
+      node.log->append(value);
+      node.log->append(order);
+      ASSERT_TRUE(node.deliver(author.publish("launch", "", kFiller)));
+    }
+    node.disk.set_capacity(node.disk.used_bytes());
+    node.disk.fail_after(changes);
+    finished = node.try_open().has_value();
+    node.disk.crash();
+    node.disk.set_capacity({});
+    ASSERT_TRUE(node.try_open());
+    for (int i = 0; i < 30; ++i) ASSERT_EQ(node.get(std::to_string(i)), "v");
+    ASSERT_LT(changes, 2000);
+  }
+}
+
 TEST(FullDisk, AStartThatFindsNoRoomLosesNoValue) {
   FullDisk full(1);
   for (int start = 0; start < 3; ++start) std::ignore = full.node.try_open();
@@ -350,9 +400,15 @@ TEST(KnownIssue, StateAndTheLargestCommitsFitOnADiskWithFewMegabytesToSpare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(burst.save()) << "the disk is full", "the disk is full");
 }
 
-TEST(KnownIssue, AStartFindsRoomOnAFullDiskWithAnUnsavedValueInEverySegment) {
-  FullDisk full(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(full.node.try_open()) << "no start", "no start");
+TEST(KnownIssue, AStartFindsRoomOnAFullDiskIfEverySegmentEndsWithAnUnsavedValue) {
+  Author author;
+  Holder node;
+  for (int i = 0; i < 60; ++i) {
+    node.log->append(author.publish("launch", "", kFiller));
+    ASSERT_TRUE(node.deliver(author.publish("routes", std::to_string(i), "v")));
+  }
+  node.disk.set_capacity(node.disk.used_bytes());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.try_open()) << "no start", "no start");
 }
 
 }  // namespace
