@@ -84,6 +84,7 @@ Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
     skipping_ = *bytes;  // its publish has been refused
     return Progress::kTaken;
   }
+  is_behind_answers_ = !unanswered_.empty() && *bytes > kLengthBytes + kMaxRequestBytes;
   if (!can_answer()) return Progress::kWaiting;
   if (*bytes > kLengthBytes + kMaxRequestBytes) return take_oversized(*bytes, now);
   return take_request(*bytes, held_bytes, now);

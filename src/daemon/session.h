@@ -85,6 +85,7 @@ class Session {
   // A large order whose message has gone out before a quorum of the sentinels had its value.
   struct SpreadingValue {
     Seq seq;
+    Time sent_at;
     std::shared_ptr<const blobs::Outgoing> outgoing;
   };
 
@@ -93,7 +94,7 @@ class Session {
   bool must_settle(Unanswered publish) const { return publish.is_state || !answers_early_; }
   const blobs::Outgoing* spreading_value(Unanswered publish) const;
   void forget_value(Unanswered publish);
-  Duration patience_for_quorum() const;
+  std::optional<std::string_view> why_not_to_wait(Unanswered publish, Time now) const;
   Unanswered to_unanswered(Seq seq, std::string_view topic) const;
   standby::Verdict is_done(Unanswered publish, Time now) const;
   std::optional<Reply> answer_to(Unanswered publish, Time now) const;

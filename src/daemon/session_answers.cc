@@ -14,6 +14,9 @@ constexpr uint32_t kManyBytes = 8 * MiB;
 
 constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
 constexpr std::string_view kSteppedDown = "the manifest has removed or revoked this controller";
+constexpr std::string_view kStillSpreading =
+    "the message is sent, but is not settled, because its value is still on its way to the "
+    "sentinels, and later publishes cannot wait for that";
 constexpr std::string_view kTrimmed =
     "the message was sent, but the logs have trimmed it before a quorum of the sentinels had it";
 
@@ -52,7 +55,7 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
     core_.node().mark_awaited();
   if (auto outgoing = value_ ? value_->upload->await_receipts(core_, now) : nullptr) {
     if (!spreading_) spreading_ = std::make_unique<std::list<SpreadingValue>>();
-    spreading_->push_back({seq, std::move(outgoing)});
+    spreading_->push_back({seq, now, std::move(outgoing)});
   }
 }
 
@@ -92,10 +95,14 @@ standby::Verdict Session::is_done(Unanswered publish, Time now) const {
 
 // No delivery is to wait for an answer. So the answers come sooner if a publish is stuck behind
 // them, or if the client's window is about to fill.
-Duration Session::patience_for_quorum() const {
+std::optional<std::string_view> Session::why_not_to_wait(Unanswered publish, Time now) const {
   const bool is_in_the_way = is_behind_answers_ || bytes_since_answer_ >= kManyBytes ||
                              unanswered_.size() >= kMaxUnansweredPublishes;
-  return is_in_the_way ? kFreshFor : kQuorumPatience;
+  const blobs::Outgoing* value = spreading_value(publish);
+  if (is_in_the_way && value && !value->is_on_a_quorum &&
+      now > spreading_->front().sent_at + kFreshFor)
+    return kStillSpreading;
+  return core_.settle_watch().obstacle(is_in_the_way ? kFreshFor : kQuorumPatience, now);
 }
 
 // Nothing while it has to wait.
@@ -108,7 +115,7 @@ std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
   if (core_.node().is_forked_controller()) return reply::Unknown{kForked};
   if (seq > core_.node().acknowledgeable()) return std::nullopt;
   const std::optional<std::string_view> obstacle =
-      done ? core_.settle_watch().obstacle(patience_for_quorum(), now) : done.error();
+      done ? why_not_to_wait(publish, now) : done.error();
   if (!obstacle) return std::nullopt;
   reply::Unknown unknown{*obstacle};
   if (keeps_order_) {

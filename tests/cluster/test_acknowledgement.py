@@ -3,14 +3,16 @@
 import json
 import os
 import signal
+import struct
 import subprocess
 import unittest
 from pathlib import Path
 
 import raw_client as raw
-from faults import FaultTest, send_signal, start, stop, stream, wait_status
+from faults import FaultTest, configure, send_signal, start, stop, stream, wait_status
 from harness import BIN, PATIENCE_S, ClusterTest
 from raw_client import RawClient
+from test_resending import VALUE, VALUE_PROGRESS
 
 
 class BesideACutOffPlane(FaultTest):
@@ -24,6 +26,27 @@ class BesideACutOffPlane(FaultTest):
         start(others)
         others[0].wait_ready()
         self.assertGreaterEqual(others[0].delivered(0), is_acknowledged, "it is ready without an acknowledged order")
+
+
+class BesideSlowSentinels(ClusterTest):
+    CONTROLLERS = (0,)
+
+    def test_no_order_waits_behind_the_answer_to_a_large_one(self):
+        size = 1 << 20
+        # These sentinels have room for one value, and keep each for at least 20 s.
+        for node in (self.nodes[each] for each in (4, 5, 7, 8)):
+            node.stop(signal.SIGTERM)
+            configure(node, retain_value_bytes=size)
+            node.start()
+            node.wait_ready()
+        self.nodes[0].publish(os.urandom(size), "--wait", "all")
+        with RawClient(self.nodes[0]) as client:
+            fields = raw.publish_frame(b"")[5:] + b"\4" + raw.string(struct.pack("<Q", size))
+            client.send(raw.frame(raw.PUBLISH, fields) + raw.frame(VALUE, os.urandom(size)))
+            client.send(raw.publish_frame(b"", topic=b"forbidden") + raw.publish_frame(b""))
+            self.assertEqual(next(kind for kind, _ in iter(client.reply, None) if kind != VALUE_PROGRESS), raw.UNKNOWN)
+            client.expect(raw.REFUSED)
+            self.assertEqual(client.acknowledged_seq(), 3)
 
 
 class WithoutAQuorum(ClusterTest):
