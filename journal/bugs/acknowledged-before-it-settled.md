@@ -16,6 +16,8 @@ Turning the default alone would have made deliveries wait for answers, or given 
 | The daemon stopped reading at 4,096 unanswered publishes, for the 10 s until they were *unknown*. | Those that only wait to settle have a window of 16,384. Where answers are in the way, they are *unknown* after 2.5 s without a quorum. |
 | A reconnecting publisher sent only its oldest message until that was acknowledged, and tried for a minute. | The daemon says when the first message has gone out, and marks an *unknown* that only lacks the quorum. For an order that answer is final. |
 | A controller that was paused or cut off has heard no quorum for long, so it would answer *unknown* a moment before the message settled. | That time does not count. |
+| Sentinels that catch up slowly after an outage are heard, and settle a little at a time, so no publish got any answer meanwhile. An independent test of this change found that. | The answer is *unknown* while the stream settles more than 13 s behind. |
+| A refusal, and all behind it, waited for a large order's receipts. The same test found that. | The large order is *unknown* after 2.5 s if its answer is in the way. |
 | A retry hurried no sentinel, since its entry was closed. | An empty entry follows, unless the last one was awaited. |
 | Without a quorum the logs trim as usual. The sentinels then skip the order, the stream settles past it, and its retry would be acknowledged. | The controller saves where an outage began, and which seqs it or three sentinels have trimmed since. It answers *unknown* for them. |
 | `end-epoch` would need a quorum. | It asks for the early answer, and waits for over half the nodes, as before. |

@@ -5,10 +5,15 @@ namespace {
 
 // A running node takes a step at least once in each heartbeat.
 constexpr Duration kAwayAfter = 2 * kHeartbeatInterval;
+// Sentinels that catch up after an outage may settle old messages for any length of time.
+constexpr Duration kLongestLag = 13s;
 
 constexpr std::string_view kNoQuorum =
     "the message is sent, but is not settled, because this controller hears no quorum of the "
     "sentinels; see its status";
+constexpr std::string_view kFarBehind =
+    "the message is sent, but is not settled, because it does not reach a quorum of the sentinels "
+    "in time, which are far behind; see `toruscast torus`";
 constexpr std::string_view kStalled =
     "the message is sent, but is not settled, because it does not reach a quorum of the sentinels; "
     "see `toruscast torus`";
@@ -24,6 +29,11 @@ void SettleWatch::step(Time now) {
   const Seq before = std::exchange(run_.committed, node.acknowledgeable());
   if (run_.committed > before || run_.committed >= run_.admitted) run_.committed_at = now;
   if (now > run_.committed_at + kAwayAfter) away_at_ = now;
+
+  auto& recent = run_.recently_committed;
+  if (recent.empty() || now >= recent.back().first + 1s) recent.emplace_back(now, run_.committed);
+  for (; now >= recent.front().first + kLongestLag; recent.pop_front())
+    run_.overdue = recent.front().second;
 
   if (!run_.began_after && !node.is_recovering()) run_.began_after = run_.committed;
   watch_trims(*run_.source, now);
@@ -71,8 +81,10 @@ std::optional<std::string_view> SettleWatch::obstacle(Duration patience, Time no
   const Time heard = quorum.last_heard();
   if (heard < now - patience) return kNoQuorum;
   // If the sentinels have fallen silent, the rule above applies soon, and names the right cause.
-  if (quorum.has_stopped_settling(*assembly_.node().own_source()) && heard >= now - kFreshFor)
-    return kStalled;
+  if (heard < now - kFreshFor) return std::nullopt;
+  const Source own = *assembly_.node().own_source();
+  if (quorum.has_stopped_settling(own)) return kStalled;
+  if (quorum.settled_seq(own) < run_.overdue) return kFarBehind;
   return std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 // Tells a controller when to stop waiting for its own messages to settle.
 #pragma once
 
+#include <deque>
+
 #include "assembly/assembly.h"
 
 namespace toruscast {
@@ -15,7 +17,8 @@ class SettleWatch {
   void note_admitted(Seq seq) { run_.admitted = std::max(run_.admitted, seq); }
 
   // Why a message that the neighbours have is not worth waiting for any longer, if it is not. That
-  // is so once no quorum has been heard for `patience`, or the stream has stopped settling.
+  // is so once no quorum has been heard for `patience`, or the stream has stopped settling, or
+  // settles far behind.
   std::optional<std::string_view> obstacle(Duration patience, Time now) const;
   // Whether the logs have trimmed the message while nothing settled. The sentinels then skip it, so
   // that the stream settles past a message which they have never had.
@@ -27,6 +30,8 @@ class SettleWatch {
     std::optional<Source> source;
     Seq admitted{};
     Seq committed{};
+    std::deque<std::pair<Time, Seq>> recently_committed{};  // a sample a second, oldest first
+    Seq overdue{};        // what was committed before the oldest of those
     Seq settled{};        // at the last step of an outage
     Time committed_at{};  // when that last rose, or nothing was left to commit
     // The quorum's word is not saved, so older messages may have settled without this run's
