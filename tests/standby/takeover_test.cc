@@ -148,6 +148,9 @@ TEST_F(Standby, AnOwnerThatLeavesTheManifestLeavesItsKeys) {
   ASSERT_EQ(world.take_over(b), "");
   ASSERT_TRUE(world.put(b, "key", "new"));
   take_topic_from(b);
+  // A change is in force once a quorum of the sentinels has it, which may be before this node does.
+  ASSERT_TRUE(world.run_until(
+      [&] { return world.machine(world.host(b)).manifest_version() == world.version(); }, 100ms));
   EXPECT_FALSE(at(b).node().publish({.topic = kShared}));
   EXPECT_THAT(world.take_over(b), HasSubstr("standby_topics"));
   EXPECT_EQ(read(), (Keys{{"key", "new"}}));
