@@ -135,6 +135,9 @@ struct Delivery {
   std::optional<std::pair<uint64_t, uint64_t>> transaction{};
   // For a deletion whose seq the node has forgotten, and which has 0 there: the highest it can be.
   uint64_t seq_at_most = 0;
+  // Only from a Subscriber: it is a revoked controller's state from after the last good seq, and so
+  // may be an attacker's. Such a value or deletion must not be acted on.
+  bool is_withheld = false;
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.

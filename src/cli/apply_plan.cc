@@ -212,6 +212,13 @@ bool ApplyPlan::is_inherited(const std::string& topic, Source source,
   });
 }
 
+std::optional<Index> ApplyPlan::fence(Source source, const std::string& topic) const {
+  for (const auto& [revoked, index] : description_.fences.value) {
+    if (revoked == source && role(stream(source), topic).kept_from <= index) return index;
+  }
+  return std::nullopt;
+}
+
 bool ApplyPlan::takes_state(const StreamDescription& stream, const std::string& topic) const {
   return role(stream, topic).kind == kState && !is_excluded(stream.source) &&
          (!owner(topic) || owner(topic)->source == stream.source);

@@ -45,6 +45,8 @@ class ApplyPlan {
   const TopicOwner* owner(const std::string& topic) const { return description_.owner_of(topic); }
   // Whether the topic's owner has inherited that value of the source, unless its key has changed.
   bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
+  // The source's latest fence, if it has kept the topic since before that.
+  std::optional<Index> fence(Source source, const std::string& topic) const;
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;

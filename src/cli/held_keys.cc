@@ -16,6 +16,8 @@ Result<HeldKeys> HeldKeys::open(const CursorFile& cursor) {
   TRY(handed);
   Result<KeyFile> accepted = KeyFile::open(cursor.path().string() + ".accepted");
   TRY(accepted);
+  Result<KeyFile> outlasted = KeyFile::open(cursor.path().string() + ".fences");
+  TRY(outlasted);
   const bool may_be_stale = cursor.is_of_earlier_release() || accepted->was_damaged();
   // The user may have removed the first file, to give its keys up.
   for (const auto& [slot, key] : std::map(accepted->by_slot())) {
@@ -25,6 +27,7 @@ Result<HeldKeys> HeldKeys::open(const CursorFile& cursor) {
   HeldKeys held(cursor);
   held.handed_ = std::move(*handed);
   held.accepted_ = std::move(*accepted);
+  held.outlasted_ = std::move(*outlasted);
   return held;
 }
 
@@ -42,6 +45,7 @@ Result<> HeldKeys::add(const Key& key) {
 Result<> HeldKeys::remove(const Digest& slot) {
   note_no_value(slot);
   TRY(handed_.remove(slot));
+  TRY(outlasted_.remove(slot));
   return accepted_.remove(slot);
 }
 
@@ -66,6 +70,17 @@ void HeldKeys::note_no_value(const Digest& slot) {
   since_start_.erase(slot);
   if (const Key* key = handed_.find(slot)) record({key->topic, key->name, key->source, {kNoValue}});
   sync();
+}
+
+Index HeldKeys::outlasted_fence(const Digest& slot, Source source) const {
+  const Key* key = outlasted_.find(slot);
+  return key && key->source == source ? key->value.kept_from : Index();
+}
+
+Result<> HeldKeys::note_outlasted(const Digest& slot, Source source, Index fence) {
+  const Key* key = handed_.find(slot);
+  if (!key || outlasted_fence(slot, source) == fence) return {};
+  return outlasted_.put({key->topic, key->name, source, {key->value.seq, fence}}, /*syncs=*/false);
 }
 
 // A file that has missed a change would send the program back too far, so a failure removes it.

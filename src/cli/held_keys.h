@@ -1,4 +1,4 @@
-// What the program of `apply` holds, in two files beside the cursor.
+// What the program of `apply` holds, in three files beside the cursor.
 //
 // Nodes keep nothing of a deleted key for long. So this is how `apply` knows what to tell its
 // program after any absence: the keys that are here, and that the node's table no longer has. It is
@@ -33,6 +33,12 @@ class HeldKeys {
   void accept(const Key& key);
   void note_no_value(const Digest& slot);
 
+  // The fence of that source after which its table still had the key, or 0. If such a key goes, it
+  // was not the attacker that deleted it.
+  Index outlasted_fence(const Digest& slot, Source source) const;
+  // A crash may undo it, which only leaves a later deletion in doubt.
+  Result<> note_outlasted(const Digest& slot, Source source, Index fence);
+
  private:
   explicit HeldKeys(const CursorFile& cursor) : cursor_(&cursor) {}
   void record(const Key& key);
@@ -41,6 +47,7 @@ class HeldKeys {
   const CursorFile* cursor_;
   KeyFile handed_;
   KeyFile accepted_;
+  KeyFile outlasted_;  // It has the fence in place of `kept_from`.
   std::set<Digest> since_start_;
 };
 

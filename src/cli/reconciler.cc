@@ -44,6 +44,7 @@ void Reconciler::refresh(std::optional<Source> only) {
     if (std::exchange(withheld_[source], withheld) != withheld && !withheld.empty()) warn(withheld);
     if (plan_.takes_state(stream, topic_)) {
       if (only.value_or(source) == source) list_changes(source);
+      if (stream.is_ready) note_keys_past_fence(source);
       all_listed &= listed_[source].has_value();
     } else if (plan_.is_undecided(stream, topic_)) {
       all_listed &= options_.source.value_or(source.value) != source.value;
@@ -129,6 +130,28 @@ void Reconciler::list_changes(Source source) try {
   }
 } catch (const client::Error& error) {
   report_waiting(error.what());
+}
+
+void Reconciler::note_keys_past_fence(Source source) try {
+  const std::optional<Index> fence = plan_.fence(source, topic_);
+  if (!fence || noted_fences_[source] == *fence) return;
+  for (const Digest& slot : client::list_rows(options_.socket, topic_, source)) {
+    if (const Result<> noted = held_.note_outlasted(slot, source, *fence); !noted)
+      return report_waiting(noted.error());
+  }
+  noted_fences_[source] = *fence;
+} catch (const client::Error&) {
+  return;  // Nothing waits for this, and the next refresh asks again.
+}
+
+// The key's name stays in `held_`, so a later deletion of it is handed over.
+void Reconciler::report_doubt(const Delivery& deletion) {
+  const std::string reason = fmt::format(
+      "a key has gone, perhaps by the doing of source {}'s attacker, so the program keeps its "
+      "value; publish or delete it again: {} {}",
+      deletion.source, topic_, printable(deletion.message.key));
+  warn(reason);
+  reporter_.finished(deletion, EX_TEMPFAIL, reason, /*will_retry=*/true);
 }
 
 // The node is asked about each in its turn, since it may also have gone with its topic.
@@ -284,6 +307,10 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
   if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
     throw client::Error(noted.error());
+  if (const std::optional<Index> fence = plan_.fence(source, topic_)) {
+    if (const Result<> noted = held_.note_outlasted(slot, source, *fence); !noted)
+      warn(noted.error());
+  }
   key.kept_from = held.kept_from;
   return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
 }
@@ -365,8 +392,11 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
           fmt::format("this node is not ready on source {}; see its status", source));
     }
     const HeldKeys::Key* held = find_held(slot, source);
-    std::optional<Delivery> value =
-        client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source));
+    const auto outlasted = plan_.fence(source, topic_)
+                               ? std::optional(held_.outlasted_fence(slot, source))
+                               : std::nullopt;
+    std::optional<Delivery> value = client::get_slot(options_.socket, topic_, source, slot,
+                                                     held_value(slot, source), outlasted);
     if (!value) {
       newest.erase(source);  // the source has dropped its state since it was listed
       continue;
@@ -374,6 +404,11 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
     if (value->kind == Delivery::kDeleted) {
       if (held) value->message.key = held->name;
       if (value->seq == 0) value->seq_at_most = forgotten_[source].value;
+      if (value->is_withheld) {
+        report_doubt(*value);
+        newest.erase(source);
+        continue;
+      }
       newest[source] = std::max(seq, Seq(value->seq));
       fetched.deletions.push_back(std::move(*value));
       continue;

@@ -72,6 +72,8 @@ class Reconciler {
   const HeldKeys::Key* find_held(const Digest& slot, Source source) const;
   HeldValue held_value(const Digest& slot, Source source) const;
   void list_changes(Source source);
+  void note_keys_past_fence(Source source);
+  void report_doubt(const client::Delivery& deletion);
   void list_rivals(Source of);
   void note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all);
   void erase_if_idle(const Digest& slot);
@@ -104,6 +106,7 @@ class Reconciler {
   std::map<Source, Seq> forgotten_;  // of the last listing that is known to have missed no deletion
   std::set<Source> owes_report_;     // on the deletions up to that seq, which were in no listing
   std::map<Source, rollout::ListingDates> dates_;
+  std::map<Source, Index> noted_fences_;  // `held_` has been told which keys have outlasted these
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;

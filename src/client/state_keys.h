@@ -25,10 +25,14 @@ struct KeyChanges {
 
 // The seq and slot of every key whose newest message, a value or a deletion, is after `after`.
 KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after);
+// The slot of every key that the source's table has, even if its value is withheld.
+std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source);
 // The key's value or its deletion. A deletion that the node can only infer from `held` has neither
-// a seq nor a key.
+// a seq nor a key. If an attacker may have made it, it is given only to a caller that names the
+// fence which the key has `outlasted`, or else 0, and it is then marked as withheld.
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot, HeldValue held = {});
+                                 const Digest& slot, HeldValue held = {},
+                                 std::optional<Index> outlasted = {});
 // Nothing while the node has yet to fetch that entry.
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request);

@@ -66,19 +66,19 @@ std::string to_hostlist(const std::vector<NodeId>& nodes) {
 }
 
 Delivery to_delivery(const reply::Delivery& frame) {
-  Delivery delivery{
-      .source = frame.source.value,
-      .seq = frame.seq.value,
-      .gap = frame.gap,
-      .durable_unix_ns = frame.durable_unix_ns,
-      .message = {.topic = std::string(frame.message.topic),
-                  .key = std::string(frame.message.key),
-                  .data = data_of(frame),
-                  .id = std::string(frame.message.publish_id),
-                  .expires_unix_ms = frame.message.expires_unix_ms},
-      .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
-                                                                 : Delivery::kOrdered,
-      .is_for_this_node = (frame.flags.value & reply::Delivery::kNotForThisNode) == 0};
+  Delivery delivery{.source = frame.source.value,
+                    .seq = frame.seq.value,
+                    .gap = frame.gap,
+                    .durable_unix_ns = frame.durable_unix_ns,
+                    .message = {.topic = std::string(frame.message.topic),
+                                .key = std::string(frame.message.key),
+                                .data = data_of(frame),
+                                .id = std::string(frame.message.publish_id),
+                                .expires_unix_ms = frame.message.expires_unix_ms},
+                    .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
+                                                                               : Delivery::kOrdered,
+                    .is_for_this_node = (frame.flags.value & reply::Delivery::kNotForThisNode) == 0,
+                    .is_withheld = (frame.flags.value & reply::Delivery::kWithheld) != 0};
   if ((frame.flags.value & reply::Delivery::kDeletion) != 0) delivery.kind = Delivery::kDeleted;
   if (const auto [before, after] = frame.in_transaction.value; frame.in_transaction.is_set())
     delivery.transaction = {delivery.seq - before, delivery.seq + after};
@@ -223,10 +223,12 @@ std::optional<Delivery> get_in_file(const std::string& socket, const std::string
 }
 
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot, HeldValue held) {
+                                 const Digest& slot, HeldValue held,
+                                 std::optional<Index> outlasted) {
   request::GetSlot request{topic, source, slot};
   request.wants_records = {true};
   request.wants_deletion.value = {true, held};
+  if (outlasted) request.outlasted_fence.value = {true, *outlasted};
   return ask_for_value(socket, request, kStateTimeout);
 }
 
@@ -249,6 +251,18 @@ reply::CursorRegistered register_cursor(const std::string& socket,
   Connection connection(socket);
   const Reply reply = connection.ask(request, kStateTimeout);
   return expect<reply::CursorRegistered>(connection, reply);
+}
+
+std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source) {
+  Connection connection(socket);
+  std::vector<Digest> slots;
+  request::ListKeys request{.topic = topic, .source = source, .wants_all_rows = {true}};
+  while (true) {
+    const auto page = expect<reply::Keys>(connection, connection.ask(request, kStateTimeout)).keys;
+    for (const auto& [seq, slot] : page) slots.push_back(slot);
+    if (page.size() < kKeysInReply) return slots;
+    request.after = page.back().first;
+  }
 }
 
 KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source,

@@ -40,6 +40,25 @@ bool takes_large_value(const Request& request) {
              : std::get<request::Get>(request).takes_large_value.value;
 }
 
+Result<state::Changes> list_rows(const request::ListKeys& request, const Status& status,
+                                 Core& core) {
+  TRY(state::find_whole_topic(to_question(request), status, core.settings(), core.keeper()));
+  return core.keeper()
+      .table(request.source)
+      .changed_after(request.topic, request.after, kKeysInReply);
+}
+
+// An owner that has taken its keys over since its revocation has lost none to that attacker.
+bool has_copied_since_fence(const Controller& controller, const standby::LoggedRecord& owner,
+                            Core& core) {
+  const auto& marks = core.assembly().version_marks();
+  return std::ranges::all_of(controller.keys, [&](const ControllerKey& key) {
+    return !key.starts_after ||
+           marks.last_seq_before(controller.source, key.first_version).value_or(Seq(UINT64_MAX)) <=
+               owner.copied_after;
+  });
+}
+
 bool finish(ClientSocket& socket, const Reply& reply) {
   socket.queue(reply);
   return true;
@@ -131,8 +150,10 @@ bool GetRequests::refuse(std::string_view reason, const Status& status, Core& co
 bool GetRequests::list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket,
                             Time now) {
   const Status status = core.node().status(now);
-  auto keys = state::list_keys({request.topic, request.source, request.after, kKeysInReply}, status,
-                               core.settings(), core.keeper());
+  auto keys = request.wants_all_rows.value
+                  ? list_rows(request, status, core)
+                  : state::list_keys({request.topic, request.source, request.after, kKeysInReply},
+                                     status, core.settings(), core.keeper());
   if (!keys) return refuse(keys.error(), status, core, socket, now);
   if (std::max(status.of(request.source).age, age_of_owner(core, now)) > kMaxValueAge)
     return renew(core, socket, now);
@@ -164,9 +185,21 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
   }
   const auto* get = std::get_if<request::GetSlot>(&request);
   if (!get || !get->wants_deletion.is_set()) return finish(socket, reply::Done{});
-  const auto deletion = state::find_deletion(
-      *std::ranges::find(core.settings().controllers, get->source, &Controller::source),
-      core.keeper().table(get->source), get->topic, get->slot, get->wants_deletion.value.second);
+  const Controller& controller = *core.settings().controller(get->source);
+  const HeldValue held = get->wants_deletion.value.second;
+  const auto find_deletion = [&](Index outlasted) {
+    return state::find_deletion(controller, core.keeper().table(get->source), get->topic, get->slot,
+                                held, outlasted);
+  };
+  const auto [takes_doubt, outlasted] = get->outlasted_fence.value;
+  const bool was_copied =
+      wait_->owner && held.seq == Seq() && has_copied_since_fence(controller, *wait_->owner, core);
+  const auto deletion = find_deletion(was_copied ? controller.fence() : outlasted);
+  if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt) {
+    reply::Delivery withheld = to_delivery(get->source, *doubted);
+    withheld.flags.value |= reply::Delivery::kWithheld;
+    return finish(socket, withheld);
+  }
   // A takeover also deletes the keys that it could not copy, and no program must undo those.
   const bool is_uncopied =
       deletion && wait_->owner &&

@@ -110,6 +110,8 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
       if (const auto found = disguised.find(topic); found != disguised.end())
         stream.roles.back().withheld = found->second;
     }
+    if (request.wants_owners.value && controller.fence() > Index())
+      reply.fences.value.emplace_back(source, controller.fence());
     configured.insert(controller.topics.begin(), controller.topics.end());
   }
   for (const Source source : core_.log().sources()) {

@@ -3,6 +3,16 @@
 #include "state/revocation.h"
 
 namespace toruscast::state {
+namespace {
+
+// For a value that has gone at a place that the node no longer knows.
+bool may_have_gone_in_attack(const Controller& controller, const Table& table, HeldValue held) {
+  const Seq good = good_state_until(controller);
+  return (good == Seq() || held.seq <= good) &&
+         is_distrusted(controller, held.kept_from, table.tombstones().forgotten_seq());
+}
+
+}  // namespace
 
 Changes with_deletions(Changes rows, const Table& table, std::string_view topic, Seq after,
                        size_t count) {
@@ -19,7 +29,8 @@ Changes with_deletions(Changes rows, const Table& table, std::string_view topic,
 }
 
 std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
-                                       std::string_view topic, const Slot& slot, HeldValue held) {
+                                       std::string_view topic, const Slot& slot, HeldValue held,
+                                       Index outlasted) {
   const auto kept = table.topics().find(topic);
   const bool may_be_attackers =
       kept != table.topics().end() && kept->second <= controller.fence() &&
@@ -30,9 +41,7 @@ std::optional<Tombstone> find_deletion(const Controller& controller, const Table
     return is_distrusted(controller, known->index, known->seq) ? std::nullopt
                                                                : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
-  // A key from before the attack may have gone by the attacker's deletion.
-  const Seq good = good_state_until(controller);
-  if (kept->second <= controller.fence() && (good == Seq() || held.seq <= good))
+  if (outlasted != controller.fence() && may_have_gone_in_attack(controller, table, held))
     return std::nullopt;
   return Tombstone{.slot = slot, .topic = std::string(topic)};
 }

@@ -18,9 +18,11 @@ Changes with_deletions(Changes rows, const Table& table, std::string_view topic,
 // value `held` can only have gone by a deletion, the result has neither a seq nor a key.
 //
 // A key that has gone with its topic, or by a revoked controller's doing, has not been deleted, and
-// no program must be told to undo it.
+// no program must be told to undo it. `outlasted` is a fence after which the key is known to have
+// been in the table, or 0.
 std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
-                                       std::string_view topic, const Slot& slot, HeldValue held);
+                                       std::string_view topic, const Slot& slot, HeldValue held,
+                                       Index outlasted = {});
 
 // The entry that must be settled before a node may say that the table has no row for that key.
 Index absent_since(const Table& table, const Slot& slot);

@@ -96,13 +96,15 @@ struct Streams {
   std::vector<std::string> configured_topics;  // of all controllers, to suggest in place of a typo
   Extension<1, std::vector<TopicOwner>> owners{};      // of the request's topics that have standbys
   Extension<2, std::vector<DroppedValues>> dropped{};  // of the same topics
+  Extension<3, std::vector<std::pair<Source, Index>>>
+      fences{};  // the latest of each revoked source
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
     const auto found = std::ranges::find(owners.value, topic, &TopicOwner::topic);
     return found == owners.value.end() ? nullptr : &*found;
   }
-  auto fields() { return std::tie(streams, configured_topics, owners, dropped); }
+  auto fields() { return std::tie(streams, configured_topics, owners, dropped, fences); }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;

@@ -115,7 +115,9 @@ struct ListKeys {
   Source source;
   Seq after;
   Extension<10, bool> wants_deletions{};  // those that the node remembers are listed like keys
-  auto fields() { return std::tie(topic, source, after, wants_deletions); }
+  // In place of that: every row of the table, even one that is withheld.
+  Extension<14, bool> wants_all_rows{};
+  auto fields() { return std::tie(topic, source, after, wants_deletions, wants_all_rows); }
 };
 // The same as Get, for a key as ListKeys names it.
 struct GetSlot {
@@ -128,8 +130,12 @@ struct GetSlot {
   // True if a key that has been deleted is to be answered by its deletion.
   Extension<10, std::pair<bool, HeldValue>> wants_deletion{};
   Extension<12, bool> takes_large_value{};
+  // True if a deletion that may be an attacker's is to be given too, as kWithheld. The index is
+  // that of a fence after which the client has seen the key in the table, or 0.
+  Extension<14, std::pair<bool, Index>> outlasted_fence{};
   auto fields() {
-    return std::tie(topic, source, slot, wants_records, wants_deletion, takes_large_value);
+    return std::tie(topic, source, slot, wants_records, wants_deletion, takes_large_value,
+                    outlasted_fence);
   }
 };
 struct ForgetIds {
@@ -257,7 +263,14 @@ struct Delivery {
   uint64_t durable_unix_ns = 0;
   MessageView message;
   // kOutOfForce marks state that a revocation withholds, or that has been dropped with its topic.
-  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2, kDeletion = 4, kOutOfForce = 8 };
+  // kWithheld marks only the first kind.
+  enum Flag : uint8_t {
+    kState = 1,
+    kNotForThisNode = 2,
+    kDeletion = 4,
+    kOutOfForce = 8,
+    kWithheld = 16,
+  };
   Extension<1, uint8_t> flags;
   Extension<2, ByteSpan> targets;
   Extension<7, uint32_t> age_ms{};  // only for a Get that wants it

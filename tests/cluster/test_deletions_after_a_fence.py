@@ -1,0 +1,113 @@
+"""After a revocation, `apply --deletions` hears of the successor's deletions, and of none of the attacker's."""
+
+import os
+import signal
+import unittest
+
+from faults import configure, wait_status, wipe
+from harness import PATIENCE_S, wait_until
+from rekeying import KeysTest
+from test_site import INVENTORY
+from test_standby import TOPIC, WithApply
+
+
+class FenceTest(WithApply, KeysTest):
+    def setUp(self):
+        super().setUp()
+        self.revoked, *self.rest = self.nodes
+        self.other, self.reader = self.nodes[5], self.nodes[8]
+        self.boot()
+        for node in self.nodes:
+            node.wait_ready()
+
+    def put(self, controller, key, topic=TOPIC):
+        sent = controller.publish(b"1", topic=topic, key=key)
+        for node in self.nodes:
+            node.wait_delivered(sent["source"], sent["seq"])
+        return sent["seq"]
+
+    def revoke(self, good):
+        self.revoked.stop()
+        wipe(self.revoked)
+        self.make_successor()
+        self.sign_and_push(self.other, "--revoke", "cn0", "--successor", "--good-state-until", good, nodes=self.rest)
+        self.push(self.revoked)
+        self.revoked.start()
+        self.revoked.wait_ready()
+
+    def forget_up_to(self, last):
+        """The reader's log is made small, so that a few messages turn it over."""
+        self.reader.stop(signal.SIGTERM)
+        configure(self.reader, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.reader.start()
+
+        def has_trimmed():
+            self.reader.wait_delivered(0, self.revoked.publish(os.urandom(60000))["seq"])
+            return min(each["seq"] for each in self.reader.dump() if each["source"] == 0) > last
+        wait_until(has_trimmed, "the log has lost the deletions")
+        self.reader.stop(signal.SIGTERM)
+        self.reader.start()
+
+    def end(self, apply):
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+
+
+class RevokedOwner(FenceTest):
+    INVENTORY = (INVENTORY.replace('"policy"]', f'"{TOPIC}"]') + f'state_topics = ["{TOPIC}"]\n'
+                 '[[controller]]\nhost = "cn5"\ntopics = ["other"]\n')
+
+    def setUp(self):
+        super().setUp()
+        self.good = [self.put(self.revoked, key) for key in ("untouched", "replaced", "removed")][-1]
+        apply = self.start_apply()
+        self.wait_applied(untouched="1", replaced="1", removed="1")
+        self.end(apply)
+        self.revoked.command("delete", TOPIC, "removed")
+        self.put(self.revoked, "replaced")
+        self.revoke(self.good)
+
+    def delete_and_forget(self):
+        self.revoked.command("delete", TOPIC, "untouched", "replaced")
+        self.forget_up_to(self.put(self.revoked, "last"))
+
+    def test_an_apply_that_has_run_since_the_fence_tells_them_apart(self):
+        self.put(self.revoked, "first")
+        apply = self.start_apply()
+        self.wait_applied(untouched="1", replaced="1", removed="1", first="1")
+        self.end(apply)
+        self.delete_and_forget()
+        self.start_apply()
+        self.wait_applied(removed="1", first="1", last="1")
+
+    def test_one_that_has_not_reports_its_doubt_until_they_are_deleted_again(self):
+        self.delete_and_forget()
+        self.start_apply()
+        self.wait_applied(untouched="1", replaced="1", removed="1", last="1")
+        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports them")
+        self.revoked.command("delete", TOPIC, "untouched", "replaced", "removed")
+        self.wait_applied(last="1")
+        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
+
+
+class RevokedStandby(FenceTest):
+    INVENTORY = (INVENTORY.replace('"policy"]', '"spare"]') + f'standby_topics = ["{TOPIC}"]\n'
+                 f'[[controller]]\nhost = "cn5"\ntopics = ["{TOPIC}"]\nstate_topics = ["{TOPIC}"]\n')
+
+    def test_its_attacker_cannot_have_deleted_what_it_has_taken_over_since(self):
+        good = self.put(self.revoked, "", topic="launch")
+        self.revoke(good)
+        self.put(self.revoked, "", topic="launch")
+        self.put(self.other, "guest")
+        apply = self.start_apply()
+        self.wait_applied(guest="1")
+        self.end(apply)
+        self.other.command("delete", TOPIC, "guest")
+        self.revoked.command("take-over", TOPIC)
+        self.forget_up_to(self.put(self.revoked, "last"))
+        self.start_apply()
+        self.wait_applied(last="1")
+
+
+if __name__ == "__main__":
+    unittest.main()
