@@ -124,7 +124,9 @@ Result<> OrderReader::check(const StreamDescription& stream) {
         "nothing shows that source {}'s stream is the one that {} was kept for, since the file is "
         "older than the log",
         source, options_.cursor);
-    if (!options_.accept_gaps) {
+    // As at a gap, state does not wait for orders that its topic may once have had.
+    const auto loss = plan_.loss_in_gap(stream, Seq(1), kNever);
+    if (!options_.accept_gaps && (loss == ApplyPlan::Loss::kOrders || !place.unfinished.empty())) {
       return fail(
           "{}. If the logs have not all been emptied since, run this once with "
           "--accept-gaps --count 0. Otherwise remove the file",
