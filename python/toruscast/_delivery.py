@@ -13,7 +13,7 @@ from ._errors import Error
 from ._large_values import ValueFile, ValueReader, open_value
 from ._wire import OTHER_VERSION, U32, Fields
 
-_IS_STATE, _NOT_FOR_THIS_NODE, _IS_DELETION = 1, 2, 4
+_IS_STATE, _NOT_FOR_THIS_NODE, _IS_DELETION, _IS_WITHHELD = 1, 2, 4, 16
 _FLAGS_TAG, _TARGETS_TAG, _REFERENCE_TAG, _TRANSACTION_TAG = 1, 2, 8, 10
 _UP_TO_TOPIC = struct.Struct("<IQQQI")
 _UP_TO_DATA = struct.Struct("<QI")
@@ -41,6 +41,7 @@ class Delivery(_DeliveryFields):
     to: str | None = None  # the ids of the nodes that it is for, as a hostlist; None: every node
     to_epoch: int = 0  # the numbering that those ids belong to
     is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
+    is_withheld: bool = False  # a revoked controller's state from after the last good seq. Do not act on it either.
 
     @property
     def size(self) -> int:
@@ -107,6 +108,7 @@ def _with_extensions(delivery: Delivery, extensions: dict[int, bytes]) -> Delive
     if flags := extensions.get(_FLAGS_TAG):
         delivery.kind = "deleted" if flags[0] & _IS_DELETION else "state" if flags[0] & _IS_STATE else "ordered"
         delivery.is_for_this_node = not flags[0] & _NOT_FOR_THIS_NODE
+        delivery.is_withheld = bool(flags[0] & _IS_WITHHELD)
     if targets := extensions.get(_TARGETS_TAG):
         delivery.to_epoch, first = struct.unpack_from("<QI", targets)
         delivery.to = _hostlist(first, targets[12:])

@@ -43,6 +43,8 @@ void print_json(const client::Delivery& delivery) {
   }
   if (const auto& seqs = delivery.transaction)
     targets += fmt::format(R"("transaction":[{},{}],)", seqs->first, seqs->second);
+  // `publish --jsonl` refuses this member too, so that no replay puts the value back into force.
+  if (delivery.is_withheld) targets += R"("withheld":true,)";
   // It has no data, so that nothing that reads these lines can take it for an empty value.
   if (delivery.kind == client::Delivery::kDeleted) {
     return print_line(fmt::format(R"({{"source":{},"seq":{},"kind":"deleted",{}{}"topic":{},{}}})",

@@ -52,6 +52,9 @@ class MemberCheck {
   }
 
   void note(const std::string& name) {
+    if (name == "withheld")
+      throw std::invalid_argument(
+          "the line is a revoked controller's withheld state; leave it out");
     if (std::ranges::count(kMembers, name) + std::ranges::count(kMembersOfDeliveries, name) == 0) {
       throw std::invalid_argument(fmt::format("unknown member {}; remove it, or use one of: {}",
                                               json_string(name.substr(0, 80)),

@@ -45,9 +45,9 @@ Result<> check_sources(const std::string& socket, const client::Subscription& su
 std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;
-  if (delivery.kind == client::Delivery::kDeleted) {
-    return fmt::format("{}:{} {} {} (deleted)", delivery.source, delivery.seq,
-                       printable(message.topic), printable(message.key));
+  if (delivery.kind == client::Delivery::kDeleted || delivery.is_withheld) {
+    return fmt::format("{}:{} {} {} ({})", delivery.source, delivery.seq, printable(message.topic),
+                       printable(message.key), delivery.is_withheld ? "withheld" : "deleted");
   }
   return fmt::format("{}:{} {} {} ({} bytes{}) {}{}", delivery.source, delivery.seq,
                      printable(message.topic), printable(message.key), message.size(),

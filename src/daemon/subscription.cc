@@ -6,6 +6,7 @@
 #include "daemon/disguised_state.h"
 #include "daemon/value_request.h"
 #include "state/lookup.h"
+#include "state/revocation.h"
 #include "state/stamp.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
@@ -44,7 +45,10 @@ int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core&
   const bool is_in_force =
       controller && state::is_in_force(*controller, core.keeper().table(entry.source()), topic,
                                        entry.index(), seq);
-  return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce);
+  const bool is_withheld = controller && (controller->state == ControllerState::kStopping ||
+                                          state::is_distrusted(*controller, entry.index(), seq));
+  return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce) |
+         (is_withheld ? reply::Delivery::kWithheld : 0);
 }
 
 }  // namespace

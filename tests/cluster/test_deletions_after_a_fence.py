@@ -5,8 +5,9 @@ import signal
 import unittest
 
 from faults import configure, wait_status, wipe
-from harness import PATIENCE_S, wait_until
+from harness import PATIENCE_S, json_lines, wait_until
 from rekeying import KeysTest
+from scripted_client import toruscast
 from test_site import INVENTORY
 from test_standby import TOPIC, WithApply
 
@@ -88,6 +89,17 @@ class RevokedOwner(FenceTest):
         self.revoked.command("delete", TOPIC, "untouched", "replaced", "removed")
         self.wait_applied(last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
+
+    def test_subscribers_are_told_which_changes_are_withheld_and_cannot_replay_them(self):
+        self.put(self.revoked, "clean")
+        withheld = [False, False, False, True, True, False]
+        with toruscast.Subscriber(self.reader.socket, from_start=True, topics=TOPIC, with_deletions=True) as subscriber:
+            self.assertEqual([subscriber.next(PATIENCE_S).is_withheld for _ in withheld], withheld)
+        lines = self.reader.command("subscribe", "--from-start", "--topic", TOPIC, "--deletions", "--jsonl",
+                                    "--count", len(withheld))
+        self.assertEqual([line.get("withheld", False) for line in json_lines(lines)], withheld)
+        answers = json_lines(self.revoked.try_command("publish", "--jsonl", input=lines).stdout)
+        self.assertEqual([answer.get("outcome") == "refused" for answer in answers], withheld)
 
 
 class RevokedStandby(FenceTest):
