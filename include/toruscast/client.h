@@ -183,7 +183,6 @@ class Subscriber {
 
  private:
   friend class ReconnectingSubscriber;
-  Subscriber(const std::string& socket, const Subscription& subscription, bool follows_progress);
   void reconnect();
 
   struct Parts;

@@ -244,8 +244,6 @@ class ReconnectingSubscriber(Subscriber):
     next() raises Error once the daemon has been away for `give_up_after` seconds.
     """
 
-    _follows_progress = True
-
     def __init__(self, path: SocketPath = None, *, give_up_after: float = 60, from_start: bool = False,
                  after: Mapping[int, int] | None = None, topics: str | Iterable[str] = (), with_data: bool = True,
                  on_gap: Callable[[Gap], object] | None = None, all_targets: bool = False,

@@ -37,8 +37,6 @@ class Subscriber(Closeable):
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
     """
 
-    _follows_progress = False  # whether the daemon also tells it of the messages that it leaves out
-
     def __init__(self, path: SocketPath = None, *, from_start: bool = False, after: Mapping[int, int] | None = None,
                  topics: str | Iterable[str] = (), with_data: bool = True,
                  on_gap: Callable[[Gap], object] | None = None, all_targets: bool = False,
@@ -48,7 +46,7 @@ class Subscriber(Closeable):
         self._missed: dict[int, int] = {}  # by source: the messages that gaps have covered since its last delivery
         self._path, self._with_data, self._on_gap = socket_path(path), with_data, on_gap
         options = _WITH_ATTRIBUTES | _LARGE_VALUES | _ALL_TARGETS * all_targets | _DELETIONS * with_deletions
-        options |= _PROGRESS * self._follows_progress
+        options |= _PROGRESS  # It resumes after the messages that were left out, which may be trimmed by then.
         self._filter = (listed([sized(topic) for topic in ([topics] if isinstance(topics, str) else topics)])
                         + extension(_OPTIONS_TAG, bytes([options])))
         self._subscribe(from_start, self.after)

@@ -273,7 +273,7 @@ ReconnectingSubscriber::ReconnectingSubscriber(const std::string& socket, Subscr
       parts->is_in_callback = false;
     };
   }
-  parts_->subscriber.reset(new Subscriber(socket, subscription, /*follows_progress=*/true));
+  parts_->subscriber = std::make_unique<Subscriber>(socket, subscription);
 }
 
 ReconnectingSubscriber::~ReconnectingSubscriber() = default;

@@ -93,8 +93,6 @@ struct Subscriber::Parts {
   Connection connection;
   Subscription resumption;
   std::string socket;
-  // The daemon also tells it of the messages that it leaves out, so that it reconnects after those.
-  bool follows_progress = false;
   // By source: the last seq that has been handed over, left out, or covered by a gap.
   std::map<uint32_t, uint64_t> passed{};
   // A delivery whose large value the node has found damaged, and is fetching again.
@@ -108,10 +106,10 @@ struct Subscriber::Parts {
     using enum request::Subscribe::Option;
     request::Subscribe request{.from_start = resumption.from_start,
                                .with_data = resumption.with_data};
-    request.options.value = kAttributes | kLargeValues | kCompressedData |
+    // With Progress it resumes after the messages that were left out, which may be trimmed by then.
+    request.options.value = kAttributes | kProgress | kLargeValues | kCompressedData |
                             (resumption.with_deletions ? kDeletions : 0) |
-                            (resumption.all_targets ? kAllTargets : 0) |
-                            (follows_progress ? kProgress : 0);
+                            (resumption.all_targets ? kAllTargets : 0);
     for (const auto& [source, seq] : passed) request.after.emplace_back(source, seq);
     request.topics.assign(resumption.topics.begin(), resumption.topics.end());
     const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
@@ -159,12 +157,7 @@ struct Subscriber::Parts {
 };
 
 Subscriber::Subscriber(const std::string& socket, const Subscription& subscription)
-    : Subscriber(socket, subscription, /*follows_progress=*/false) {}
-
-Subscriber::Subscriber(const std::string& socket, const Subscription& subscription,
-                       bool follows_progress)
-    : parts_(new Parts{Connection(socket), subscription, socket, follows_progress,
-                       subscription.after}) {
+    : parts_(new Parts{Connection(socket), subscription, socket, subscription.after}) {
   parts_->subscribe();
 }
 
