@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import os
 import struct
 import threading
+import time
 from collections.abc import Iterable
 
-from ._connection import Connection, SocketPath, socket_path
+from ._connection import Connection, SocketPath, TimedOut, deadline_after, socket_path
 from ._delivery import Delivery
 from ._errors import Error
 from ._results import OUTCOMES, Outcome
-from ._wire import Reply, Request, listed, sized
+from ._wire import Reply, Request, frame_header, listed, sized
 
 
 def forget_applier(name: str, path: SocketPath = None, timeout: float = 5) -> None:
@@ -38,11 +40,20 @@ class Reporter:
         self._changed = threading.Condition()
         self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque(maxlen=4096)
         self._leaves: bool | None = None  # set by close()
+        self._close_by = 0.0
         # Only the thread uses the rest.
         self._running: dict[tuple[int, int], bytes] = {}
         self._unsaved: collections.deque[bytes] = collections.deque()
         self._dropped = 0  # from `_unsaved`, of the reports that this connection has carried
-        self._thread = threading.Thread(target=self._keep_reporting, args=[self._connect()], daemon=True)
+        self._unwritten = bytearray()
+        self._unanswered = 0
+        connection = Connection(self._path)
+        try:
+            connection.ask(Request.BEGIN_APPLYING, self._greeting, 5, Reply.SAVED)
+        except Error:
+            connection.close()
+            raise
+        self._thread = threading.Thread(target=self._keep_reporting, args=[connection], daemon=True)
         self._thread.start()
 
     def began(self, delivery: Delivery, *, holds_up_others: bool = True) -> None:
@@ -60,7 +71,7 @@ class Reporter:
     def close(self, *, on_purpose: bool = True) -> None:
         """Waits up to two seconds for the daemon. Unless it is `on_purpose`, the program shows as dead."""
         with self._changed:
-            self._leaves = on_purpose
+            self._leaves, self._close_by = on_purpose, deadline_after(2)
             self._changed.notify()
         self._thread.join(2)
 
@@ -81,16 +92,13 @@ class Reporter:
             self._unsent.append(((delivery.source, delivery.seq), frame, outcome != "running"))
             self._changed.notify()
 
-    def _connect(self) -> Connection:
+    def _reconnect(self) -> Connection:
         connection = Connection(self._path)
-        try:
-            connection.ask(Request.BEGIN_APPLYING, self._greeting, 5, Reply.SAVED)
-            for frame in [*self._unsaved, *self._running.values()]:
-                connection.ask(Request.REPORT_RESULT, frame, None, Reply.SAVED)
-        except Error:
-            connection.close()
-            raise
-        self._dropped = 0
+        self._dropped = self._unanswered = 0
+        self._unwritten.clear()
+        self._queue(Request.BEGIN_APPLYING, self._greeting)
+        for frame in [*self._unsaved, *self._running.values()]:
+            self._queue(Request.REPORT_RESULT, frame)
         return connection
 
     def _keep_reporting(self, connection: Connection | None) -> None:
@@ -99,28 +107,46 @@ class Reporter:
                 self._changed.wait_for(lambda: (connection and self._unsent) or self._leaves is not None, 0.5)
                 leaves = self._leaves
             try:
-                connection = connection or self._connect()
+                connection = connection or self._reconnect()
                 self._send_news(connection, leaves)
+                self._take_answers(connection, deadline_after(0.5 if leaves is None else None))
             except Error:
                 if connection:
                     connection.close()
                 connection = None
-            if leaves is not None:
+            if leaves is None:
+                continue
+            if connection or not (self._unsent or self._unsaved) or time.monotonic() >= self._close_by:
                 break
+            time.sleep(0.1)
         if connection:
             connection.close()
 
+    def _queue(self, kind: int, fields: bytes) -> None:
+        self._unwritten += frame_header(kind, len(fields)) + fields
+        self._unanswered += 1
+
     def _send_news(self, connection: Connection, leaves: bool | None) -> None:
+        """It waits for no answer, since a slow daemon can read the socket even after the program has exited."""
         while self._unsent:
             message, frame, is_final = self._unsent.popleft()
             self._running[message] = frame
             if is_final:
                 self._unsaved.append(self._running.pop(message))
-            self._ask(connection, Request.REPORT_RESULT, frame)
-        self._ask(connection, Request.KEEP_ALIVE, struct.pack("<??", leaves is not None, bool(leaves)))
+            self._queue(Request.REPORT_RESULT, frame)
+        self._drop_saved(0)
+        if self._unwritten or not self._unanswered or leaves is not None:
+            self._queue(Request.KEEP_ALIVE, struct.pack("<??", leaves is not None, bool(leaves)))
+        connection.write(bytes(self._unwritten), deadline_after(None))
+        self._unwritten.clear()
 
-    def _ask(self, connection: Connection, kind: int, fields: bytes) -> None:
-        (saved,) = connection.ask(kind, fields, None, Reply.SAVED).numbers("Q")
+    def _take_answers(self, connection: Connection, deadline: float) -> None:
+        with contextlib.suppress(TimedOut):
+            while self._unanswered:
+                self._drop_saved(*connection.read(deadline, Reply.SAVED).numbers("Q"))
+                self._unanswered -= 1
+
+    def _drop_saved(self, saved: int) -> None:
         while self._unsaved and (self._dropped < saved or len(self._unsaved) > 4096):
             self._unsaved.popleft()
             self._dropped += 1

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <thread>
 
 #include "client/connection.h"
 #include "client/failed_start.h"
@@ -106,11 +107,19 @@ struct Reporter::Parts {
     refusal.clear();
   }
 
+  // A daemon that restarts meanwhile is told again.
   void flush(bool leaves) {
-    connect_at = Time::min();
-    exchange();
-    send(encode(request::KeepAlive{.waits_until_saved = true, .leaves = leaves}));
-    if (connection) talk(steady_clock::now() + kFlushPatience);
+    const Time deadline = steady_clock::now() + kFlushPatience;
+    while (true) {
+      connect_at = Time::min();
+      exchange();
+      send(encode(request::KeepAlive{.waits_until_saved = true, .leaves = leaves}));
+      if (connection) talk(deadline);
+      if (connection || unsaved.empty() || !refusal.empty() ||
+          steady_clock::now() + kConnectEvery > deadline)
+        return;
+      std::this_thread::sleep_for(kConnectEvery);
+    }
   }
 
   std::string socket;

@@ -87,6 +87,17 @@ bool ApplierConnection::keep_alive(const request::KeepAlive& request, Time now) 
   return !request.waits_until_saved || saved_version() >= last_version_;
 }
 
+bool ApplierConnection::take_unanswered(const Request& request, const ClientRights& rights,
+                                        Time now) {
+  if (const auto* greeting = std::get_if<request::BeginApplying>(&request))
+    return begin(*greeting, rights, now).has_value();
+  if (const auto* result = std::get_if<request::ReportResult>(&request))
+    return report(*result, now).has_value();
+  const auto* sign_of_life = std::get_if<request::KeepAlive>(&request);
+  if (sign_of_life) keep_alive(*sign_of_life, now);
+  return sign_of_life != nullptr;
+}
+
 uint64_t ApplierConnection::saved_reports() {
   if (saved_version() >= last_version_) return saved_reports_ = reports_;
   if (saved_version() >= awaited_.first) {

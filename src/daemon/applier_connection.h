@@ -23,6 +23,8 @@ class ApplierConnection {
   Result<> report(const request::ReportResult& request, Time now);
   // False while it waits for the disk: offer the request again in each turn.
   bool keep_alive(const request::KeepAlive& request, Time now);
+  // For a client that has gone. False if the request is refused, or is none of those three.
+  bool take_unanswered(const Request& request, const ClientRights& rights, Time now);
   // How many of its final reports are on the disk.
   uint64_t saved_reports();
 

@@ -121,6 +121,7 @@ void ClientServer::feed_after_large_commit() {
 }
 
 Time ClientServer::serve(Time now) {
+  if (listener_.has_callers) take_last_reports(now);
   Time wake = accept_clients(listener_, max_clients_, now);
   wake = std::min(wake, accept_clients(operator_listener_, max_clients_ + kOperatorPlaces, now));
   find_awake_sessions();
@@ -137,6 +138,7 @@ Time ClientServer::serve(Time now) {
     has_finished |= session->finished();
   }
   if (has_finished) {
+    take_last_reports(now);
     std::erase_if(sessions_, [this](const auto& session) {
       if (!session->finished()) return false;
       held_bytes_ -= session->memory_bytes();
@@ -147,6 +149,13 @@ Time ClientServer::serve(Time now) {
   if (is_full()) wake = now;
   reclaim_memory(is_memory_wanted, now);
   return wake;
+}
+
+void ClientServer::take_last_reports(Time now) {
+  for (const auto& session : sessions_) {
+    if (session->socket().gone())
+      counting_memory(*session, [&] { session->take_last_reports(now); });
+  }
 }
 
 void ClientServer::settle_publishes(std::string_view reason) {
@@ -179,6 +188,7 @@ Time ClientServer::accept_clients(Listener& listener, size_t places, Time now) {
               now);
       }
       sessions_.push_back(std::make_unique<Session>(std::move(fd), policy_, core_, loop_, now));
+      counting_memory(*sessions_.back(), [&] { sessions_.back()->take_last_reports(now); });
       continue;
     }
     listener.has_callers = false;

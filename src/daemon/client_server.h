@@ -45,6 +45,7 @@ class ClientServer {
   // It leaves callers waiting while the sessions and the unclosed sockets come to `places`.
   Time accept_clients(Listener& listener, size_t places, Time now);
   void pause_accepting(Listener& listener, Time until);
+  void take_last_reports(Time now);
   void find_awake_sessions();
   bool admit_publishes(Time now);
   bool take_other_requests(Time now);

@@ -189,6 +189,13 @@ void ClientSocket::measure_unread() {
   was_full_ = is_full();
 }
 
+bool ClientSocket::check_for_hang_up() {
+  pollfd hung_up{.fd = fd_.get()};
+  if (!gone_ && ::poll(&hung_up, 1, 0) <= 0) return false;
+  readable_ = true;
+  return true;
+}
+
 bool ClientSocket::is_too_narrow() const {
   return is_widened_ && send_buffer_bytes_ < kWideSendBufferBytes;
 }

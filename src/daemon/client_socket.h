@@ -62,6 +62,8 @@ class ClientSocket {
   // From now on its input wakes the loop from a rest.
   void make_urgent() { loop_.set_urgent(fd_.get(), true); }
 
+  // Asks the kernel whether the client has hung up. What it has sent can then still be read.
+  bool check_for_hang_up();
   bool gone() const { return gone_; }
   // The buffers, apart from the one for reading ahead.
   size_t buffer_bytes() const;

@@ -59,6 +59,8 @@ class Session {
   Subscription& subscription() { return *subscription_; }
   size_t feed(size_t budget, Time now) { return subscription_->feed(budget, core_, socket_, now); }
 
+  // If the client has hung up, this takes the results that it has sent, without answering.
+  void take_last_reports(Time now);
   // Returns when the session next needs a turn of its own accord.
   Time end_turn(Time now);
   // Says goodbye, after answering all that can be answered at once.

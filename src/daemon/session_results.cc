@@ -27,6 +27,33 @@ Session::Progress Session::handle(const request::KeepAlive& request, Turn turn) 
   return applier().keep_alive(request, turn.now) ? answer_applier({}) : Progress::kWaiting;
 }
 
+// A program that has waited in vain for a slow daemon leaves its results in the socket, and exits.
+void Session::take_last_reports(Time now) {
+  if ((greeted_ && !applier_) || leaving_ || skipping_ > 0 || value_ ||
+      !socket_.check_for_hang_up())
+    return;
+  if (!greeted_) {
+    if (!socket_.fill(kClientGreeting.size(), now) ||
+        !as_text(socket_.input()).starts_with(kClientGreeting))
+      return;
+    greeted_ = true;
+    socket_.consume(kClientGreeting.size());
+  }
+  while (socket_.fill(kLengthBytes + 1, now)) {
+    const size_t length = *peek_length(socket_.input());
+    const bool is_reporter =
+        applier_ || socket_.input()[kLengthBytes] == request::BeginApplying::kType;
+    if (!is_reporter || length > kMaxRequestBytes || !socket_.fill(kLengthBytes + length, now))
+      break;
+    const auto request = decode_request(socket_.input().subspan(kLengthBytes, length));
+    if (!request || !rights_.check(*request) ||
+        !applier().take_unanswered(*request, rights_, core_.time_for_answer()))
+      break;
+    socket_.consume(kLengthBytes + length);
+  }
+  applier_.reset();  // Its next process may be waiting for the name.
+}
+
 Session::Progress Session::handle(const request::ForgetApplier& request, Turn) {
   if (core_.assembly().result_store().forget(request.name)) return answer(reply::Done{});
   return answer(reply::Refused{
