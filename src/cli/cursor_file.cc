@@ -152,7 +152,7 @@ Result<> CursorFile::load() try {
   if (checksum.empty()) origin_ = Origin::kEdited;
   is_of_earlier_epoch_ = json.value("epoch", owner_.first_epoch) != owner_.epoch;
   secret_ = json.value("secret", "");
-  version = saved_version_ = json.value("version", version);
+  version = loaded_version_ = saved_version_ = json.value("version", version);
   generation = saved_generation_ = json.value("generation", generation);
   is_witnessed = json.value("witnessed_as", "") == witnessed_as();
   for (const Json& each : json.value("in_doubt", Json::array()))
@@ -186,7 +186,7 @@ Result<> CursorFile::load() try {
         each.at("from_start") ? Place::Begin::kFromStart : Place::Begin::kFromNow;
   json.at("exclusive").get_to(exclusive);
   with_unlisted_keys = json.value("with_unlisted_keys", with_unlisted_keys);
-  names = CursorNames::decode(json.value("names", ""));
+  names_ = saved_names_ = CursorNames::decode(json.value("names", ""));
   load_outcomes(json, *this);
   return {};
 } catch (const Json::exception&) {
@@ -203,7 +203,7 @@ Result<> CursorFile::save() {
             {"restored", origin_ == Origin::kRestored},
             {"witnessed_as", is_witnessed ? witnessed_as() : ""},
             {"version", version},
-            {"names", names.encode()},
+            {"names", names_.encode()},
             {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =
       Json::array();
@@ -243,6 +243,7 @@ Result<> CursorFile::save() {
   TRY(replace_durably(file_, text, 0600));
   saved_ = std::move(text);
   saved_version_ = version;
+  saved_names_ = names_;
   saved_generation_ = generation;
   return {};
 }
@@ -255,7 +256,7 @@ request::RegisterCursor CursorFile::registration() const {
           is_witnessed,
           /*is_trusted=*/false,
           /*is_last=*/false,
-          {names.owned_by(file_, secret_)}};
+          {saved_names_.to_report(file_, secret_, saved_version_)}};
 }
 
 // The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.

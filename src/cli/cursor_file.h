@@ -117,6 +117,8 @@ class CursorFile {
   bool has_secret() const { return !secret_.empty(); }
   // Unless it has one.
   void make_secret();
+  // Takes the name that the witnesses know it by.
+  void note_name(const Digest& name) { names_.add(file_, secret_, name, loaded_version_); }
   // What the node is told of the file, as it was last saved.
   request::RegisterCursor registration() const;
   // Forgets all places of a file that has come back from a backup: each source begins at the
@@ -136,7 +138,6 @@ class CursorFile {
   // The topics on which the program may hold keys that HeldKeys lacks, because the first release
   // handed them over and kept no list.
   std::set<std::string> with_unlisted_keys;
-  CursorNames names;
 
  private:
   Result<> load();
@@ -152,6 +153,9 @@ class CursorFile {
   std::string secret_;
   bool is_of_earlier_epoch_ = false;
   bool is_of_earlier_release_ = false;
+  CursorNames names_;
+  CursorNames saved_names_;
+  uint64_t loaded_version_ = 0;
   uint64_t saved_version_ = 0;
   uint64_t saved_generation_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "cli/cursor_names.h"
 
+#include <sys/stat.h>
+
 #include "cli/json.h"
 #include "cli/message_line.h"
 #include "config/files.h"
@@ -10,15 +12,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// This is far more than a cursor's orders, and far less than the leap of one that may be old.
+constexpr uint64_t kForkMark = uint64_t{1} << 31;
+
+// Zeros if this user cannot look into it.
+std::pair<uint64_t, uint64_t> folder_of(const fs::path& file) {
+  struct stat folder {};
+  if (::stat((file.parent_path() / ".").c_str(), &folder) != 0) return {};
+  return {folder.st_dev, folder.st_ino};
+}
+
 bool may_be_original(const fs::path& other, const fs::path& file, const std::string& secret) {
   std::error_code error;
-  if (other == file || fs::equivalent(other, file, error)) return false;
-  if (!fs::is_regular_file(other, error)) return error == std::errc::permission_denied;
+  if (!fs::is_regular_file(other, error) || fs::equivalent(other, file, error)) return false;
   const Result<std::string> text = read_small_file(other);
   return !text || text->find(secret) != std::string::npos;
 }
 
 }  // namespace
+
+bool is_fork_mark(uint64_t witnessed, uint64_t own_version) {
+  return witnessed > own_version && witnessed - own_version > kForkMark / 2 &&
+         witnessed - own_version <= kForkMark;
+}
 
 CursorNames CursorNames::decode(std::string_view text) {
   const std::string bytes = from_base64(text, "").value_or("");
@@ -34,18 +50,34 @@ std::string CursorNames::encode() const {
   return to_base64(as_text(bytes));
 }
 
-void CursorNames::add(const fs::path& file, const Digest& name) {
-  std::erase_if(names_, [&](const auto& each) { return each.second == name; });
-  names_.emplace_back(file.native(), name);
+void CursorNames::add(const fs::path& file, const std::string& secret, const Digest& name,
+                      uint64_t loaded_version) {
+  std::erase_if(names_, [&](const Name& each) { return each.digest == name; });
+  for (Name& former : names_) {
+    if (former.left_at == 0) former.left_at = loaded_version;
+    if (former.has_moved) continue;
+    const bool is_in_sight =
+        former.folder == folder_of(former.path) || former.folder == folder_of(file);
+    // Another container may have the same folder under another path.
+    const fs::path old_place = former.folder == folder_of(file)
+                                   ? file.parent_path() / fs::path(former.path).filename()
+                                   : fs::path(former.path);
+    former.has_moved = is_in_sight && !may_be_original(old_place, file, secret);
+  }
+  names_.push_back({file.native(), name, folder_of(file)});
   if (names_.size() > request::RegisterCursor::kMaxKnownAs) names_.erase(names_.begin());
 }
 
-std::vector<Digest> CursorNames::owned_by(const fs::path& file, const std::string& secret) const {
-  std::vector<Digest> owned;
-  for (const auto& [path, name] : names_) {
-    if (!may_be_original(path, file, secret)) owned.push_back(name);
+std::vector<std::pair<Digest, uint64_t>> CursorNames::to_report(const fs::path& file,
+                                                                const std::string& secret,
+                                                                uint64_t version) const {
+  std::vector<std::pair<Digest, uint64_t>> versions;
+  for (const Name& name : names_) {
+    if (may_be_original(name.path, file, secret)) continue;
+    const uint64_t mark = name.left_at > 0 ? name.left_at + kForkMark : 0;
+    versions.emplace_back(name.digest, name.has_moved ? version : mark);
   }
-  return owned;
+  return versions;
 }
 
 }  // namespace toruscast::cli

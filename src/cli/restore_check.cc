@@ -74,11 +74,12 @@ bool RestoreCheck::confirm(const reply::CursorRegistered& known) {
   const bool is_replaced = known.generation > cursor_.generation;
   const bool has_begun = std::ranges::any_of(
       cursor_.places, [](const auto& each) { return each.second.begin == Place::Begin::kBegun; });
-  if (known.version > cursor_.version || (is_replaced && !has_begun)) {
+  const bool has_forked = is_fork_mark(known.version, cursor_.version);
+  if ((known.version > cursor_.version && !has_forked) || (is_replaced && !has_begun)) {
     cursor_.discard_restored();
     return false;
   }
-  if (!is_replaced && known.evidence == kComplete) return true;
+  if (!is_replaced && !has_forked && known.evidence == kComplete) return true;
   for (auto& [source, place] : cursor_.places) place.in_doubt_until = Place::kThePresent;
   return false;
 }
@@ -91,13 +92,14 @@ void RestoreCheck::report(bool is_last) {
   reported_at_ = steady_clock::now();
   const reply::CursorRegistered known = client::register_cursor(options_.socket, request);
   reported_version_ = request.version;
-  if (known.known_as.is_set()) cursor_.names.add(cursor_.path(), known.known_as.value);
+  if (known.known_as.is_set()) cursor_.note_name(known.known_as.value);
   cursor_.is_witnessed |= known.is_witnessed;
   if (known.generation > cursor_.generation)
     cursor_.generation = known.generation + (std::exchange(has_guessed_generation_, false) ? 1 : 0);
   if (known.version <= cursor_.version) return;
-  // Within the fault model, this is only a copy that has come back before, and took the same leap.
-  if (std::exchange(is_confirmed_, false))
+  // Within the fault model, this is only a fork, or a copy that has come back before and took the
+  // same leap.
+  if (!is_fork_mark(known.version, cursor_.version) && std::exchange(is_confirmed_, false))
     warn(fmt::format("{} has turned out to be an old copy, so orders may have run again",
                      options_.cursor));
   cursor_.version = known.version + kVersionLeap;

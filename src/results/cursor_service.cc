@@ -29,12 +29,15 @@ std::optional<Port> pop_port(RoutedExchange& reply) {
 
 // A cursor goes on raising the records of its former names, or they would vouch for its backups. It
 // asks about them only at its first start under a new name, when it may be such a backup itself.
-std::vector<Digest> former_names_of(const request::RegisterCursor& request) {
-  std::vector<Digest> names = request.known_as.value;
+auto former_names_of(const request::RegisterCursor& request) {
+  auto names = request.known_as.value;
   // Without a secret, the records would be those of paths, which may be another user's.
-  if (request.secret == Digest() || names.size() > request::RegisterCursor::kMaxKnownAs) return {};
-  const bool has_had_its_name = std::erase(names, request.name) > 0;
-  return request.is_trusted || !has_had_its_name ? names : std::vector<Digest>();
+  if (request.secret == Digest() || names.size() > request::RegisterCursor::kMaxKnownAs)
+    names.clear();
+  const bool has_had_its_name =
+      std::erase_if(names, [&](const auto& each) { return each.first == request.name; }) > 0;
+  if (has_had_its_name && !request.is_trusted) names.clear();
+  return names;
 }
 
 }  // namespace
@@ -56,9 +59,10 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
                               now, owner);
   const uint64_t version = request.is_trusted ? request.version : 0;
   news = std::max(news, tracker_.report(request.name, request.secret, version, now, owner));
-  const std::vector<Digest> former_names = former_names_of(request);
-  for (const Digest& name : former_names)
-    news = std::max(news, tracker_.report(name, request.secret, version, now, owner));
+  const auto former_names = former_names_of(request);
+  for (const auto& [name, its_version] : former_names)
+    news = std::max(news, tracker_.report(name, request.secret,
+                                          request.is_trusted ? its_version : 0, now, owner));
   if (news != News::kNone) owed_report_.set();
   news_ = std::max(news_, news);
   if (news_ != News::kNone) {
@@ -71,7 +75,7 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
   reply::CursorRegistered reply = tracker_.judge(request.name, request.secret, request.is_witnessed,
                                                  heard, environment_.quorum(), now);
   reply.known_as = {request.name};
-  for (const Digest& name : former_names) {
+  for (const auto& [name, its_version] : former_names) {
     if (!request.is_trusted)
       reply.version = std::max(reply.version, tracker_.known_version(name, request.secret));
   }

@@ -13,9 +13,7 @@ ShortDigest hash_of(const Fields&... fields) {
 }  // namespace
 
 CursorRecord CursorTracker::Cursor::record(uint64_t version) const {
-  CursorRecord record{name, version, hash_of(secret, name, version)};
-  mark_owner(record, owner);
-  return record;
+  return {name, version, hash_of(secret, name, version)};
 }
 
 uint64_t CursorTracker::Cursor::version_in(const CursorRecords& records) const {
@@ -101,7 +99,10 @@ reply::CursorRegistered CursorTracker::judge(const Digest& path, const Digest& s
 CursorRecords CursorTracker::records() const {
   CursorRecords records;
   records.reserve(cursors_.size());
-  for (const Cursor& cursor : cursors_) records.push_back(cursor.record(cursor.reported));
+  for (const Cursor& cursor : cursors_) {
+    records.push_back(cursor.record(cursor.reported));
+    if (settings_.level >= kLevelOfOwnerMarks) mark_owner(records.back(), cursor.owner);
+  }
   return records;
 }
 

@@ -78,9 +78,10 @@ struct RegisterCursor {
   bool is_witnessed = false;  // as an earlier reply has said, in this epoch
   bool is_trusted = false;    // the witnesses are to store the version, and are not only asked
   bool is_last = false;       // the client is about to exit, and the host may be shutting down
-  // What earlier replies have called this cursor, before it was moved or changed its user.
+  // What earlier replies have called this cursor, before it was moved or changed its user. Each
+  // has the version that is to be stored under it.
   static constexpr size_t kMaxKnownAs = 5;
-  Extension<1, std::vector<Digest>> known_as{};
+  Extension<1, std::vector<std::pair<Digest, uint64_t>>> known_as{};
   auto fields() {
     return std::tie(name, secret, version, generation, is_witnessed, is_trusted, is_last, known_as);
   }
