@@ -3,7 +3,7 @@
 **How it showed.** A rollout was kept while `apply` ran another key, and a value that the program rejected came before that key's turn. The next failed rollout sent the program back two values.
 A program that had rejected two values and accepted none declined all rollouts. And a failed rollout handed over a value that had expired before `apply` started.
 
-**Found by** an independent test of [the previous fix](canary-went-back-to-a-rejected-value.md). Reading then found that a deleted value could come back in the same way, and that no rollout could mend a deletion that the program rejected.
+**Found by** an independent test of [the previous fix](canary-went-back-to-a-rejected-value.md). Reading then found that no rollout could mend a deletion that the program rejected. The first version of this fix made that deletion the way back, so a failed value stayed, as a second independent test showed.
 
 **Cause.** `CURSOR.accepted` was written only at a key's turn, and was not synced. It missed a kept trial, a return to no value, and all that 0.2.0 ran. A missing line could mean "none" or "unknown", so `find_way_back` guessed.
 

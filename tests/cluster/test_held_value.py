@@ -50,21 +50,20 @@ class HeldValue(RolloutTest):
         self.assert_goes_back_to("none")
         self.roll_out(value("good"), *ONLY_THE_CANARY)
 
-    def test_none_once_it_has_gone_back_to_a_deletion(self):
+    def test_a_value_of_whose_deletion_it_could_not_be_told(self):
         self.begin_with_old([CANARY])
         self.nodes[0].command("delete", "routes", "table")
-        self.roll_out(value("failed", "exit 1"), *ONLY_THE_CANARY, code=1)
-        self.hand_over("rejected", "exit 1")
-        self.assert_goes_back_to("none")
+        self.assert_goes_back_to("old")
 
-    def test_a_rollout_mends_a_deletion_that_it_rejects(self):
+    def test_a_value_whose_deletion_it_rejects(self):
         node = self.nodes[CANARY]
         self.spawn("apply", "--socket", node.socket, "--topic", "routes", "--cursor", node.folder / "cursor",
-                   "--deletions", "--", "sh", "-c", PROGRAM + '; [ -n "$name" ]',
+                   "--deletions", "--", "sh", "-c", PROGRAM + ' && [ -n "$name" ]',
                    env=os.environ | {"FOLDER": str(node.folder)})
         self.hand_over("old")
         self.nodes[0].command("delete", "routes", "table")
         wait_until(lambda: "none" in self.ran(CANARY), "it has rejected the deletion")
+        self.assert_goes_back_to("old")
         self.roll_out(value("good"), *ONLY_THE_CANARY)
 
     def restart_and_reject(self):
