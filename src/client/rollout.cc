@@ -123,13 +123,15 @@ class Asker {
 
 class Driver {
  public:
-  Driver(const VersionedKey& key, ControllerNode node, const RolloutPlan& plan, Message value)
+  // `base` is the seq of the value that is to be replaced. A later one is never overwritten.
+  Driver(const VersionedKey& key, Seq base, ControllerNode node, const RolloutPlan& plan,
+         Message value)
       : key_(key),
         node_(std::move(node)),
         plan_(plan),
         value_(std::move(value)),
         asker_(key, plan),
-        lease_(std::in_place, key, plan.timeout) {}
+        lease_(std::in_place, key, base, plan.timeout) {}
 
   RolloutResult run(bool has_trial, const std::string& note) {
     std::optional<Coordinator> coordinator;
@@ -326,7 +328,7 @@ RolloutResult rollout(const std::string& socket, const Message& value, const Rol
     throw Error("a rollout's value takes no targets, id, expiry, conditions or operations");
   ControllerNode node = find_controller(socket, value.topic);
   const VersionedKey key(socket, value.topic, value.key, node.source);
-  return Driver(key, std::move(node), plan, value).run(/*has_trial=*/true, "");
+  return Driver(key, key.stat().seq, std::move(node), plan, value).run(/*has_trial=*/true, "");
 }
 
 RolloutResult rollback(const std::string& socket, const std::string& topic, const std::string& key,
@@ -344,6 +346,7 @@ RolloutResult rollback(const std::string& socket, const std::string& topic, cons
     if (!seq && versions.stat().seq == trial.base)
       return await_withdrawal(versions, closed, node.epoch, plan);
   }
+  const Seq base = versions.stat().seq;  // before the search, which may take long
   if (!seq) {
     std::optional<Delivery> previous = find_previous_version(versions);
     if (!previous) throw Error("no earlier value of that key is left; see `toruscast history`");
@@ -362,7 +365,7 @@ RolloutResult rollback(const std::string& socket, const std::string& topic, cons
   if (value->expires_unix_ms != 0 && !plan.stages.empty())
     throw Error(
         "that value has an expiry, which a value on trial cannot have; roll back without stages");
-  return Driver(versions, std::move(node), plan, std::move(*value))
+  return Driver(versions, base, std::move(node), plan, std::move(*value))
       .run(/*has_trial=*/!plan.stages.empty(), note);
 }
 

@@ -15,9 +15,8 @@ constexpr const char* kUnderWay =
 
 }  // namespace
 
-TrialLease::TrialLease(const VersionedKey& key, Duration timeout) : key_(key), timeout_(timeout) {
-  // Before the wait below, so that a value which is published during it is not overwritten.
-  const Seq base = key_.stat().seq;
+TrialLease::TrialLease(const VersionedKey& key, Seq base, Duration timeout)
+    : key_(key), timeout_(timeout) {
   stored_ = key_.read_record();
   if (stored_.record.trial.is_open()) {
     for (const Time end = steady_clock::now() + rollout::kDeadAfter; steady_clock::now() < end;) {

@@ -13,8 +13,8 @@ namespace toruscast::client {
 class TrialLease {
  public:
   // Opens a trial without targets, in the place of one whose rollout has died. Throws Error if
-  // another rollout of the key is alive.
-  TrialLease(const VersionedKey& key, Duration timeout);
+  // another rollout of the key is alive. The trial fails unless the key stays at the seq `base`.
+  TrialLease(const VersionedKey& key, Seq base, Duration timeout);
   ~TrialLease();
 
   VersionedKey::StoredRecord stored() const;
