@@ -10,6 +10,6 @@
 
 A second thread for the requests was not chosen, since `apply` forks a guard for each run.
 
-**Cost.** One `poll` for each wait. No order starts during a wait, so a slow answer about state still delays orders.
+**Cost.** One `poll` for each wait. At first [no order started during a wait](slow-state-held-up-orders.md).
 
 **Test.** `test_a_job_that_ends_is_saved_while_a_request_is_unanswered` in `tests/cluster/test_apply_jobs.py`.

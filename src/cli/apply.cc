@@ -28,7 +28,7 @@ constexpr Duration kRetryEvery = 100ms;
 // The same while the witnesses of the cursor are about to answer.
 constexpr Duration kPollEvery = 10ms;
 // A request to stop must not wait long for a daemon that hangs.
-constexpr Duration kLastReportWait = 500ms;
+constexpr Duration kLastAnswerWait = 1s;
 
 // What a shell reports for a program that it cannot run.
 constexpr int kCannotRun = 127;
@@ -90,26 +90,53 @@ class Applier {
   }
 
   void talk_to_node() try {
-    const Duration patience = is_stopping_ ? kLastReportWait : Duration::max();
-    const client::WaitLimit limit(steady_clock::now() +
-                                  std::min<Duration>(patience, trials_.time_left()));
-    // A run of a state value ends only in wait(), since its Reconciler may be the one that asks.
-    const client::WhileWaiting chore([this] {
-      finish_ended_runs(/*only_orders=*/true);
-      keep_alive();
-    });
+    const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
+    give_up_at_ = Time::max();
+    const client::WhileWaiting chore([this] { mind_runs(); });
     if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
     if (is_stopping_) return;
     if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
+    if (reader_) ask_about_state([this] { reader_->refresh_state(); });
     if (reader_) start_runs();
   } catch (const client::Error& error) {
-    if (std::exchange(is_connected_, false)) warn(fmt::format("{}; trying again", error.what()));
+    if (std::exchange(is_connected_, false))
+      warn(fmt::format("{}{}", error.what(), is_stopping_ ? "" : "; trying again"));
     reader_.reset();
     queue_.set_waiting_aside();
     end_of_log_ = {};  // it is found again, after the orders that were waiting before it
     refresh_at_ = steady_clock::now() + kRetryEvery;
+  }
+
+  // For every wait for the daemon. It throws once a request to stop has waited long enough.
+  void mind_runs() {
+    // A run of a state value ends only in wait(), since its Reconciler may be the one that asks.
+    finish_ended_runs(/*only_orders=*/true);
+    keep_alive();
+    const Time now = steady_clock::now();
+    if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
+    if (now >= give_up_at_)
+      throw client::Error("the daemon does not answer, and `apply` is stopping");
+  }
+
+  // An answer about state can wait for the sentinels for seconds, and orders do not need those.
+  void ask_about_state(const std::function<void()>& ask) {
+    const Time slow_at = steady_clock::now() + kRetryEvery;
+    std::exception_ptr failure;  // It is kept from the Reconciler, which would only try again.
+    const client::WhileWaiting chore([&] {
+      mind_runs();
+      if (failure || steady_clock::now() < slow_at) return;
+      try {
+        if (may_read()) stop_reading_at(reader_->read_orders());
+        reader_->expect_same_daemon();
+        start_waiting_runs(/*only_orders=*/true);
+      } catch (const client::Error&) {
+        failure = std::current_exception();
+      }
+    });
+    ask();
+    if (failure) std::rethrow_exception(failure);
   }
 
   void keep_alive() {
@@ -144,7 +171,12 @@ class Applier {
       if (state_due_at(topic) <= steady_clock::now())
         queue_.add({.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true);
     }
-    for (Run* run = nullptr; may_start() && (run = queue_.take_next()) != nullptr;) start(*run);
+    start_waiting_runs(/*only_orders=*/false);
+  }
+
+  void start_waiting_runs(bool only_orders) {
+    for (Run* run = nullptr; may_start() && (run = queue_.take_next(only_orders)) != nullptr;)
+      run->is_order() ? start(*run) : ask_about_state([&] { start(*run); });
   }
 
   // When the topic should get a turn in the queue.
@@ -280,8 +312,8 @@ class Applier {
   }
 
   void report_last_version() try {
-    const client::WaitLimit limit(is_stopping_ ? steady_clock::now() + kLastReportWait
-                                               : Time::max());
+    give_up_at_ = Time::max();
+    const client::WhileWaiting chore([this] { mind_runs(); });
     if (reader_) restore_check_.report(/*is_last=*/true);
   } catch (const client::Error& error) {
     warn(error.what());
@@ -327,6 +359,7 @@ class Applier {
   std::optional<OrderReader> reader_;
   Time refresh_at_;
   Time save_at_;
+  Time give_up_at_;       // on the answers that it is waiting for
   uint64_t counted_ = 0;  // towards --count
   uint64_t failed_ = 0;   // orders that do not come again
   // Why no more is read from the log. The orders before that point still run.

@@ -45,8 +45,18 @@ Result<> OrderReader::refresh() {
   // State needs no witnesses, but should come after the orders that it has replaced.
   if (!restore_check_.is_done() && !restore_check_.is_overdue()) return {};
   if (!std::exchange(is_subscribed_, true)) subscribe();
-  for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh();
+  lists_all_ = true;
+  changed_.clear();
   return {};
+}
+
+void OrderReader::refresh_state() {
+  const auto changed = std::exchange(changed_, {});
+  if (std::exchange(lists_all_, false)) {
+    for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh();
+  } else {
+    for (const auto& [topic, source] : changed) reconcilers_.at(topic).refresh(source);
+  }
 }
 
 Result<> OrderReader::renew_plan() {
@@ -188,12 +198,24 @@ std::optional<Seq> OrderReader::first_to_run_again(Source source, Seq from) cons
 }
 
 Result<> OrderReader::read() {
-  std::set<std::pair<std::string, Source>> changed;
-  bool has_new_source = false;
+  TRY(read_batch(/*may_renew_plan=*/true));
+  // The source may have begun to keep the topic since the plan was made.
+  const auto is_unplanned = [this](const auto& each) {
+    if (!plan_.knows(each.second)) return true;
+    const StreamDescription& stream = plan_.stream(each.second);
+    return !plan_.takes_state(stream, each.first) || !stream.is_ready;
+  };
+  const bool needs_plan =
+      std::exchange(has_new_source_, false) || std::ranges::any_of(changed_, is_unplanned);
+  return needs_plan ? refresh() : Result<>();
+}
+
+Result<> OrderReader::read_batch(bool may_renew_plan) {
   Result<> outcome;
   has_more_ = true;
   for (size_t count = 0; count < kRepliesInBatch && outcome && !queue_.is_full(); ++count) {
-    const std::optional<Reply> reply = connection_.read(Time::min());
+    const std::optional<Reply> reply =
+        postponed_ ? std::exchange(postponed_, {}) : connection_.read(Time::min());
     has_more_ = reply.has_value();
     if (!reply) break;
     if (const auto* progress = std::get_if<reply::Progress>(&*reply)) {
@@ -202,13 +224,18 @@ Result<> OrderReader::read() {
       place.passed = std::max(place.passed, progress->seq);
       if (progress->newest.index > place.anchor.index) place.anchor = progress->newest;
     } else if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
+      if (!may_renew_plan) {
+        postponed_ = reply;
+        break;
+      }
       if (followed_.contains(gap->source)) outcome = take_gap(*gap);
     } else {
       const auto frame = client::expect<reply::Delivery>(connection_, *reply);
-      has_new_source |= !plan_.knows(frame.source);
+      has_new_source_ |= !plan_.knows(frame.source);
       // State is only a prompt to look at the node's table.
       if ((frame.flags.value & reply::Delivery::kState) != 0) {
-        changed.emplace(frame.message.topic, frame.source);
+        if (options_.source.value_or(frame.source.value) == frame.source.value)
+          changed_.emplace(frame.message.topic, frame.source);
       } else if (followed_.contains(frame.source)) {
         outcome = take_order(frame);
         // The node hashes a large value before it opens it. This order must not wait for the next.
@@ -217,16 +244,7 @@ Result<> OrderReader::read() {
     }
   }
   report_earlier_epochs();
-  TRY(outcome);
-  if (has_new_source) return refresh();
-  for (const auto& [topic, source] : changed) {
-    if (options_.source.value_or(source.value) != source.value) continue;
-    // The source may have begun to keep the topic since the plan was made.
-    const StreamDescription& stream = plan_.stream(source);
-    if (!plan_.takes_state(stream, topic) || !stream.is_ready) return refresh();
-    reconcilers_.at(topic).refresh(source);
-  }
-  return {};
+  return outcome;
 }
 
 Result<> OrderReader::take_order(const reply::Delivery& frame) {

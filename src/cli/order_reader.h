@@ -26,13 +26,18 @@ class OrderReader {
   Result<> refresh();
   // Takes a batch of what has arrived, without waiting.
   Result<> read();
+  // The same, but it leaves all that would change the plan to the next read(). So it may be called
+  // while a Reconciler waits for the node.
+  Result<> read_orders() { return read_batch(/*may_renew_plan=*/false); }
+  // Has the Reconcilers list the keys that those calls have found to be due for it.
+  void refresh_state();
   // Throws if the daemon has gone, even if what it has sent is not all read.
   void expect_same_daemon() const;
 
   int fd() const { return connection_.fd(); }
   bool is_subscribed() const { return is_subscribed_; }
   // The last read() has left something that fd() may not show.
-  bool has_more() const { return has_more_; }
+  bool has_more() const { return has_more_ || has_new_source_ || !changed_.empty(); }
   // The subscription leaves out a source, until the node has more of it.
   bool awaits_a_source() const { return followed_.size() < plan_.streams().size(); }
   // With --count, the orders at which --stop-on-failure has stopped run before all else. So
@@ -45,6 +50,7 @@ class OrderReader {
 
  private:
   Result<> renew_plan();
+  Result<> read_batch(bool may_renew_plan);
   Result<> begin(const StreamDescription& stream);
   Result<> check(const StreamDescription& stream);
   bool may_follow(const StreamDescription& stream) const;
@@ -70,6 +76,10 @@ class OrderReader {
   bool has_plan_ = false;
   bool is_subscribed_ = false;
   bool has_more_ = false;
+  bool has_new_source_ = false;
+  bool lists_all_ = false;                            // in the next refresh_state()
+  std::set<std::pair<std::string, Source>> changed_;  // the state topics that have had a message
+  std::optional<Reply> postponed_;  // The connection is not read until this has been taken.
   bool takes_only_failed_orders_ = false;
   std::set<Source> checked_;                    // their streams are the cursor's
   std::set<Source> proven_;                     // of those, the ones whose log still shows it

@@ -35,10 +35,11 @@ void RunQueue::link(const RunPtr& run) {
     run->same_key_before = std::exchange(last_by_key_[{message.topic, message.key}], run);
 }
 
-RunQueue::Run* RunQueue::take_next() {
+RunQueue::Run* RunQueue::take_next(bool only_orders) {
   const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
   const auto next = std::ranges::find_if(waiting_, [&](const RunPtr& run) {
-    return run->serial_before.expired() && run->same_key_before.expired() &&
+    return (run->is_order() || !only_orders) && run->serial_before.expired() &&
+           run->same_key_before.expired() &&
            (run->is_serial ? jobs == running_.size() : jobs < job_slots_);
   });
   if (next == waiting_.end()) return nullptr;

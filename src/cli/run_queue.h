@@ -31,7 +31,7 @@ class RunQueue {
   bool is_full() const;
   void add(client::Delivery delivery, bool is_serial);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
-  Run* take_next();
+  Run* take_next(bool only_orders = false);
   // Puts a value straight into running(). No serial run starts until it has ended.
   Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.

@@ -8,7 +8,8 @@
 namespace toruscast::client {
 
 // While one lives, this thread runs the chore whenever it waits for the daemon, and every few
-// milliseconds during the wait. It is for work that a slow or paused daemon must not hold up.
+// milliseconds during the wait. It is for work that a slow or paused daemon must not hold up. The
+// chore may end the wait by throwing.
 class WhileWaiting {
  public:
   explicit WhileWaiting(std::function<void()> chore)
@@ -21,7 +22,12 @@ class WhileWaiting {
   static Duration run_chore() {
     WhileWaiting* const active = std::exchange(current(), nullptr);
     if (!active) return 1h;
-    active->chore_();
+    try {
+      active->chore_();
+    } catch (...) {
+      current() = active;
+      throw;
+    }
     current() = active;
     return 20ms;
   }

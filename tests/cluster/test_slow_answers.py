@@ -1,0 +1,65 @@
+"""What happens while `apply` or `rollback` waits for a slow answer."""
+
+import signal
+import subprocess
+import unittest
+
+from harness import PATIENCE_S
+from relay import FOLLOW, GET_SLOT, LIST_KEYS, Relay
+from test_orders import OrdersTest, job, order
+
+
+class SlowAnswers(OrdersTest):
+    def hold_up(self, request):
+        """Returns once `apply` is waiting for the answer to such a request."""
+        self.relay = Relay(self, self.node)
+        apply = self.spawn("apply", "--socket", self.relay.socket, *self.arguments("--topic", "routes"),
+                           stderr=self.enterContext(self.said.open("w")))
+        self.nodes[0].publish(b":", topic="routes", key="first")
+        self.wait_for("first")
+        self.relay.held_types = (request,)
+        self.nodes[0].publish(b":", topic="routes", key="slow")
+        self.assertTrue(self.relay.is_holding.wait(PATIENCE_S))
+        return apply
+
+    def assert_they_pass(self, *keys):
+        for key in keys:
+            self.wait_for(key)
+        self.assertNotIn("no answer", self.said.read_text(), "they ran only when the request had timed out")
+        self.relay.may_pass.set()
+        self.wait_for("slow")
+        self.assertEqual(self.handed(), ["first", *keys, "slow"])
+
+    def test_no_order_waits_for_a_listing_of_keys(self):
+        self.hold_up(LIST_KEYS)
+        self.send(order("one"), order("two"))
+        self.assert_they_pass("one", "two")
+
+    def test_no_job_waits_for_a_value(self):
+        self.hold_up(GET_SLOT)
+        self.send(job("job"))
+        self.assert_they_pass("job")
+
+    def test_nor_does_a_request_to_stop(self):
+        apply = self.hold_up(LIST_KEYS)
+        apply.terminate()
+        self.assertEqual(apply.wait(PATIENCE_S), -signal.SIGTERM)
+        self.assertNotIn("30000 ms", self.said.read_text(), "it stopped only when the request had timed out")
+
+    def test_a_publish_while_a_rollback_searches_the_log_wins(self):
+        controller = self.nodes[0]
+        for data in (b"first", b"second"):
+            controller.publish(data, topic="routes")
+        relay = Relay(self, controller)
+        relay.held_types = (FOLLOW,)
+        rollback = self.spawn("rollback", "routes", "k", "--socket", relay.socket, stderr=subprocess.PIPE)
+        self.assertTrue(relay.is_holding.wait(PATIENCE_S))
+        controller.publish(b"third", topic="routes")
+        relay.may_pass.set()
+        said = rollback.communicate(timeout=PATIENCE_S)[1]
+        self.assertEqual(controller.command("get", "routes", "k"), b"third")
+        self.assertIn(b"published meanwhile", said)
+
+
+if __name__ == "__main__":
+    unittest.main()
