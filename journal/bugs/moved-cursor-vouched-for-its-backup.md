@@ -10,6 +10,6 @@
 
 Naming the record by the secret alone would orphan the records that guard existing backups. It would also make a copy and its original take each other for backups, and skip orders. So a name is left alone while a file with the same secret is at its path.
 
-**Cost.** One more record at each witness for each former name. A cursor that is copied, and whose original stays for good, does not guard the original's backups. Nor does one that was moved before this release first ran with it, since 0.2.0 kept only a hash of the old name. A copy that cannot see its original, as from another container, makes that seem old.
+**Cost.** One more record at each witness for each former name. A cursor that is copied, and whose original stays for good, does not guard the original's backups. Nor does one that was moved before this release first ran with it, since 0.2.0 kept only a hash of the old name. A cursor that cannot see its old place took [another fix](cursor-copied-out-of-sight.md).
 
 **Test.** `tests/cluster/test_moved_cursor.py`.

@@ -13,8 +13,7 @@ We did not make that successor seal nothing until the operator decides, since it
 **Cost.** An attacker's deletions stand, like its replacements, and `get` and `list` say that the attacker may have removed keys. An `apply` that was away is not told of them.
 
 **What is left.** After a gap or a start on a trimmed log, a node cannot tell the attacker's deletion of a good key from the successor's. An `apply` that was away is then told of neither, and keeps the value.
-The first fix told it of both, and an independent tester had it run an attacker's deletion after one restart. To tell them apart, `apply` would have to record which of its keys it has seen in the table after the fence.
-`KnownIssueOfADeletionAfterAFence` in `tests/state/deletion_test.cc` shows it.
+The first fix told it of both, and an independent tester had it run an attacker's deletion after one restart. It [now tells most of them apart](deletion-missed-after-a-fence.md).
 
 That tester also found that a successor with a failed seq owned its topic in the eyes of new nodes alone, so a standby of 0.2.0 took it over empty. At level 1 such an owner now renews its term before it takes a publish.
 And a takeover from it needs `--accept-risk` while all its keys wait for a good seq. That also holds up the renewal, so at level 1 such a successor refuses the topic until the operator sets a seq or takes the topic over.

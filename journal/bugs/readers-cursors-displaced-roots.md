@@ -12,6 +12,6 @@ A quota on the node alone would not do. After a restart or a reimage the node no
 The owner is in the record's tag. A new field would break the signature at a sentinel of 0.2.0, and a new name would orphan the records that guard existing backups.
 
 **Cost.** The MAC has 80 bits where it had 128. It can only be guessed online. A witness of 0.2.0 stores the new records but evicts by age, so the protection needs upgraded sentinels.
-A node that goes back to 0.2.0 does not recognise the records of users other than root and the daemon's, whose cursors are then in doubt once.
+A node that goes back to 0.2.0 does not recognise such records, so they are [made only from level 2](cursor-copied-out-of-sight.md).
 
 **Test.** `Cursors` in `tests/cluster/test_other_users.py`, and `OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser` in `tests/results/cursor_service_test.cc`.
