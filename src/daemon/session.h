@@ -59,6 +59,8 @@ class Session {
   Subscription& subscription() { return *subscription_; }
   size_t feed(size_t budget, Time now) { return subscription_->feed(budget, core_, socket_, now); }
 
+  // If the client has hung up, this takes the results that it has sent, without answering.
+  void take_last_reports(Time now);
   // Returns when the session next needs a turn of its own accord.
   Time end_turn(Time now);
   // Says goodbye, after answering all that can be answered at once.
@@ -85,6 +87,7 @@ class Session {
   // A large order whose message has gone out before a quorum of the sentinels had its value.
   struct SpreadingValue {
     Seq seq;
+    Time sent_at;
     std::shared_ptr<const blobs::Outgoing> outgoing;
   };
 
@@ -93,7 +96,7 @@ class Session {
   bool must_settle(Unanswered publish) const { return publish.is_state || !answers_early_; }
   const blobs::Outgoing* spreading_value(Unanswered publish) const;
   void forget_value(Unanswered publish);
-  Duration patience_for_quorum() const;
+  std::optional<std::string_view> why_not_to_wait(Unanswered publish, Time now) const;
   Unanswered to_unanswered(Seq seq, std::string_view topic) const;
   standby::Verdict is_done(Unanswered publish, Time now) const;
   std::optional<Reply> answer_to(Unanswered publish, Time now) const;
