@@ -16,7 +16,7 @@ We did not make that successor seal nothing until the operator decides, since it
 The first fix told it of both, and an independent tester had it run an attacker's deletion after one restart. It [now tells most of them apart](deletion-missed-after-a-fence.md).
 
 That tester also found that a successor with a failed seq owned its topic in the eyes of new nodes alone, so a standby of 0.2.0 took it over empty. At level 1 such an owner now renews its term before it takes a publish.
-And a takeover from it needs `--accept-risk` while all its keys wait for a good seq. That also holds up the renewal, so at level 1 such a successor refuses the topic until the operator sets a seq or takes the topic over.
+And a takeover from it needs `--accept-risk` while all its keys wait for a good seq. That [also held up the renewal](successor-could-not-renew-its-term.md).
 
 After a false last stamp, a successor with a named seq publishes no state until the operator withdraws that seq. Checkpoints that 0.2.0 has moved stay where they are, and its sentinels still judge by the old rule.
 

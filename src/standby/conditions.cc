@@ -6,17 +6,38 @@
 namespace toruscast::standby {
 namespace {
 
-// Whether this node has the other controller's table, with all that had settled by that time.
-bool has_caught_up(const ControllerParts& parts, Source other, Time time) {
-  return parts.quorum.fresh_as_of(other) >= time && parts.keeper.table(other).is_proven();
-}
-
 Refusal behind_on(Source other) {
   return {
       Refusal::kNotReady,
       fmt::format("this controller has not caught up with source {}, whose value the condition may "
                   "mean; see its status, or give the condition's source as well as its seq",
                   other)};
+}
+
+ManifestVersion kept_since(const Controller& keeper, std::string_view topic) {
+  const auto changes = keeper.topic_changes.find(topic);
+  return changes == keeper.topic_changes.end() ? keeper.first_version
+                                               : changes->second.back().version;
+}
+
+// Two keepers' streams have no common order, so both could find a key absent at the same moment.
+// Only the one that has kept the topic longest may. A new keeper thus never takes that role from
+// one whose entries are under way.
+std::optional<Refusal> check_may_find_absent(const ControllerParts& parts, std::string_view topic) {
+  const Controller* own = parts.settings.controller(parts.own);
+  if (own == nullptr || own->right(topic) != TopicRight::kState) return std::nullopt;
+  std::pair senior(kept_since(*own, topic), parts.own);
+  for (const Controller& each : parts.settings.controllers) {
+    if (each.right(topic) == TopicRight::kState)
+      senior = std::min(senior, {kept_since(each, topic), each.source});
+  }
+  if (senior.second == parts.own) return std::nullopt;
+  return Refusal{
+      Refusal::kInvalid,
+      fmt::format("several controllers keep this topic, and only source {} can tell that a key has "
+                  "no value on any; send the condition there. To test this controller's value "
+                  "alone, name its source, as in KEY={}:0",
+                  senior.second, parts.own)};
 }
 
 }  // namespace
@@ -51,12 +72,18 @@ std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const M
                                            Time asked_at) {
   const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
   if (!transaction || transaction->conditions.empty()) return std::nullopt;
+  if (std::ranges::count(transaction->conditions, Seq(), &Transaction::Condition::seq) > 0) {
+    if (auto refusal = check_may_find_absent(parts, message.topic)) return refusal;
+  }
   for (const Controller& other : parts.settings.controllers) {
     const state::Table& table = parts.keeper.table(other.source);
-    if (other.source == parts.own || state::has_unchecked_stamp(other, table)) continue;
-    if (other.right(message.topic) == TopicRight::kState &&
-        !has_caught_up(parts, other.source, asked_at))
+    if (other.source == parts.own) continue;
+    const bool is_keeper = other.right(message.topic) == TopicRight::kState;
+    // This comes first, since a node that is behind takes a revoked stamp for the newest.
+    if (is_keeper && parts.quorum.fresh_as_of(other.source) < asked_at)
       return behind_on(other.source);
+    if (state::has_unchecked_stamp(other, table)) continue;
+    if (is_keeper && !table.is_proven()) return behind_on(other.source);
     if (!state::keeps_topic(other, table, message.topic)) continue;
     for (const auto& [key, seq] : transaction->conditions) {
       const auto row = table.rows().find(state::slot_of(message.topic, key));

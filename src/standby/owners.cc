@@ -285,6 +285,7 @@ Result<> address_to(const LoggedRecord& owner, state::Question& question) {
     return fail("source {} owns this topic, and source {} has no say in it until it takes it over",
                 owner.source(), *question.source);
   }
+  question.is_source_implied = !question.source;
   question.source = owner.source();
   if (owner.index > Index()) question.copy_may_lack_keys = owner.may_lack_keys;
   return {};

@@ -122,6 +122,8 @@ Result<> Takeover::check_donor(const Ownership& ownership, bool accepts_risk) co
 
 std::optional<Source> Takeover::find_member_with_keys(
     const std::optional<LoggedRecord>& holder) const {
+  // The holder itself copies and deletes nothing, so even its withheld keys stay.
+  if (holder && holder->source() == parts_.own) return std::nullopt;
   for (const auto& [source, member] : parts_.settings.standby_groups.at(topic_).members) {
     const Controller* controller = parts_.settings.controller(source);
     if (!controller) continue;

@@ -82,6 +82,8 @@ struct Authorities {
 
 // Whether the answer rests on this controller's stream.
 bool is_concerned(const Controller& controller, const Question& question) {
+  if (question.is_source_implied && controller.right(question.topic) == TopicRight::kOrdered)
+    return true;
   return question.source.value_or(controller.source) == controller.source &&
          may_go_on_with(controller, question.topic);
 }

@@ -16,6 +16,9 @@ struct Question {
   // Set if the source's keys are a copy of an earlier owner's. It then does not matter since when
   // the source itself has kept the topic.
   std::optional<bool> copy_may_lack_keys{};
+  // Set if `source` is the topic's owner, and the client has named none. The answer then also rests
+  // on the controllers that may publish the topic without keeping it.
+  bool is_source_implied = false;
 };
 
 struct Found {

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from faults import begin_again, send_signal, stream, wait_status, wipe
-from harness import PATIENCE_S, ClusterTest, known_issue, message_line, wait_until
+from harness import PATIENCE_S, ClusterTest, message_line, wait_until
 from manifests import change_manifest, controller_setting, setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -57,32 +57,42 @@ class Conditions(ClusterTest):
 
     def test_a_key_that_another_controller_keeps_is_not_absent(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
-        self.second.wait_delivered(0, self.first.publish(b"held", topic="locks")["seq"])
-        self.assert_fails(self.second.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"), "under source 0")
-        self.second.command("txn", "locks", "--put", "other=-", "--if", "other=0")
-        self.second.command("txn", "locks", "--put", "k=-", "--if", "k=4:0")
+        self.first.wait_delivered(0, self.second.publish(b"held", topic="locks")["seq"])
+        self.assert_fails(self.first.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"), "under source 4")
+        self.first.command("txn", "locks", "--put", "other=-", "--if", "other=0")
+        self.first.command("txn", "locks", "--put", "k=-", "--if", "k=0:0")
 
     def test_nor_is_it_for_a_controller_that_was_paused_meanwhile(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
-        publisher = self.enterContext(toruscast.Publisher(self.second.socket))
+        publisher = self.enterContext(toruscast.Publisher(self.first.socket))
         for key in map(str, range(8)):
             publisher.publish("launch", "k", b"")
-            send_signal([self.second], signal.SIGSTOP)
+            send_signal([self.first], signal.SIGSTOP)
             try:
-                self.first.publish(b"held", topic="locks", key=key)
+                self.second.publish(b"held", topic="locks", key=key)
                 pending = publisher.send("locks", key, b"mine", only_if={key: 0})
             finally:
-                send_signal([self.second], signal.SIGCONT)
+                send_signal([self.first], signal.SIGCONT)
             self.assertFalse(is_acknowledged(pending))
 
-    @known_issue("both have taken the lock")
     def test_two_controllers_do_not_take_one_lock_at_the_same_moment(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
         keepers = (self.first, self.second)
-        publishers = [self.enterContext(toruscast.Publisher(node.socket)) for node in keepers]
-        for key in map(str, range(300)):
-            pending = [publisher.send("locks", key, b"mine", only_if={key: 0}) for publisher in publishers]
-            self.assertLess(sum(map(is_acknowledged, pending)), 2, "both have taken the lock")
+        # A condition may wait a second for the sentinels, so 30 pairs of connections share the 300 races.
+        pairs = [[self.enterContext(toruscast.Publisher(node.socket)) for node in keepers] for _ in range(30)]
+        for first_key in range(0, 300, len(pairs)):
+            races = [[publisher.send("locks", str(key), b"mine", only_if={str(key): 0}) for publisher in pair]
+                     for key, pair in enumerate(pairs, first_key)]
+            for pending in races:
+                self.assertEqual(sum(map(is_acknowledged, pending)), 1, "both have taken the lock, or neither")
+
+    def test_only_the_controller_that_has_kept_the_topic_longest_finds_a_key_absent_everywhere(self):
+        change_manifest(self, controller_setting(4, **KEEPER))
+        change_manifest(self, controller_setting(0, **KEEPER))
+        self.assert_fails(self.first.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"), "only source 4")
+        self.second.command("txn", "locks", "--put", "k=-", "--if", "k=0")
+        seq = json.loads(self.first.command("txn", "locks", "--put", "own=-", "--if", "own=0:0", "--json"))["seq"]
+        self.first.command("txn", "locks", "--put", "own=-", "--if", f"own={seq}")
 
     def test_a_reimaged_owner_does_not_take_an_earlier_owners_seq_for_its_own(self):
         begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]),

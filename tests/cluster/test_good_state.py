@@ -4,7 +4,7 @@ import json
 import unittest
 
 from faults import wipe
-from harness import known_issue, run, succeed, wait_until
+from harness import run, succeed, wait_until
 from manifests import controller_setting, edit_inventory, sign
 from rekeying import KeysTest
 from test_site import INVENTORY
@@ -93,7 +93,6 @@ class GoodState(KeysTest):
         self.withdraw_the_good_seq()
         self.assertEqual(self.put("routes", b"newer", "new"), seq + 3, "a claim and its beginning come between")
 
-    @known_issue("source 0 is taking this topic over")
     def test_at_the_first_level_a_successor_publishes_although_the_good_seq_has_failed(self):
         late = self.put("policy", b"evil")
         for node in self.rest:
@@ -112,6 +111,8 @@ class GoodState(KeysTest):
         self.controller.start()
         self.controller.wait_ready()
         self.put("routes", b"clean", "new")
+        self.assert_serves("routes", b"clean", "new")
+        self.assert_fails(self.node.try_command("get", "routes", "k"), "withholds its value for that key")
 
     def test_also_if_the_topic_has_changed_hands(self):
         for owner in (self.standby, self.controller):
