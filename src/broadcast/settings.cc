@@ -21,11 +21,19 @@ const Controller* Settings::controller(Source source) const {
   return found == controllers.end() ? nullptr : &*found;
 }
 
+// Its fence will remove it, so its node may have another controller already.
+static bool only_awaits_fence(const Controller& controller) {
+  return controller.state == ControllerState::kStopping && std::ranges::empty(controller.topics);
+}
+
 const Controller* Settings::controller_at(NodeId node) const {
-  const auto found = std::ranges::find_if(controllers, [node](const Controller& each) {
-    return each.node == node && !each.is_removed();
-  });
-  return found == controllers.end() ? nullptr : &*found;
+  const Controller* found = nullptr;
+  for (const Controller& each : controllers) {
+    if (each.node != node || each.is_removed()) continue;
+    if (!only_awaits_fence(each)) return &each;
+    found = &each;
+  }
+  return found;
 }
 
 const Controller* Settings::own_controller() const { return controller_at(self); }
@@ -61,7 +69,8 @@ Result<> check_controllers(const Settings& settings) {
     if (controller.node.value >= settings.shape.nodes()) {
       return fail("controller {} is not a node of {}", controller.node, settings.shape.to_string());
     }
-    if ((!controller.is_removed() && !nodes.insert(controller.node).second) ||
+    if ((!controller.is_removed() && !only_awaits_fence(controller) &&
+         !nodes.insert(controller.node).second) ||
         !sources.insert(controller.source).second) {
       return fail("controller {} is listed twice; remove one", controller.node);
     }

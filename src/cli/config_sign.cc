@@ -84,7 +84,7 @@ Result<> config_sign(const ConfigSignOptions& options) {
     TRY(return_to_last_change(*plan));
   }
   const Manifest& parent = plan->archive.newest();
-  print_line(describe(plan->change, parent));
+  print_line(describe(plan->change, plan->archive));
   TRY(flush_output());
   if (const Result<> pushable = check_pushable(plan->change); !pushable && !options.stopped)
     return fail("{}. With every daemon stopped, use `toruscast init --stopped`", pushable.error());
@@ -107,7 +107,7 @@ Result<> config_cosign(const ConfigCosignOptions& options) {
   TRY(archive);
   ManifestChange change = *archive->last_change();
   const Manifest& parent = archive->parent_of(change);
-  print_line(describe(change, parent));
+  print_line(describe(change, *archive));
   TRY(flush_output());
   if (options.dry_run) return {};
   TRY(sign(change, parent, options.signing, {}));

@@ -86,7 +86,7 @@ Result<> install_change(Site& site, InitOptions options) {
         "nothing was written, since the inventory changes the manifest. For a cluster that runs, "
         "use `toruscast config sign` and `config push`. If no daemon runs, add --stopped. It "
         "would be {}",
-        describe(plan->change, archive.newest()));
+        describe(plan->change, archive));
   }
   if (!options.signing.after && archive.newest().version > archive.last_certain()) {
     return fail(
@@ -102,7 +102,7 @@ Result<> install_change(Site& site, InitOptions options) {
     TRY(site.update_keys(plan->draft));
     TRY(add_signatures(*plan, site, options));
     warn("every host needs its files before any daemon starts. They have " +
-         describe(plan->change, archive.newest()));
+         describe(plan->change, archive));
     TRY(archive.append(plan->change));
     TRY(archive.put_in_force(plan->fences));
   } else {

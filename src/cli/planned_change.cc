@@ -76,14 +76,16 @@ static std::string without_controls(const std::string& line) {
   return shown;
 }
 
-std::string describe(const ManifestChange& change, const Manifest& parent) {
+std::string describe(const ManifestChange& change, const ManifestArchive& archive) {
+  const Manifest& parent = archive.parent_of(change);
   std::string text =
       fmt::format("version {} of {}:", change.version, without_controls(parent.cluster));
   // In a renumbering an id has one name before the change and another after it, so none is used.
   const bool keeps_hosts = !change.site || change.site->hosts == parent.site.hosts;
   std::vector<std::string> hosts;
   if (keeps_hosts) hosts = expand_hostlist(parent.site.hosts).value_or(hosts);
-  for (const std::string& line : describe_change(parent, change, hosts))
+  const auto versions = std::span(archive.versions()).first(parent.version.value);
+  for (const std::string& line : describe_change(versions, change, hosts))
     text += "\n  " + without_controls(line);
   return text;
 }

@@ -24,8 +24,8 @@ Result<> check_fences_of_base(const Site& site, const SigningOptions& options);
 Result<> sign(ManifestChange& change, const Manifest& parent, const SigningOptions& options,
               const std::vector<std::filesystem::path>& default_keys);
 
-// A heading, and an indented line for each difference.
-std::string describe(const ManifestChange& change, const Manifest& parent);
+// A heading, and an indented line for each difference. The archive has the change's parent.
+std::string describe(const ManifestChange& change, const ManifestArchive& archive);
 
 std::string host_names(const Inventory& inventory, const std::vector<NodeId>& nodes);
 

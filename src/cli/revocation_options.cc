@@ -7,35 +7,77 @@
 namespace toruscast::cli {
 namespace {
 
-// A host may have had several controllers, of which all but the last have been removed. A
-// retired source only has its root there.
-Result<const ControllerRecord*> controller_on(const std::string& host, const Inventory& inventory,
-                                              const ManifestArchive& archive) {
-  const size_t node = std::ranges::find(inventory.hosts, host) - inventory.hosts.begin();
-  const ControllerRecord* found = nullptr;
+// `name` is HOST or HOST:SOURCE. A host may have had several controllers, of which all but one have
+// been removed. A retired source only has its root there.
+Result<const ControllerRecord*> find_controller(const std::string& name, const Inventory& inventory,
+                                                const ManifestArchive& archive) {
+  std::vector<const ControllerRecord*> removed;
   for (const auto& record : archive.newest().controllers) {
-    if (record->policy.node.value != node || is_retired(archive.versions(), record->policy.source))
+    const ControllerPolicy& policy = record->policy;
+    if (policy.node.value >= inventory.hosts.size() ||
+        is_retired(archive.versions(), policy.source))
       continue;
-    if (!found || found->state == ControllerState::kRemoved) found = record.get();
+    const std::string& host = inventory.hosts[policy.node.value];
+    if (name == fmt::format("{}:{}", host, policy.source)) return record.get();
+    if (name != host) continue;
+    if (record->state != ControllerState::kRemoved) return record.get();
+    removed.push_back(record.get());
   }
-  if (!found) return fail("{} is not a controller", host);
-  return found;
+  if (removed.empty()) return fail("{} is not a controller", name);
+  if (removed.size() == 1) return removed.front();
+  return fail("{0} has had several controllers; name one, such as {0}:{1} or {0}:{2}", name,
+              removed[0]->policy.source, removed[1]->policy.source);
 }
 
-// A key that was made for a rotation may be in the attacker's hands too.
+// A key that was made for a rotation may be in the attacker's hands too. A controller that stays
+// removed has no use for a signing key.
 Result<> check_successor(const RevocationOptions& options, const std::string& host,
                          const ControllerPolicy& old, const Manifest& parent,
                          const Manifest& wanted) {
   const ControllerRecord* next = wanted.controller(old.source);
+  const bool stays_removed =
+      !next && parent.controller(old.source)->state == ControllerState::kRemoved;
   const bool has_signing_key = next && next->policy.signing_key != old.signing_key;
   const bool has_node_key = wanted.node_keys[old.node] != parent.node_keys[old.node];
-  if (options.successor && !(has_signing_key && has_node_key))
-    return fail("a successor needs a new node key and a new signing key in keys/{}.toml", host);
+  if (options.successor && !((has_signing_key || stays_removed) && has_node_key)) {
+    return fail("a successor needs a new node key {}in keys/{}.toml",
+                stays_removed ? "" : "and a new signing key ", host);
+  }
   if (options.successor || !(has_signing_key || has_node_key)) return {};
   return fail(
       "keys/{}.toml has a new key. If the attacker cannot have it, add --successor; otherwise "
       "delete that file",
       host);
+}
+
+Result<> check_level_lets_it_share(const ControllerPolicy& revoked, const std::string& host,
+                                   const Manifest& parent) {
+  if (parent.site.level > kFirstLevel) return {};
+  for (const auto& other : parent.controllers) {
+    if (other->policy.node != revoked.node || other->policy.source == revoked.source ||
+        other->state == ControllerState::kRemoved)
+      continue;
+    return fail("{} now has source {}, so raise the level to 2 before you revoke source {}", host,
+                other->policy.source, revoked.source);
+  }
+  return {};
+}
+
+// A revocation takes the host's node key, which its present controller needs too.
+Result<> check_others_keep_links(const PlannedRevocation& plan, const Inventory& inventory,
+                                 const Manifest& parent) {
+  for (const Revocation& revocation : plan.revoked) {
+    const NodeId node = parent.controller(revocation.source)->policy.node;
+    const ControllerRecord* running = parent.running_on(node);
+    if (!running ||
+        std::ranges::count(plan.revoked, running->policy.source, &Revocation::source) > 0)
+      continue;
+    return fail(
+        "revoking source {0} takes the node key of {1}, where source {2} runs. Put a new node key "
+        "into keys/{1}.toml and add --successor, or add --revoke {1}",
+        revocation.source, inventory.hosts[node.value], running->policy.source);
+  }
+  return {};
 }
 
 Result<> add_revocation(PlannedRevocation& plan, Source source, const RevocationOptions& options) {
@@ -100,7 +142,7 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     if (options.state_of.empty() != options.good_state_until.empty())
       return fail("--good-state-until goes with --revoke or with --state-of, which needs it");
     if (options.state_of.empty()) return PlannedRevocation();
-    return controller_on(options.state_of, inventory, archive).and_then([&](const auto* record) {
+    return find_controller(options.state_of, inventory, archive).and_then([&](const auto* record) {
       return plan_good_state(options, *record);
     });
   }
@@ -110,10 +152,12 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
   if (wanted.topology != parent.topology) return fail("revoke a controller in a change of its own");
 
   PlannedRevocation plan;
-  for (const std::string& host : options.hosts) {
-    const Result<const ControllerRecord*> record = controller_on(host, inventory, archive);
+  for (const std::string& name : options.hosts) {
+    const Result<const ControllerRecord*> record = find_controller(name, inventory, archive);
     TRY(record);
     const ControllerPolicy& old = (*record)->policy;
+    const std::string& host = inventory.hosts[old.node.value];
+    TRY(check_level_lets_it_share(old, host, parent));
     TRY(add_revocation(plan, old.source, options));
     const std::optional<Revocation> last = just_revoked(old.source, archive);
     if (options.move) {
@@ -142,13 +186,14 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     }
     if (has_successor) {
       plan.repeated_host = host;
-    } else {
+    } else if (!options.successor || wanted.controller(old.source)) {
       TRY(check_successor(options, host, old, parent, wanted));
     }
     plan.revoked.pop_back();
     if (archive.is_fence_awaited()) plan.awaited_fences = plan.ends;
     plan.ends.clear();
   }
+  if (!options.successor) TRY(check_others_keep_links(plan, inventory, parent));
   return plan;
 }
 

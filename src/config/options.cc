@@ -71,7 +71,8 @@ LogOptions make_log_options(const Config& config, const Settings& settings) {
       options.staging_for.push_back(controller.source);
     }
     // A node may have removed controllers beside its present one, in any order.
-    if (controller.node == config.node && !(controller.is_removed() && options.own_source))
+    if (controller.node == config.node &&
+        (!options.own_source || &controller == settings.controller_at(config.node)))
       options.own_source = controller.source;
     // A removed controller has not ended the epoch, and its stream never goes on in the next.
     if (controller.is_removed() && controller.earlier_epoch_end == Seq()) continue;

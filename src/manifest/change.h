@@ -91,8 +91,10 @@ Result<ManifestPtr> preview_change(const Manifest& parent, const ManifestChange&
 Result<> check_pushable(const ManifestChange& change);
 
 // What the change does, in one line for each difference, for the operator who is to sign it.
-// Nodes are called by their names in `hosts`, or else by their ids.
-std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change,
+// `versions` are all from the first to its parent. Nodes are called by their names in `hosts`, or
+// else by their ids.
+std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
+                                         const ManifestChange& change,
                                          std::span<const std::string> hosts = {});
 
 }  // namespace toruscast

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "manifest/change.h"
+#include "manifest/lost_topics.h"
 
 namespace toruscast {
 namespace {
@@ -60,25 +61,8 @@ void describe(Description& out, const SitePolicy& before, const SitePolicy& afte
   out.compare("max_state_value_bytes", before.max_state_value_bytes, after.max_state_value_bytes);
 }
 
-// Of a controller's topics, those whose keys go if it stops keeping them. The keys of a topic with
-// standbys stay for as long as any controller lists it.
-std::vector<std::string> topics_at_stake(const ControllerPolicy& old, const Manifest& parent,
-                                         const ManifestChange& change) {
-  Manifest after{.controllers = parent.controllers};
-  for (const Source source : change.removed) after.put({{source}});
-  for (const ControllerPolicy& policy : change.controllers) after.put({policy});
-  std::vector<std::string> topics = old.state_topics;
-  std::ranges::copy(old.standby_topics, std::back_inserter(topics));
-  std::erase_if(topics, [&](const std::string& topic) {
-    if (parent.standbys_of(topic).empty())
-      return !after.standbys_of(topic).empty() && parent.keepers_of(topic).size() == 1;
-    return !after.standbys_of(topic).empty() || !after.keepers_of(topic).empty();
-  });
-  return topics;
-}
-
 void describe(Description& out, const ControllerPolicy& before, const ControllerPolicy& after,
-              const std::vector<std::string>& at_stake) {
+              const std::vector<std::string>& lost) {
   for (const auto& topic : only_in(after.topics, before.topics)) out.say("add the topic {}", topic);
   for (const auto& topic : only_in(after.state_topics, before.state_topics)) {
     out.say("keep state for the topic {}", topic);
@@ -92,7 +76,7 @@ void describe(Description& out, const ControllerPolicy& before, const Controller
   for (const auto& topic : only_in(before.standby_topics, after.standby_topics)) {
     out.say("no longer stand by for the topic {}", topic);
   }
-  for (const auto& topic : only_in(at_stake, after.state_topics)) {
+  for (const auto& topic : lost) {
     out.say("DELETE the state of the topic {} on every node", topic);
   }
   out.compare("max_bytes_per_s", before.rate.bytes_per_s, after.rate.bytes_per_s);
@@ -138,7 +122,14 @@ ManifestChange diff(const Manifest& parent, const Manifest& wanted,
   ManifestChange change = change_after(parent);
   change.revoked = std::move(revoked);
   // The rest is compared with what the revocations leave. A wrong one is refused with the whole.
-  const Result<ManifestPtr> after_revocations = preview_change(parent, change);
+  ManifestChange revocations = change;
+  for (const Revocation& each : change.revoked) {
+    // One that stays removed may have left its node to another.
+    const ControllerRecord* old = parent.controller(each.source);
+    if (old && old->state == ControllerState::kRemoved && !wanted.controller(each.source))
+      revocations.removed.push_back(each.source);
+  }
+  const Result<ManifestPtr> after_revocations = preview_change(parent, revocations);
   const Manifest& base = after_revocations ? **after_revocations : parent;
 
   if (wanted.topology != base.topology) change.topology = wanted.topology;
@@ -172,13 +163,17 @@ ManifestChange diff(const Manifest& parent, const Manifest& wanted,
   return change;
 }
 
-std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change,
+std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
+                                         const ManifestChange& change,
                                          std::span<const std::string> hosts) {
+  const Manifest& parent = *versions.back();
+  Manifest after{.controllers = parent.controllers};
+  for (const Source source : change.removed) after.put({{source}});
+  for (const ControllerPolicy& policy : change.controllers) after.put({policy});
   Description out(hosts);
   const auto turn_to = [&](Source source) {
     const ControllerRecord* record = parent.controller(source);
     out.turn_to(record ? record->policy : ControllerPolicy{source, NodeId(source.value)});
-    return record;
   };
   if (change.topology) describe(out, parent.topology, *change.topology);
   if (change.site) describe(out, parent.site, *change.site);
@@ -195,10 +190,9 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
     describe(out, revocation);
   }
   for (const Source source : change.removed) {
-    const ControllerRecord* old = turn_to(source);
-    out.say("REMOVE the controller{}", old && !topics_at_stake(old->policy, parent, change).empty()
-                                           ? ", and its state with it"
-                                           : "");
+    turn_to(source);
+    out.say("REMOVE the controller{}",
+            lost_topics(source, versions, after).empty() ? "" : ", and its state with it");
   }
   for (const ControllerPolicy& policy : change.controllers) {
     const ControllerRecord* old = parent.controller(policy.source);
@@ -207,7 +201,7 @@ std::vector<std::string> describe_change(const Manifest& parent, const ManifestC
     if (is_new) out.say("add the controller");
     if (old) out.compare("node", old->policy.node, policy.node);
     const ControllerPolicy before = is_new ? ControllerPolicy() : old->policy;
-    describe(out, before, policy, topics_at_stake(before, parent, change));
+    describe(out, before, policy, lost_topics(policy.source, versions, after));
   }
   for (const GoodState& good : change.good_state) {
     turn_to(good.source);

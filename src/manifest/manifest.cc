@@ -103,6 +103,14 @@ Result<> check_standbys(const Manifest& manifest, std::string_view topic) {
       topic);
 }
 
+// A removed controller that is being revoked has no topics, and its fence removes it again. From
+// the second level on, its host may run another meanwhile.
+bool holds_its_node(const ControllerRecord& record, Level level) {
+  const bool only_awaits_fence =
+      record.revocation && record.policy.topics.empty() && record.policy.signing_key.empty();
+  return record.state != ControllerState::kRemoved && !(only_awaits_fence && level > kFirstLevel);
+}
+
 Result<> check_signing_key(const std::string& public_key) {
   if (const auto key = parse_verifier(public_key); !key) return fail("a key is {}", key.error());
   return {};
@@ -210,7 +218,7 @@ Result<> check_manifest(const Manifest& manifest) {
     if (node.value >= shape.nodes()) {
       return fail("controller {} is not a node of {}", node, shape.to_string());
     }
-    if (record->state != ControllerState::kRemoved && !taken.insert(node).second) {
+    if (holds_its_node(*record, manifest.site.level) && !taken.insert(node).second) {
       return fail("controller {} is listed twice; remove one", node);
     }
     if (const Result<> good = check_controller(*record); !good) {

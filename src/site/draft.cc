@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "manifest/lost_topics.h"
 #include "manifest/retired_sources.h"
 
 namespace toruscast {
@@ -79,30 +80,63 @@ Result<> check_numbering(const Manifest& before, const Inventory& inventory) {
   return after.epoch == before.topology.epoch ? Result<>() : check_receipts(before, inventory);
 }
 
-// One line that is left out must not delete keys. Retiring a state topic, or removing its
-// controller, takes more than one, and counts as asking for that.
-Result<> check_state_is_kept(const ControllerPolicy& old, const ListedController& now,
+template <class T>
+bool lists(const std::vector<T>& items, const T& item) {
+  return std::ranges::count(items, item) > 0;
+}
+
+// For a topic whose keys the change would take from that controller. `now` is null if the
+// controller is removed. That, or retiring a state topic, takes more than a slip in one line, and
+// counts as asking for the deletion.
+Result<> check_loss_is_asked(const std::string& topic, const ControllerPolicy& old,
+                             const ListedController* now, const std::vector<Source>& new_keepers,
                              const Inventory& inventory) {
-  const auto lists = [](const auto& topics, const std::string& topic) {
-    return std::ranges::count(topics, topic) > 0;
-  };
-  const auto keeps = [&](const ListedController& each, const std::string& topic) {
-    return lists(each.policy.state_topics, topic) || lists(each.policy.standby_topics, topic);
-  };
-  const auto check_is_asked = [&](const std::string& topic, std::string_view list) -> Result<> {
-    if (lists(now.drop_state_topics, topic)) return {};
-    return fail(
-        "{0} has left the `{1}` of {2}, which would delete its keys on every node. Put it back, "
-        "or, to delete them, give that controller `drop_state_topics = [\"{0}\"]`",
-        topic, list, inventory.hosts[now.policy.node.value]);
-  };
-  for (const std::string& topic : old.state_topics) {
-    if (!now.drops_all_state && lists(now.policy.topics, topic) && !keeps(now, topic))
-      TRY(check_is_asked(topic, "state_topics"));
+  if (now) {
+    if (lists(now->drop_state_topics, topic)) return {};
+    const std::string& host = inventory.hosts[now->policy.node.value];
+    if (lists(now->policy.standby_topics, topic)) {
+      return fail(
+          "{0} has had several keepers, so making {1} a standby would delete its keys on every "
+          "node. Publish them on the owner first, and then give {1} `drop_state_topics = "
+          "[\"{0}\"]`",
+          topic, host);
+    }
+    const bool was_keeper = lists(old.state_topics, topic);
+    if (was_keeper && now->drops_all_state && new_keepers.empty()) return {};
+    if (!was_keeper || lists(now->policy.topics, topic)) {
+      return fail(
+          "{0} has left the `{1}` of {2}, which would delete its keys on every node. Put it back, "
+          "or, to delete them, give that controller `drop_state_topics = [\"{0}\"]`",
+          topic, was_keeper ? "state_topics" : "standby_topics", host);
+    }
   }
-  for (const std::string& topic : old.standby_topics) {
-    if (std::ranges::none_of(inventory.controllers, [&](auto& each) { return keeps(each, topic); }))
-      TRY(check_is_asked(topic, "standby_topics"));
+  if (new_keepers.empty()) return {};
+  // Whoever gives a topic to another source expects its keys to go along. Leaving out a `source`
+  // line, or editing a `host`, is such a move too.
+  return fail(
+      "{0} would move from source {1} to source {2}, and every node would delete its keys. If "
+      "that is one controller, give it `source = {1}`. Otherwise put {0} into the "
+      "`standby_topics` of source {2}, and run `toruscast take-over` there; or, to delete the "
+      "keys, take it from source {1} in a change of its own",
+      topic, old.source, new_keepers.front());
+}
+
+Result<> check_state_is_kept(std::span<const ManifestPtr> earlier, const Inventory& inventory) {
+  const Manifest& before = *earlier.back();
+  Manifest after;
+  std::map<Source, const ListedController*> listed;
+  for (const ListedController& each : inventory.controllers) {
+    after.put({each.policy});
+    listed[each.policy.source] = &each;
+  }
+  for (const auto& old : before.controllers) {
+    for (const std::string& topic : lost_topics(old->policy.source, earlier, after)) {
+      std::vector<Source> new_keepers = after.keepers_of(topic);
+      std::erase_if(new_keepers,
+                    [&](Source each) { return lists(before.keepers_of(topic), each); });
+      TRY(check_loss_is_asked(topic, old->policy, listed[old->policy.source], new_keepers,
+                              inventory));
+    }
   }
   return {};
 }
@@ -233,12 +267,10 @@ class Drafter {
 Result<ManifestDraft> make_draft(const Inventory& inventory, std::span<const KeyRecord> records,
                                  std::span<const ManifestPtr> earlier) {
   const Manifest* before = earlier.empty() ? nullptr : earlier.back().get();
-  for (const ListedController& listed : inventory.controllers) {
+  for (const ListedController& listed : inventory.controllers)
     TRY(check_not_retired(earlier, listed.policy.source));
-    if (const ControllerRecord* old = listed_in(before, listed.policy.source))
-      TRY(check_state_is_kept(old->policy, listed, inventory));
-  }
   if (before) TRY(check_numbering(*before, inventory));
+  if (before) TRY(check_state_is_kept(earlier, inventory));
   // A cluster that has such names already must not need a renumbering before it can revoke.
   if (!before || hosts_of(*before) != inventory.hosts) TRY(check_hosts_differ(inventory.hosts));
   return Drafter(inventory, records, earlier).make();

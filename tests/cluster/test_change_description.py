@@ -2,14 +2,13 @@
 
 import unittest
 
-from harness import ClusterTest, known_issue, run, wait_until
+from harness import ClusterTest, run, wait_until
 from manifests import change_manifest, controller_setting, edit_inventory, push
 
 KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
 
 
 class Description(ClusterTest):
-    @known_issue("it announces a deletion")
     def test_a_topic_that_has_had_a_standby_keeps_its_keys_when_it_moves(self):
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]))
         self.nodes[0].publish(b"held", topic="locks")

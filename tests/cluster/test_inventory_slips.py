@@ -31,6 +31,10 @@ class Slips(SiteTest):
         self.assert_fails(self.sign(STATE, 'state_topics = ["launch"]\n'), 'drop_state_topics = ["policy"]')
         self.assert_fails(self.sign(STANDBY, ""), 'drop_state_topics = ["routes"]')
 
+    def test_nor_does_a_line_that_gives_the_topics_to_another_source(self):
+        for edited in ('host = "cn1"', 'host = "cn0"\nsource = 1'):
+            self.assert_fails(self.sign('host = "cn0"', edited), "launch would move from source 0 to source 1")
+
     def test_keys_are_deleted_when_that_is_asked_for(self):
         for asked in ("state_topics = []\n", 'state_topics = ["launch"]\ndrop_state_topics = ["policy"]\n'):
             self.assertIn(b"DELETE the state of the topic policy", self.sign(STATE, asked).stdout)

@@ -19,7 +19,7 @@ static void try_change(const Manifest& parent, ByteSpan bytes, const ManifestCha
   const Result<ManifestChange> change = decode_change(bytes);
   if (!change) return;
   INVARIANT(same_bytes(encode_change(*change), bytes));
-  describe_change(parent, *change);
+  describe_change(std::array{std::make_shared<const Manifest>(parent)}, *change);
   if (const Result<ManifestPtr> next = preview_change(parent, *change)) {
     INVARIANT(diff(**next, **next).changes_nothing());
   }

@@ -241,7 +241,7 @@ TEST_F(ChangeTest, TheSignerIsToldEachDifference) {
     record.policy.state_topics = {};
   });
   EXPECT_THAT(
-      describe_change(newest(), change()),
+      describe_change(std::array{history.newest()}, change()),
       ElementsAre("change max_state_keys from 4096 to 9",
                   "source 5 on node 5: REMOVE the controller, and its state with it",
                   "source 0 on node 0: add the topic power",

@@ -1,0 +1,75 @@
+"""Topics that two controllers may publish, before, after or without standbys."""
+
+import os
+import unittest
+
+from faults import begin_again, wipe
+from harness import ClusterTest, message_line, run, succeed, wait_until
+from manifests import change_manifest, controller_setting, edit_inventory, push, sign
+
+KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
+
+
+class SharedTopics(ClusterTest):
+    CONTROLLERS = (0, 4, 8)
+
+    def setUp(self):
+        super().setUp()
+        self.first, self.second, self.third = (self.nodes[each] for each in self.CONTROLLERS)
+
+    def test_one_of_two_keepers_becomes_a_standby_only_if_it_gives_its_keys_up(self):
+        def try_to_sign(**values):
+            inventory = edit_inventory(self.dir / "site", controller_setting(4, **values))
+            return run("toruscast", "config", "sign", inventory, "--dry-run")
+
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
+        self.assert_fails(try_to_sign(state_topics=[], standby_topics=["locks"]), "a standby would delete its keys")
+        self.assertIn(b"DELETE the state of the topic locks", try_to_sign(drop_state_topics=["locks"]).stdout)
+
+    def test_a_publisher_that_does_not_keep_the_topic_counts_after_the_last_standby_has_left(self):
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, standby_topics=["locks"]))
+        self.first.publish(b"old", topic="locks")
+        change_manifest(self, controller_setting(4, standby_topics=[]))
+        change_manifest(self, controller_setting(8, topics=["launch", "locks"], state_topics=[]))
+        self.third.publish(b"new", "--wait", "all", topic="locks")
+        node = self.nodes[1]
+        for command in (["get", "locks", "k"], ["get", "locks", "other"], ["list", "locks"]):
+            self.assertEqual(node.try_command(*command).returncode, 1)
+            wait_until(lambda: b"source 8 may publish this topic" in node.try_command(*command).stderr, "it says why")
+        self.assertEqual(wait_until(lambda: node.try_command("get", "locks", "k", "--source", 0).stdout, "it serves"),
+                         b"old")
+        self.assertEqual(node.command("apply", "--topic", "locks", "--cursor", self.dir / "cursor", "--from-now",
+                                      "--count", 1, "--", "cat"), b"old")
+
+    def test_a_keeper_that_is_behind_on_a_revoked_one_does_not_take_its_successors_lock(self):
+        begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER),
+                    log={"retain_bytes": 10 << 20})
+        self.second.publish(b"", "--wait", "all")
+        self.second.stop()
+        wipe(self.second)
+        keys = b""
+        for use in ("node", "signing"):
+            (self.second.folder / f"{use}.key").unlink()
+            keys += succeed("toruscast", "key", "make", use, self.second.folder / f"{use}.key")
+        (self.dir / "site/keys/4.toml").write_bytes(keys)
+        push(self.first, sign(self, options=["--revoke", "4", "--successor"]))
+        self.second.start()
+        self.second.wait_ready()
+        held = self.second.publish(b"held", topic="locks")["seq"]
+
+        def logs_have_turned_over():
+            self.second.publish_lines(message_line(os.urandom(60_000)) for _ in range(40))
+            self.second.publish(b"", "--wait", "all")
+            return all(line["source"] != 4 or line["seq"] > held for node in self.nodes for line in node.dump())
+
+        wait_until(logs_have_turned_over, "no log has the lock's message")
+        self.first.stop()
+        wipe(self.first)
+        self.first.start()
+        wait_until(lambda: self.first.try_command("publish", "--topic", "locks").returncode == 0, "it has recovered")
+        self.assert_fails(self.first.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"),
+                          "has not caught up with source 4")
+
+
+if __name__ == "__main__":
+    unittest.main()
