@@ -114,6 +114,18 @@ void follow_node_key(Controller& controller, const ControllerRecord& record, con
     controller.node_keys.push_back(make_verifier(node_key_text(key)));
 }
 
+// A host keeps its node key through a renumbering, so the key tells its new id.
+void follow_former_host(Controller& controller, const Manifest& parent, const Manifest& manifest) {
+  if (!controller.is_removed() || manifest.topology.epoch == parent.topology.epoch) return;
+  const std::optional<NodeId> host = controller.host();
+  const NodeKeyBytes key = host ? parent.node_keys[*host] : kNoNodeKey;
+  controller.is_retired = true;
+  controller.former_host.reset();
+  for (NodeId node; key != kNoNodeKey && node.value < manifest.node_keys.size(); ++node) {
+    if (manifest.node_keys[node] == key) controller.former_host = node;
+  }
+}
+
 void follow_policy(Controller& controller, const ControllerRecord& record, uint64_t epoch) {
   const ControllerPolicy& policy = record.policy;
   controller.node = policy.node;
@@ -201,6 +213,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
       controller.restarted_at = version;
     }
     if (has_new_limits) controller.terms_since = version;
+    if (parent) follow_former_host(controller, *parent, manifest);
     follow_policy(controller, *record, settings.epoch);
     follow_topics(controller, *record, version, settings.standby_groups);
     follow_fences(controller, *record, version, make_verifier);

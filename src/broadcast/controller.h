@@ -89,6 +89,13 @@ struct Controller {
   // the stream anew at that version, and two nodes speak of the stream only if both have got so
   // far.
   ManifestVersion restarted_at = kFirstManifest;
+  // A renumbering has found it removed. From then on `node` is only the root of its trees, and
+  // `former_host` is the node that it ran on, if that is still in the torus with its key.
+  bool is_retired = false;
+  std::optional<NodeId> former_host{};
+
+  // The node that an attacker of this controller has in hand.
+  std::optional<NodeId> host() const { return is_retired ? former_host : node; }
 
   // Gives it the topics of a version, and records how they differ from those before.
   void set_topics(ManifestVersion version, const std::vector<std::string>& all,

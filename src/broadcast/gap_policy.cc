@@ -39,9 +39,10 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
   const Index high_water_mark = context_.store.high_water_mark(controller_.source);
   is_behind_retention_ =
       (stuck && on_offer > high_water_mark) || (is_cornered && nearest > high_water_mark);
-  // A controller needs no consent for its own stream, which nobody else could continue.
-  may_skip_ = may_skip_ || (is_behind_retention_ && (context_.settings.skip_gaps ||
-                                                     controller_.node == context_.settings.self));
+  // A controller needs no consent for its own stream, which nobody else could continue. A removed
+  // one's stream does not go on, and after a renumbering its root is any node.
+  const bool is_own = controller_.node == context_.settings.self && !controller_.is_removed();
+  may_skip_ = may_skip_ || (is_behind_retention_ && (context_.settings.skip_gaps || is_own));
 
   if (const Index to = heads_.first_within_reach(); may_skip_ && to > high_water_mark) {
     // An entry that is not settled may be acknowledged, and yet be held only by a few neighbours of

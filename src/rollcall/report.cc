@@ -64,7 +64,8 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
     if (source.port && !source.stall.empty()) report.stalled |= 1 << source.port->value;
     if (!source.alarm.empty()) report.troubles |= Report::kAlarm;
     if (source.node == caller) {
-      report.forged = source.outvoted_lately.to_ulong();
+      // Removed sources may have the same root as the caller's own, and so the same trees.
+      report.forged |= source.outvoted_lately.to_ulong();
     } else if (source.outvoted_lately.any()) {
       others.push_back(&source);
     }

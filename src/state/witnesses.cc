@@ -35,7 +35,8 @@ bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& ro
     if (heard_on >> far.value & 1) nodes.insert(shape.neighbour(neighbour, far));
   }
   const auto controller = std::ranges::find(settings_.controllers, source, &Controller::source);
-  if (controller != settings_.controllers.end() && nodes.contains(controller->node)) return true;
+  const auto host = controller == settings_.controllers.end() ? std::nullopt : controller->host();
+  if (host && nodes.contains(*host)) return true;
 
   // The rows that are lacking only become fewer, unless there is a new gap or the controller lies.
   Candidate& candidate = candidates_[source];
