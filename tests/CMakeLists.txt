@@ -97,6 +97,7 @@ add_test(NAME model COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/model/run --j
 set_tests_properties(model PROPERTIES LABELS model PROCESSORS 2)
 
 add_subdirectory(cluster)
+add_subdirectory(procedures)
 
 if(TORUSCAST_FUZZ)
   add_subdirectory(fuzz)

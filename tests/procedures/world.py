@@ -1,0 +1,120 @@
+"""A real cluster beside its model, and the requests and changes that keep the two in step."""
+
+import itertools
+import json
+import random
+
+from applier import Applier, digest
+from cluster import HOSTS, Cluster, NotYet, complaint, eventually
+from harness import PATIENCE_S
+from model import KEYS, PROBES, Model
+
+
+class World:
+    def __init__(self, folder, seed, level):
+        self.cluster = Cluster(folder, level)
+        self.model = Model()
+        # The runner gives each step a generator of its own.
+        self.random = random.Random(seed)
+        self.numbers = itertools.count(1)
+        self.appliers = {}
+        # Both run `apply`. Only the second is ever down for longer than a step.
+        self.steady_host, self.flaky_host = self.random.sample(self.plain_hosts(), 2)
+        self.flaky_host_left_in_epoch = None
+        self.backup = None
+        # By host, where its subscriber stands in each source.
+        self.positions = {host: {} for host in HOSTS}
+        # The topic, key and digest of each value that has been in force or on trial since the last comparison.
+        self.offered = set()
+
+    def install(self):
+        self.cluster.install(self.model.inventory())
+        for host in (self.steady_host, self.flaky_host):
+            self.appliers[host] = Applier(self.cluster.nodes[host])
+            self.appliers[host].start()
+
+    def close(self):
+        for applier in self.appliers.values():
+            applier.kill()
+        for node in self.cluster.nodes.values():
+            node.reap()
+
+    def node_of(self, controller):
+        return self.cluster.nodes[controller.host]
+
+    def plain_hosts(self):
+        """The hosts that run neither a controller nor `apply`."""
+        taken = [each.host for each in self.model.active()]
+        return [host for host in HOSTS if host not in taken and host not in self.appliers]
+
+    def running_appliers(self):
+        return [applier for applier in self.appliers.values() if applier.process]
+
+    def new_value(self, size=None):
+        # Values must be larger to come near a lowered limit.
+        sizes = [0, 600_000] if "max_state_value_bytes" in self.model.limits else [0, 0, 5000, 150_000]
+        size = self.random.choice(sizes) if size is None else size
+        return b"v%d\n" % next(self.numbers) + self.random.randbytes(size)
+
+    def offer(self, topic, key, data):
+        self.offered.add((topic, key, digest(data)))
+
+    def abandon(self, topic):
+        """Nobody tells a program that a key has been withheld, or has gone with its topic."""
+        in_force = topic.in_force() if topic.name in self.model.topics else {}
+        for holder in filter(None, [*self.appliers.values(), self.backup]):
+            holder.abandoned.update((topic.name, key) for key in KEYS if key not in in_force)
+
+    def discard_backup_of(self, *hosts):
+        if self.backup and self.backup.host in hosts:
+            self.backup = None
+
+    def request(self, controller, topic, changes, *command, data=b"", may_be_refused_for=()):
+        """Repeats a command with one id until it is answered, and returns whether it was acknowledged."""
+        options = ["--id", f"id-{next(self.numbers)}", "--json", "--timeout", PATIENCE_S // 2]
+
+        def attempt():
+            done = self.node_of(controller).try_command(*command, *options, input=data)
+            if done.returncode == 0:
+                return json.loads(done.stdout.splitlines()[0])
+            if any(reason in done.stderr.decode() for reason in may_be_refused_for):
+                return None
+            assert b"refused:" not in done.stderr, complaint(done)
+            raise NotYet(complaint(done))
+
+        if not (answer := eventually(attempt)):
+            return False
+        assert answer["source"] == controller.source, f"source {controller.source} answers {answer}"
+        self.acknowledge(controller, answer["seq"], topic, changes)
+        return True
+
+    def acknowledge(self, controller, seq, topic, changes):
+        self.model.acknowledge(controller, seq, topic, changes)
+        for key, data in changes:
+            if data is not None:
+                self.offer(topic, key, data)
+
+    def publish(self, controller, topic, key, data, *options, may_be_refused_for=()):
+        return self.request(controller, topic, [(key, data)], "publish", "--topic", topic, "--key", key, *options,
+                            data=data, may_be_refused_for=may_be_refused_for)
+
+    def probe(self, controller):
+        """Returns a new seq of this controller, once every running node has it."""
+        self.publish(controller, PROBES, "", b"")
+
+        def require_probe(host):
+            if self.cluster.nodes[host].delivered(controller.source) < controller.last_seq:
+                raise NotYet(f"{host} lacks {controller.source}:{controller.last_seq}")
+
+        for host in self.cluster.up():
+            eventually(require_probe, host)
+        return controller.last_seq
+
+    def push(self, but_not_on=None):
+        self.cluster.push(self.random.choice([each for each in self.model.active() if each is not but_not_on]).host)
+
+    def change_manifest(self, *options, but_not_on=None):
+        """Signs and pushes the model's inventory."""
+        done = self.cluster.try_to_sign(self.model.inventory(), *options)
+        assert done.returncode == 0, complaint(done)
+        self.push(but_not_on)
