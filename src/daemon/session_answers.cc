@@ -164,11 +164,13 @@ void Session::step_down(Time now) {
 
 void Session::settle_publishes(std::string_view reason) {
   roll_ = {};  // nor do the rounds
+  const std::string unsettled = fmt::format("the message is sent, but is not settled: {}", reason);
   for (const Unanswered publish : std::exchange(unanswered_, {})) {
     const Source own = *core_.node().own_source();
+    const bool is_sent = !publish.is_state && Seq(publish.seq) <= core_.node().acknowledgeable();
     socket_.queue(is_done(publish, core_.time_for_answer()).value_or(false)
                       ? Reply(reply::Acknowledged{own, Seq(publish.seq)})
-                      : reply::Unknown{reason});
+                      : reply::Unknown{is_sent ? unsettled : reason});
     forget_value(publish);
   }
 }

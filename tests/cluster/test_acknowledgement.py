@@ -92,6 +92,14 @@ class WithoutAQuorum(ClusterTest):
             status = wait_status(self.controller, lambda status: stream(status)["last_entry"] != first, "one follows")
         self.assertEqual(stream(status)["delivered"], 1)
 
+    def test_a_publisher_that_loses_its_connection_is_told_that_its_order_is_sent(self):
+        with RawClient(self.controller) as client:
+            client.send(raw.publish_frame(b""))
+            self.neighbour.wait_delivered(0, 1)
+            self.controller.publish(b"", "--wait", "early")
+            self.controller.stop(signal.SIGTERM)
+            self.assertIn(b"is sent, but is not settled", client.expect(raw.UNKNOWN))
+
     def test_the_slurm_example_starts_a_job_whose_order_is_sent(self):
         hook = (Path(__file__).parents[2] / "examples/slurm/hooks/publish-order").read_text()
         job = {f"SLURM_JOB_{name}": "1" for name in ("ID", "NODELIST", "RESTART_COUNT", "UID", "PARTITION")}
