@@ -111,8 +111,7 @@ class Applier {
 
   // For every wait for the daemon. It throws once a request to stop has waited long enough.
   void mind_runs() {
-    // A run of a state value ends only in wait(), since its Reconciler may be the one that asks.
-    finish_ended_runs(/*only_orders=*/true);
+    finish_ended_runs();
     keep_alive();
     const Time now = steady_clock::now();
     if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
@@ -231,7 +230,7 @@ class Applier {
     if (may_read() && reader_->has_more()) wake = now;
     const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
     ::poll(events.data(), events.size(), static_cast<int>(patience.count()));
-    finish_ended_runs(/*only_orders=*/false);
+    finish_ended_runs();
   }
 
   void take_stop_request() {
@@ -243,7 +242,10 @@ class Applier {
     }
   }
 
-  void finish_ended_runs(bool only_orders) {
+  void finish_ended_runs() {
+    // A Reconciler that is choosing the value for its turn must not be told of another run.
+    const bool only_orders =
+        std::ranges::any_of(queue_.running(), [](const auto& run) { return !run->handler; });
     std::vector<Run*> runs;
     std::vector<pollfd> events;
     for (const auto& run : queue_.running()) {

@@ -76,6 +76,7 @@ class RevokedOwner(FenceTest):
         self.put(self.revoked, "first")
         apply = self.start_apply()
         self.wait_applied(untouched="1", replaced="1", removed="1", first="1")
+        wait_until(lambda: len((self.dir / "cursor.fences").read_text().split()) >= 3, "it has seen the table")
         self.end(apply)
         self.delete_and_forget()
         self.start_apply()

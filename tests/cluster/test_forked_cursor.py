@@ -4,7 +4,7 @@ import os
 import shutil
 import unittest
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, known_issue, wait_until
 from test_moved_cursor import MovedCursorTest
 from test_orders import order
 from test_other_users import USER, OtherUserTest
@@ -27,6 +27,18 @@ class OutOfSight(MovedCursorTest):
         self.assertEqual(self.apply("--count", "1", "--from-start").returncode, 0)
         self.run_order("last")
         self.assertEqual(self.handed(), ["before", "both", "both", "last"])
+
+    @known_issue("it has skipped an order")
+    def test_nor_if_the_copy_has_the_same_path_there(self):
+        hidden = self.first.rename(self.dir / "hidden")
+        shutil.copytree(hidden, self.first)
+        self.run_order("both")
+        shutil.rmtree(self.first)
+        hidden.rename(self.first)
+        apply = self.start_apply()
+        wait_until(lambda: "old copy" in self.said.read_text() or apply.poll() or len(self.handed()) > 2,
+                   "it has decided")
+        self.assertNotIn("old copy", self.said.read_text(), "it has skipped an order")
 
     def test_a_folder_that_is_moved_is_a_move(self):
         backup = self.cursor.read_bytes()

@@ -6,16 +6,16 @@ import unittest
 
 from harness import PATIENCE_S
 from relay import FOLLOW, GET_SLOT, LIST_KEYS, Relay
-from test_orders import OrdersTest, job, order
+from test_orders import OrdersTest, job, order, until_there_is
 
 
 class SlowAnswers(OrdersTest):
-    def hold_up(self, request):
+    def hold_up(self, request, first=b":"):
         """Returns once `apply` is waiting for the answer to such a request."""
         self.relay = Relay(self, self.node)
         apply = self.spawn("apply", "--socket", self.relay.socket, *self.arguments("--topic", "routes"),
                            stderr=self.enterContext(self.said.open("w")))
-        self.nodes[0].publish(b":", topic="routes", key="first")
+        self.nodes[0].publish(first, topic="routes", key="first")
         self.wait_for("first")
         self.relay.held_types = (request,)
         self.nodes[0].publish(b":", topic="routes", key="slow")
@@ -31,7 +31,8 @@ class SlowAnswers(OrdersTest):
         self.assertEqual(self.handed(), ["first", *keys, "slow"])
 
     def test_no_order_waits_for_a_listing_of_keys(self):
-        self.hold_up(LIST_KEYS)
+        self.hold_up(LIST_KEYS, first=until_there_is(self.go))
+        self.go.touch()
         self.send(order("one"), order("two"))
         self.assert_they_pass("one", "two")
 
