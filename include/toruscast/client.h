@@ -70,6 +70,8 @@ struct Answer {
   // With kAcknowledged: the id was used for that seq, but by an earlier release, and the controller
   // can no longer tell whether for this very message. Empty otherwise.
   std::string warning;
+  // With kUnknown: the source and seq of an order that has gone out, but may still be lost.
+  std::optional<std::pair<uint32_t, uint64_t>> sent_as{};
 };
 
 // What an acknowledgement waits for.

@@ -20,6 +20,7 @@ Turning the default alone would have made deliveries wait for answers, or given 
 | A refusal, and all behind it, waited for a large order's receipts. The same test found that. | The large order is *unknown* after 2.5 s if its answer is in the way. |
 | A retry hurried no sentinel, since its entry was closed. | An empty entry follows, unless the last one was awaited. |
 | Without a quorum the logs trim as usual. The sentinels then skip the order, the stream settles past it, and its retry would be acknowledged. | The controller saves where an outage began, and which seqs it or three sentinels have trimmed since. It answers *unknown* for them. |
+| `--wait applied` gave no results without a quorum, and a publisher that was dropped did not learn that its order was sent. The same test found both. | The *unknown* says so. It names the seq, and the command prints the results before it fails. |
 | `end-epoch` would need a quorum. | It asks for the early answer, and waits for over half the nodes, as before. |
 | The Slurm example would requeue every job without a quorum. | It goes on once the order is sent, since each node's prolog waits for the order anyway. |
 

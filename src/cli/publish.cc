@@ -311,7 +311,14 @@ Result<> publish_message(PublishOptions options, const client::Message& message)
   if (!answer.warning.empty()) warn(printable(answer.warning));
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 
-  if (options.json) print_line(to_json(answer));
+  if (arrival && answer.sent_as) {
+    // The order is delivered all the same, so the caller still learns what has become of it.
+    const auto [source, seq] = *answer.sent_as;
+    if (const Result<> arrived = arrival->await({.source = source, .seq = seq}); !arrived)
+      warn(arrived.error());
+  } else if (options.json) {
+    print_line(to_json(answer));
+  }
   if (answer.outcome == Answer::kRefused) return fail("refused: {}", printable(answer.error));
   if (answer.outcome == Answer::kUnknown) {
     return fail(

@@ -30,8 +30,10 @@ TryAnswer to_answer(Connection& connection, const Reply& reply) {
     return {{.outcome = Answer::kRefused, .error = std::string(refused->reason)}};
   }
   if (auto* unknown = std::get_if<reply::Unknown>(&reply)) {
-    return {{.outcome = Answer::kUnknown, .error = std::string(unknown->reason)},
-            unknown->flags.value};
+    Answer answer{.outcome = Answer::kUnknown, .error = std::string(unknown->reason)};
+    if (const auto& [source, seq] = unknown->sent_as.value; unknown->sent_as.is_set())
+      answer.sent_as = {source.value, seq.value};
+    return {std::move(answer), unknown->flags.value};
   }
   const auto done = expect<reply::Acknowledged>(connection, reply);
   return {{.outcome = Answer::kAcknowledged,

@@ -118,6 +118,7 @@ std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
       done ? why_not_to_wait(publish, now) : done.error();
   if (!obstacle) return std::nullopt;
   reply::Unknown unknown{*obstacle};
+  if (!publish.is_state) unknown.sent_as.value = {*core_.node().own_source(), seq};
   if (keeps_order_) {
     unknown.flags.value =
         reply::Unknown::kUnsettled | (publish.is_state ? 0 : reply::Unknown::kOrder);

@@ -242,8 +242,9 @@ struct Unknown {
     kUnsettled = 4,  // a majority of the neighbours have the message, but it is not settled
     kOrder = 8,      // with kUnsettled: its topic is not state
   };
-  Extension<1, uint8_t> flags{};  // only after KeepOrder
-  auto fields() { return std::tie(reason, flags); }
+  Extension<1, uint8_t> flags{};                   // only after KeepOrder
+  Extension<2, std::pair<Source, Seq>> sent_as{};  // of an order that is sent but not settled
+  auto fields() { return std::tie(reason, flags, sent_as); }
 };
 // Only after KeepOrder, and at most once. It is no answer: the connection's first message has gone
 // out, and is not settled yet. So the client need not hold back the next ones.

@@ -71,10 +71,14 @@ class WithoutAQuorum(ClusterTest):
             client.send(raw.publish_frame(b""))
             client.expect(raw.UNKNOWN)
         self.neighbour.wait_delivered(0, 3)
+        done = self.controller.try_command("publish", "--topic", "launch", "--wait", "[1]", "--json",
+                                           "--timeout", PATIENCE_S // 2)
+        self.assert_fails(done, "is sent, but is not settled")
+        self.assertEqual(json.loads(done.stdout), {"source": 0, "seq": 4, "arrived": 1, "missing": ""})
 
         send_signal(self.far, signal.SIGCONT)
         for node in (*self.far, self.controller):
-            node.wait_delivered(0, 3)
+            node.wait_delivered(0, 4)
             node.wait_ready()
         self.assertEqual([self.controller.publish(data, "--id", id)["seq"] for id, data in orders.items()], [1, 2])
 
