@@ -202,6 +202,8 @@ void Machine::check_quorum() {
   if (!broken.empty()) ledger_.violate("{}", broken);
 }
 
+bool Machine::is_in_doubt() const { return process_->assembly->quorum().is_in_doubt(); }
+
 void Machine::kill() {
   ++life_;
   if (process_) end_process();

@@ -35,6 +35,7 @@ class Machine final : public Host {
   // These are for a node that is running.
   Status status() const;
   bool is_paused() const;
+  bool is_in_doubt() const;  // as a sentinel that has lost its disk
   const RoundTrips& round_trips() const;
   const Store& store() const;
   const state::Keeper& keeper() const;

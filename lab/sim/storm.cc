@@ -226,6 +226,11 @@ bool Storm::must_move(Source source, const std::vector<NodeId>& faulty) {
   if (faulty.empty()) return true;
   const NodeId controller(source.value);
   if (std::ranges::count(faulty, controller)) return false;
+  // A restart also needs a quorum of the sentinels.
+  if (const Machine& own = world_.machine(controller);
+      !world_.includes_quorum(all_but(faulty)) &&
+      (!own.running() || own.status().state == State::kRecovering))
+    return false;
   size_t absent = 0;
   size_t forgetful = 0;
   size_t abstaining = 0;

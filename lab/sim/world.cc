@@ -192,10 +192,19 @@ std::string World::undelivered(const std::vector<NodeId>& nodes,
   return lagging(nodes, sources);
 }
 
+// Sentinels that have lost their disks count only if enough sound ones are left to end their doubt.
 bool World::includes_quorum(const std::vector<NodeId>& nodes) const {
-  const size_t sentinels = std::ranges::count_if(
-      sentinels_of(shape()), [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
-  return sentinels >= sentinel_quorum(shape());
+  std::vector<NodeId> present = sentinels_of(shape());
+  const size_t all = present.size();
+  const size_t quorum = sentinel_quorum(shape());
+  std::erase_if(present, [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
+  const size_t sound = std::ranges::count_if(present, [this](NodeId node) {
+    const Machine& machine = *machines_[node.value];
+    return !machine.running() || !machine.is_in_doubt();
+  });
+  const size_t witnesses = all - quorum + shape().max_fault_budget() + 1;
+  return present.size() == all ||
+         (present.size() >= quorum && sound >= std::min(quorum, witnesses));
 }
 
 std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<Source>& sources) {

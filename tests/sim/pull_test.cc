@@ -202,7 +202,7 @@ TEST_F(FullLinks, CarryOverHalfOfTheirRateForOneSourceAndEachByteOnce) {
 // See journal/bugs/slow-links-half-used.md.
 TEST(KnownIssueOfSlowLinks, OneSourceGetsThreeQuartersOfTheirRateOnlyWithSomeSeeds) {
   struct Trial : FullLinks {
-    explicit Trial(uint64_t seed) : FullLinks(seed) {}
+    Trial(uint64_t seed, bool early) : FullLinks(seed) { world.ask_for_early_answers(early); }
     void TestBody() override {}
     double share_of_rate() {
       SetUp();
@@ -214,7 +214,9 @@ TEST(KnownIssueOfSlowLinks, OneSourceGetsThreeQuartersOfTheirRateOnlyWithSomeSee
     }
   };
   std::vector<double> shares;
-  for (uint64_t seed = 1; seed <= 6; ++seed) shares.push_back(Trial(seed).share_of_rate());
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const bool early : {true, false}) shares.push_back(Trial(seed, early).share_of_rate());
+  }
   RecordProperty("shares", testing::PrintToString(shares));
   EXPECT_GT(std::ranges::max(shares), 0.75);
   EXPECT_GT(std::ranges::min(shares), 0.5);
