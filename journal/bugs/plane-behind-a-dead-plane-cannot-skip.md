@@ -6,7 +6,8 @@
 
 **Cause.** The nodes did hear of the floor, on the one or two trees that still reach them. But a floor counts only up to the stream's head, so that a liar cannot lead a node past the end, and the head takes three trees.
 
-**Fix.** Once the sentinels say that the node's next entry has been trimmed, a floor counts up to what they have logged. The node then says `behind-retention` and, with consent, leaps. A leap gives nothing up by itself.
+**Fix.** A floor also counts up to what the sentinels have logged. After a revocation that may be void, so it must have settled, or they must have trimmed the node's next entry. The node then says `behind-retention` and, with consent, leaps. A leap gives nothing up by itself.
+The first version always waited for their word of that trim, which came over 20 s late in the simulator.
 
 **Cost.** None that is known.
 

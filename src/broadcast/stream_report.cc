@@ -162,8 +162,10 @@ RangeAdvert Stream::range_for(Port port) const {
     const Index parents_floor = heads_.floor(routes().out[port.value]);
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
   }
-  // Only a child that has been outpaced for a while has use for this: see choose_demand().
-  if (child_next < next_at_tick_ && !child.wants_shards() && !child.is_pulling()) {
+  // It serves to choose among sources, and only a child that has been outpaced for a while does
+  // that: see choose_demand().
+  if (child_next < next_at_tick_ && !child.wants_shards() && !child.is_pulling() &&
+      context_.settings.controllers.size() > 1) {
     const double used = std::min(context_.store.retention_used_since(source(), child_next), 2.0);
     extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
   }
@@ -212,12 +214,15 @@ void Stream::weigh_source_range() {
 
 void Stream::track_head(Time now) {
   if (source_port()) weigh_source_range();
-  // Behind a plane that is off, too few trees can name the head. The sentinels then vouch that
-  // entries have been trimmed, and that there are later ones. Their news brings no review.
+  // Behind a plane that is off, too few trees can name the head. The sentinels then vouch that a
+  // floor does not lie past the end. Their news brings no review.
   if (heads_.has_start_after(next())) {
+    // After a revocation an unsettled entry may be void, so it counts only if a gap is certain.
     const Quorum& quorum = *context_.quorum;
-    const bool is_passed = is_after_gap() || quorum.trimmed_elsewhere(source()) >= next();
-    heads_.set_known_end(is_passed ? quorum.logged_elsewhere(source()) : Index());
+    const bool counts_unsettled =
+        controller_.generation() == Generation() || quorum.trimmed_elsewhere(source()) >= next();
+    heads_.set_known_end(counts_unsettled ? quorum.logged_elsewhere(source())
+                                          : quorum.settled_anywhere(source()));
     if (heads_.head() <= next()) review_by(now + kHeartbeatInterval);
   }
 
