@@ -6,7 +6,7 @@
 
 **Cause.** The half that values may take was tested only when a new value was allocated.
 
-**Fix.** The allocator looks at the free room after each write of the state, and every 10 s. Past the half it evicts. If the log's margin is at stake it also deletes a value that is under 20 s old, and fetches that again once there is room.
+**Fix.** The allocator looks at the free room after each write of the state, and every 10 s. Past the half it evicts. A value that is under 20 s old [makes the state wait](low-disks-deleted-a-new-large-order.md).
 A start does the same once the log has been read, and before it is written, if the disk and what the log can trim come to less than half of that margin. By then the log and the files of the state have shown which values are state. If such a file cannot be read, nothing is deleted.
 
 **Cost.** Another writer that fills the disk now costs old orders' values, as it costs the log's history.

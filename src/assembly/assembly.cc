@@ -352,6 +352,9 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     free_after_state_ = free;
   if (const auto free = std::exchange(free_after_state_, {}))
     log_->note_other_files(*free, wall_time);
+  const bool may_save_state =
+      !log_->is_making_room() &&
+      !(large_values_ && large_values_->service().allocator().is_making_room());
   std::unique_ptr<Commit> chore = manifests_ ? manifests_->begin_chore(now) : nullptr;
   if (chore) {
     chore_ = Chore::kManifest;
@@ -359,7 +362,7 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     chore_ = Chore::kLog;
   } else if (!log_->is_making_room() && (chore = begin_small_file(now))) {
     chore_ = Chore::kResults;
-  } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
+  } else if (may_save_state && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
   } else if (has_lost_disk_ && quorum_->has_manifest_as_of() && log_->durable() >= owned_up_at_ &&
              !quorum_->is_in_doubt() && !(manifests_ && manifests_->is_in_doubt())) {

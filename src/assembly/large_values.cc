@@ -54,10 +54,11 @@ void LargeValues::note_entry(const Entry& entry) {
   const auto newest = newest_offers_.find(source);
   const bool has_offers = newest != newest_offers_.end();
   if (has_offers && entry.index() <= newest->second.index) return;
+  if (has_offers && entry.index() == newest->second.followed + 1) ++newest->second.followed;
   if (const std::optional<BlobOffers> offers = entry.offers()) {
     if (log_ && entry.index() + 1 < log_->next(source)) return;
     store_.note_offers(source, *offers);
-    newest_offers_[source] = {entry.index(), entry.header().incarnation};
+    newest_offers_[source] = {entry.index(), entry.header().incarnation, entry.index()};
   } else if (has_offers && entry.header().incarnation != newest->second.incarnation) {
     store_.note_offers(source, {});
     newest_offers_.erase(newest);
@@ -85,15 +86,15 @@ void LargeValues::note_value(Source source, const state::Value& value) {
 // As in the Allocator, what the log can trim counts as room, and half of its margin is enough.
 void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
   const LogRoom needs = needs_of_log(limits);
-  const auto lacks_room = [&](uint64_t trimmable_bytes) {
-    const std::optional<uint64_t> free = log_disk.free_bytes();
-    return free && *free + trimmable_bytes < needs.margin_bytes / 2;
-  };
-  if (store_.blobs().empty() || !lacks_room(0)) return;
+  const auto free_bytes = [&] { return log_disk.free_bytes().value_or(needs.margin_bytes); };
+  if (store_.blobs().empty() || free_bytes() >= needs.margin_bytes / 2) return;
   const uint64_t log_bytes = bytes_of_segments(log_disk);
   const auto last_seq = [this](Source source) { return recovered_ends_[source]; };
-  while (lacks_room(log_bytes - std::min(log_bytes, needs.least_bytes))) {
-    if (!store_.make_room_for_start(last_seq)) break;
+  for (bool has_deleted = true; has_deleted;) {
+    const uint64_t spare = free_bytes() + log_bytes - std::min(log_bytes, needs.least_bytes);
+    const bool is_full = spare < needs.margin_bytes / 8;
+    has_deleted =
+        spare < needs.margin_bytes / 2 && store_.make_room_for_start(last_seq, spare, is_full);
   }
 }
 
@@ -140,7 +141,25 @@ void LargeValues::note_fence(Source source) {
   }
 }
 
+// The entry that has ended an offer may lie in a gap. A controller repeats the offers that stand,
+// so the others can go. The wait lets the state come first, which may name the blob.
+void LargeValues::end_offers_before_gaps(Time now) {
+  for (auto next = newest_offers_.begin(); next != newest_offers_.end();) {
+    const auto current = next++;
+    auto& [source, newest] = *current;
+    if (log_->next(source) <= newest.followed + 1) continue;
+    newest.lapses_at = std::min(newest.lapses_at, now + blobs::kLeastRetention);
+    if (now < newest.lapses_at || !log_->staged(source).empty() ||
+        std::ranges::any_of(log_->holes(source), &Hole::is_open)) {
+      continue;
+    }
+    store_.note_offers(source, {});
+    newest_offers_.erase(current);
+  }
+}
+
 Time LargeValues::step(Time now) {
+  end_offers_before_gaps(now);
   if (!outbox_ || outbox_->is_idle()) return Time::max();
   return outbox_->step({quorum_->size(), hears_quorum(now)}, now);
 }

@@ -57,9 +57,12 @@ class LargeValues final : private blobs::BlobHost {
   struct Newest {
     Index index;
     Incarnation incarnation;
+    Index followed;  // every entry from `index` up to this one has been seen
+    Time lapses_at = Time::max();
   };
 
   void follow_limit();
+  void end_offers_before_gaps(Time now);
   bool has_whole_message(Source source, Seq seq);
   void set_due_time(const blobs::BlobId& id, const Entry& entry, Seq seq);
   bool has_trimmed(Source source, Seq seq) const override;

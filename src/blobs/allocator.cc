@@ -1,5 +1,7 @@
 #include "blobs/allocator.h"
 
+#include "blobs/eviction_queue.h"
+
 namespace toruscast::blobs {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr int kMaxShrinkRequests = 10s / kRetryInterval;
 // The free room is looked at this often, and whenever the state has written files.
 constexpr Duration kReviewInterval = 10s;
+// Other files wait this long at most, which also covers a value that was still under way.
+constexpr Duration kMostWaitForRoom = 2 * kLeastRetention;
 
 uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(bytes, over); }
 
@@ -40,21 +44,38 @@ void Allocator::measure() {
   }
 }
 
+// A blob that a message names is owed to the readers, and the neighbours will not keep it for ever.
+// So it does not wait for the limits on history, unless its source alone is far past them, as a
+// compromised one can be. Nor does it count the offers, which stay while their controller is down.
+bool Allocator::may_begin(const BlobId& id) {
+  const Blob& blob = *store_.find(id);
+  const Usage& usage = usage_[id.source];
+  if (!blob.is_named()) return usage.unfinished + id.ref.size <= kMaxUnfinishedBytes;
+  const bool is_far_past_limit =
+      usage.history / 2 > store_.limits().retain_bytes && usage.history_count > kMaxOffers;
+  return usage.repairs + id.ref.size <= kMaxValueBytes && (blob.is_state() || !is_far_past_limit);
+}
+
+// Late blobs hold nothing back. They are older on the other nodes, so this one would stay behind
+// those. A compromised controller could also keep all offers waiting with them.
+bool Allocator::would_displace_young(const BlobId& id) const {
+  for (EvictionQueue queue(store_.blobs(), id.ref.size); queue.is_past(store_.limits());) {
+    const Blob& blob = queue.pop()->second;
+    if (store_.is_young(blob) && !blob.is_late) return true;
+  }
+  return false;
+}
+
 // The source that would have the least goes first, so that none can keep the others waiting. Its
 // own blobs go in turn, or smaller ones could pass a large one for ever.
-std::optional<BlobId> Allocator::choose() {
+std::optional<BlobId> Allocator::choose(bool must_be_named) {
   std::erase_if(waiting_, [this](const auto& each) {
     const Blob* blob = store_.find(each.first);
     return !blob || blob->phase != Blob::kAbsent;
   });
   std::map<Source, BlobId> firsts;
   for (const auto& [id, request] : waiting_) {
-    const Usage& usage = usage_[id.source];
-    // Repairs do not count the offers, which stay for as long as their controller is down.
-    const bool fits = store_.find(id)->is_named()
-                          ? usage.repairs + id.ref.size <= kMaxValueBytes
-                          : usage.unfinished + id.ref.size <= kMaxUnfinishedBytes;
-    if (!fits) continue;
+    if (!may_begin(id) || (must_be_named && !store_.find(id)->is_named())) continue;
     BlobId& first = firsts.try_emplace(id.source, id).first->second;
     if (request.serial < waiting_.at(first).serial) first = id;
   }
@@ -74,7 +95,7 @@ bool Allocator::is_far_past_state_limit(Source source) {
 
 Time Allocator::step(Time now) {
   now_ = now;
-  if (!is_busy_ && now >= review_at_ && !store_.blobs().empty()) {
+  if (!is_busy_ && now >= review_at_ && (short_since_ || !store_.blobs().empty())) {
     is_busy_ = true;
     disk_.measure_free([this](uint64_t free_bytes) { review(free_bytes); });
   }
@@ -87,7 +108,9 @@ Time Allocator::step(Time now) {
     store_.sweep();  // some of that state may have just been replaced
     measure();
   }
-  const std::optional<BlobId> id = choose();
+  std::optional<BlobId> id = choose(/*must_be_named=*/false);
+  if (id && !store_.find(*id)->is_named() && would_displace_young(*id))
+    id = choose(/*must_be_named=*/true);
   if (!id) return try_at_;
   if (is_far_past_state_limit(id->source)) {
     refuse(*id,
@@ -96,11 +119,8 @@ Time Allocator::step(Time now) {
                        id->source));
     return try_at_;
   }
-  const bool lacks_bytes = total_.history > excess(store_.limits().retain_bytes, id->ref.size);
-  if (!store_.find(*id)->is_state() && (lacks_bytes || total_.history_count >= kMaxHistoryBlobs)) {
-    evict(lacks_bytes ? BlobStore::Shortage::kBytes : BlobStore::Shortage::kCount);
-    return try_at_;
-  }
+  Blob& blob = *store_.find(*id);
+  blob.is_late = blob.is_named();
   // The blobs have at most half if no more than the log and what stays free have together.
   const BlobHost::LogRoom log = host_.log_room();
   const uint64_t keep_free =
@@ -140,7 +160,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (total_.history > 0 && most >= size) {
-    evict(BlobStore::Shortage::kBytes);
+    try_at_ = store_.evict_next() ? now_ : now_ + kRetryInterval;
   } else {
     refuse(id,
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
@@ -148,6 +168,10 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
                        "take",
                        in_mib(size), in_mib(outcome.free_bytes), in_mib(most)));
   }
+}
+
+bool Allocator::is_making_room() const {
+  return short_since_ && now_ < *short_since_ + kMostWaitForRoom;
 }
 
 // The half that the blobs may take shrinks as the state or another writer grows.
@@ -159,22 +183,23 @@ void Allocator::review(uint64_t free_bytes) {
   const uint64_t spare = free_bytes + excess(log.bytes, log.least_bytes);
   const bool is_over_half = total_.all > free_bytes + log.bytes;
   // A value may have been given all but the margin, and must not lose that to the next few writes.
-  const bool is_urgent = spare < (is_over_half ? log.margin_bytes : log.margin_bytes / 2);
-  if (total_.history == 0 || !(is_over_half || is_urgent)) return;
+  // Values that take less than the log can still spare are not worth their loss.
+  const bool is_short = spare < std::min(log.margin_bytes / 2, total_.history);
+  short_since_ = is_short ? std::optional(short_since_.value_or(now_)) : std::nullopt;
+  if (!is_over_half && !is_short) return;
   if (store_.evict_next()) {
     review_at_ = {};
-  } else if (is_urgent) {
-    // Its readers have not had their time, so it is fetched again once there is room.
+  } else if (is_making_room()) {
+    // All disks may be running low together, so no node may count on fetching a value again.
+    review_at_ = now_ + kRetryInterval;
+  } else if (is_short) {
+    // Further messages have kept it young, and must not hold the other files back for ever.
     store_.refuse(*store_.next_to_evict(),
                   fmt::format("the disk has no room for it: other files have left only {:.1f} MiB "
                               "free, which the log needs",
                               in_mib(free_bytes)));
     review_at_ = {};
   }
-}
-
-void Allocator::evict(BlobStore::Shortage shortage) {
-  try_at_ = store_.evict_next(shortage) ? now_ : now_ + kRetryInterval;
 }
 
 void Allocator::refuse(const BlobId& id, std::string reason) {

@@ -7,7 +7,8 @@
 namespace toruscast::blobs {
 
 // Blobs take at most half of the room that they and the log have together, and never the margin
-// that the log needs. To make room the log shrinks, and the oldest history gives way.
+// that the log needs. To make room the log shrinks, and the oldest history gives way. For the
+// limits on history it evicts nothing, and only makes new blobs wait.
 class Allocator {
  public:
   // All of these must outlive it.
@@ -26,6 +27,8 @@ class Allocator {
   }
   // Other files have taken room on the disk.
   void note_other_files() { review_at_ = {}; }
+  // Whether files that can wait should, since a young blob has room that the log will need.
+  bool is_making_room() const;
   // Returns when to call it again.
   Time step(Time now);
 
@@ -47,11 +50,12 @@ class Allocator {
   };
 
   void measure();
-  std::optional<BlobId> choose();
+  std::optional<BlobId> choose(bool must_be_named);
+  bool may_begin(const BlobId& id);
+  bool would_displace_young(const BlobId& id) const;
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
-  void evict(BlobStore::Shortage shortage);
   void refuse(const BlobId& id, std::string reason);
 
   BlobStore& store_;
@@ -65,6 +69,7 @@ class Allocator {
   Time now_;
   Time try_at_;
   Time review_at_;
+  std::optional<Time> short_since_;  // since when the log has lacked room that history takes
 };
 
 }  // namespace toruscast::blobs

@@ -169,7 +169,8 @@ Transfer& BlobService::open(const BlobId& id) {
 }
 
 // Each offer has a transfer. Of the other blobs, state goes first, and then the oldest. One that
-// has been tried in vain goes to the back.
+// has been tried in vain goes to the back, except for the oldest that has stalled. Readers wait for
+// that one, and its transfer is what learns that the stall is over.
 void BlobService::open_transfers() {
   using Rank = std::tuple<Time, bool, Seq, const BlobId*>;
   std::map<Source, std::vector<Rank>> queues;
@@ -186,14 +187,26 @@ void BlobService::open_transfers() {
   }
   has_queue_.clear();
   for (auto& [source, queue] : queues) {
+    const auto stalled_seq = [this](const Rank& rank) {
+      const bool is_stalled = store_.find(*std::get<const BlobId*>(rank))->is_stalled;
+      return std::pair(!is_stalled, std::get<Seq>(rank));
+    };
+    Rank& oldest = *std::ranges::min_element(queue, {}, stalled_seq);
+    size_t places = kMaxRepairs;
+    if (store_.find(*std::get<const BlobId*>(oldest))->is_stalled) {
+      std::get<Time>(oldest) = Time::min();
+      ++places;
+    }
     std::ranges::sort(queue);
     size_t repairs = 0;
     for (const Rank& rank : queue) {
       const BlobId& id = *std::get<const BlobId*>(rank);
-      if (repairs < kMaxRepairs) open(id);
-      if (!transfers_.contains(id)) {
+      if (repairs < places) open(id);
+      const Transfer* fetch = transfer(id);
+      if (!fetch) {
         has_queue_.insert(source);
-      } else if (++repairs > kMaxBegunRepairs && store_.find(id)->holds == 0) {
+      } else if (++repairs > (fetch->picker.held_count() > 0 ? kMaxBegunRepairs : places) &&
+                 store_.find(id)->holds == 0) {
         allocator_.cancel(id);
         store_.discard(id);
         transfers_.erase(id);
@@ -219,6 +232,25 @@ void BlobService::verify(const BlobId& id) {
   });
 }
 
+// More neighbours than may lie have the whole blob, so it will come, however slow the links are.
+bool BlobService::is_vouched_for(const Transfer& transfer) const {
+  return transfer.count(BlobStatus::kAll) > settings_.fault_budget;
+}
+
+// A stall excuses the node from having the source's values. So all of them are tried afresh as soon
+// as anything shows that the fault may have been this node's, or has passed.
+void BlobService::forget_stalls(Source source) {
+  for (const BlobId& id : store_.pending()) {
+    if (id.source == source) store_.find(id)->is_stalled = false;
+  }
+  for (const auto& [id, transfer] : transfers_) {
+    if (id.source != source) continue;
+    transfer->was_stalled = false;
+    transfer->idle_polls = 0;
+  }
+  rescan_at_ = now_;
+}
+
 RateLimit& BlobService::rate_for(const BlobId& id, const Blob& blob) {
   Origin& origin = origins_[id.source];
   return blob.ticket != 0 ? origin.rate : origin.repair_rate;
@@ -227,6 +259,12 @@ RateLimit& BlobService::rate_for(const BlobId& id, const Blob& blob) {
 Time BlobService::step(Time now) {
   now_ = now;
   store_.step(now);
+  if (!transfers_.empty()) {
+    const bool is_cut_off = !host_.hears_quorum(now);
+    if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) {
+      for (const Source source : origins_ | std::views::keys) forget_stalls(source);
+    }
+  }
   Time wake = Time::max();
   if ((store_.has_news() || now >= rescan_at_) && now >= scan_at_) {
     rescan_at_ = Time::max();
@@ -271,6 +309,9 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
   }
   if (now_ >= transfer.poll_at) poll(transfer, blob);
 
+  transfer.was_stalled |= blob.is_stalled;
+  if (transfer.was_stalled && (is_vouched_for(transfer) || transfer.picker.is_complete()))
+    forget_stalls(id.source);
   const bool has_stalled = transfer.idle_polls >= kPollsUntilStalled;
   if (has_stalled || transfer.picker.held_count() > 0)
     blob.is_stalled = has_stalled && blob.is_lacking();
@@ -327,7 +368,7 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.poll_at = now_ + kPollInterval;
   // The neighbours are not to blame while the blob waits for the disk or for its source's rate.
   const bool waits_here =
-      transfer.picker.is_complete() ||
+      transfer.picker.is_complete() || is_vouched_for(transfer) ||
       (transfer.picker.has_supplier() &&
        (blob.phase < Blob::kAllocated || rate_for(transfer.id, blob).available_at() > now_));
   transfer.idle_polls += !waits_here;
@@ -359,7 +400,9 @@ bool BlobService::is_gone_above(Port child, const Transfer& transfer, const Blob
 // Time alone is no reason, since a partition may last for any time. More neighbours than may lie
 // must say that retention has passed the message.
 bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) const {
-  const bool has_stalled = blob.is_stalled && transfer.idle_polls > 0;
+  // A neighbour that offers the blob gets its full time, even if an earlier try has stalled.
+  const int patience = transfer.picker.has_supplier() ? kPollsUntilStalled : 1;
+  const bool has_stalled = blob.is_stalled && transfer.idle_polls >= patience;
   if (blob.is_revoked && transfer.idle_polls_with_quorum >= kPollsUntilRevokedIsGivenUp)
     return true;
   if (blob.is_state() || transfer.picker.is_complete()) return false;
@@ -406,7 +449,32 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
   return neighbour.tell_at;
 }
 
-// The transfers take turns on each link, so that a small blob does not wait behind a large one.
+// Of the source's orders that have room here and are being fetched, the one with the lowest seq.
+BlobService::TransferPtr BlobService::oldest_repair(Source source) {
+  TransferPtr oldest;
+  Seq seq(UINT64_MAX);
+  for (auto each = transfers_.lower_bound({source});
+       each != transfers_.end() && each->first.source == source; ++each) {
+    const Blob& blob = *store_.find(each->first);
+    if (blob.phase != Blob::kAllocated || !blob.is_history() || blob.first_seq >= seq) continue;
+    seq = blob.first_seq;
+    oldest = each->second;
+  }
+  return oldest;
+}
+
+// A request is small, and their number is bounded, so it need not wait for room on the link.
+bool BlobService::ask_for_chunk(Port port, const TransferPtr& transfer, RateLimit& rate) {
+  const std::optional<ChunkNumber> chunk = transfer->picker.pick(port, now_);
+  if (!chunk) return false;
+  send(port, ChunkRequest{transfer->id, *chunk});
+  rate.spend(static_cast<int64_t>(Layout(transfer->id.ref.size).extent(*chunk).size / KiB), now_);
+  peers_[port.value].requests.push_back({transfer, *chunk});
+  return true;
+}
+
+// The transfers take turns on each link, so that a small blob does not wait behind a large one. But
+// missed orders leave their turns to the oldest, which the neighbours will evict first.
 Time BlobService::ask(Port port) {
   Peer& peer = peers_[port.value];
   Time wake = Time::max();
@@ -424,12 +492,10 @@ Time BlobService::ask(Port port) {
     RateLimit& rate = rate_for(id, blob);
     const bool is_within_rate = rate.available_at() <= now_;
     wake = std::min(wake, is_within_rate ? now_ + kParentPatience : rate.available_at());
-    const auto chunk = is_within_rate ? transfer->picker.pick(port, now_) : std::nullopt;
-    if (!chunk) continue;
-    // A request is small, and their number is bounded, so it need not wait for room on the link.
-    send(port, ChunkRequest{id, *chunk});
-    rate.spend(static_cast<int64_t>(Layout(id.ref.size).extent(*chunk).size / KiB), now_);
-    peer.requests.push_back({transfer, *chunk});
+    if (!is_within_rate) continue;
+    const TransferPtr oldest = blob.is_history() ? oldest_repair(id.source) : nullptr;
+    if (!(oldest && ask_for_chunk(port, oldest, rate)) && !ask_for_chunk(port, transfer, rate))
+      continue;
     peer.last_served = id;
     idle = 0;
   }

@@ -26,6 +26,7 @@ struct Transfer {
   BlobStatus::Holding holding = BlobStatus::kSome;  // this node's, as of the last step
   bool has_asked_for_room = false;
   bool is_committing = false;
+  bool was_stalled = false;  // its blob has been, at some time during this transfer
   // On the controller that offers it: the neighbours are shown only the chunks below this one.
   std::optional<ChunkNumber> released;
   int idle_polls = 0;              // since the last new chunk
@@ -99,12 +100,16 @@ class BlobService final : public Service {
   void open_transfers();
   bool advance(const TransferPtr& transfer, Blob& blob);
   void announce(Transfer& transfer, const Blob& blob);
+  bool is_vouched_for(const Transfer& transfer) const;
+  void forget_stalls(Source source);
   void verify(const BlobId& id);
   RateLimit& rate_for(const BlobId& id, const Blob& blob);
   bool is_gone_above(Port child, const Transfer& transfer, const Blob& blob) const;
   bool should_give_up(const Transfer& transfer, const Blob& blob) const;
   void poll(Transfer& transfer, const Blob& blob);
   Time tell(Port port, Transfer& transfer, const Blob& blob);
+  TransferPtr oldest_repair(Source source);
+  bool ask_for_chunk(Port port, const TransferPtr& transfer, RateLimit& rate);
   Time ask(Port port);
   void send(Port port, const auto& frame);
 
@@ -125,6 +130,7 @@ class BlobService final : public Service {
   Time scan_at_;
   Time rescan_at_ = Time::max();  // even if the store has no news
   uint8_t first_port_ = 0;
+  bool was_cut_off_ = false;  // no quorum was heard at the last step that had a transfer
 };
 
 }  // namespace toruscast::blobs

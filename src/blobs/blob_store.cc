@@ -1,17 +1,15 @@
 #include "blobs/blob_store.h"
 
+#include "blobs/eviction_queue.h"
+
 namespace toruscast::blobs {
 namespace {
 
 constexpr Duration kSweepInterval = 1s;
 // A compromised controller can name blobs far faster than that, so their number brings one too.
 constexpr size_t kNotesPerSweep = 1024;
-// Each looks through all the blobs, so a limit that has been lowered is reached over several
-// sweeps.
-constexpr int kEvictionsPerSweep = 128;
-
-// An earlier release has saved no seqs. Its files go first, in the order of their times.
-auto eviction_rank(const Blob& blob) { return std::pair(blob.known_seq, blob.used_at); }
+// Each takes the disk some work, so a limit that has been lowered is reached over several steps.
+constexpr int kEvictionsPerStep = 128;
 
 }  // namespace
 
@@ -29,12 +27,14 @@ void BlobStore::restore(const FoundBlob& found) {
                       .used_at = Time() - found.age};
 }
 
-bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq) {
+bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
+                                    uint64_t spare_bytes, bool is_disk_full) {
   sweep();
   const std::optional<BlobId> id = next_to_evict();
-  if (!id) return false;
+  if (!id || EvictionQueue(blobs_).bytes() <= spare_bytes) return false;
   Blob& blob = blobs_.at(*id);
   if (is_young(blob) && blob.is_named()) {
+    if (!is_disk_full) return false;
     // Its readers have not had their time, so it is fetched again once there is room.
     discard(*id);
   } else {
@@ -84,6 +84,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
   // A saved value says nothing of later messages with the same bytes.
   blob.is_seq_known |= !has_started_ && !(key && key->is_saved);
   if (key && std::ranges::count(blob.keys, seq, &Blob::Key::seq) == 0) blob.keys.push_back(*key);
+  blob.was_state |= key.has_value();
   update(found);
   if (++notes_since_sweep_ >= kNotesPerSweep) sweep();
 }
@@ -127,6 +128,7 @@ void BlobStore::update(Blobs::iterator found) {
     return;
   }
   pending_.erase(id);
+  has_history_grown_ |= blob.phase == Blob::kStored && blob.is_named() && blob.is_history();
   if (blob.is_named() || blob.holds > 0 || (!has_started_ && blob.phase == Blob::kStored)) return;
   if (blob.phase != Blob::kAbsent) disk_.remove(id);
   blobs_.erase(found);
@@ -195,25 +197,13 @@ bool BlobStore::is_young(const Blob& blob) const {
   return blob.phase == Blob::kStored && now_ < blob.used_at + kLeastRetention;
 }
 
-std::optional<BlobId> BlobStore::next_to_evict(Shortage shortage) const {
-  struct History {
-    uint64_t amount = 0;
-    const Blobs::value_type* oldest = nullptr;
-  };
-  std::map<Source, History> sources;
-  for (const Blobs::value_type& each : blobs_) {
-    const auto& [id, blob] = each;
-    if (blob.phase != Blob::kStored || !blob.is_history()) continue;
-    auto& [amount, oldest] = sources[id.source];
-    amount += shortage == Shortage::kBytes ? id.ref.size : 1;
-    if (!oldest || eviction_rank(blob) < eviction_rank(oldest->second)) oldest = &each;
-  }
-  if (sources.empty()) return std::nullopt;
-  return std::ranges::max(sources | std::views::values, {}, &History::amount).oldest->first;
+std::optional<BlobId> BlobStore::next_to_evict() const {
+  const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
+  return first ? std::optional(first->first) : std::nullopt;
 }
 
-bool BlobStore::evict_next(Shortage shortage) {
-  const std::optional<BlobId> id = next_to_evict(shortage);
+bool BlobStore::evict_next() {
+  const std::optional<BlobId> id = next_to_evict();
   if (!id || is_young(blobs_.at(*id))) return false;
   evict(*id);
   return true;
@@ -256,6 +246,7 @@ void BlobStore::step(Time now) {
     save_seqs();
     for (const auto& [source, floor] : floors_) save_floor(source);
   }
+  if (has_history_grown_) keep_to_limits();
 }
 
 void BlobStore::forget_replaced_keys(Source source, Blob& blob) const {
@@ -277,6 +268,7 @@ void BlobStore::sweep() {
     }
   }
   trim_history();
+  if (has_started_) keep_to_limits();
 }
 
 // The source that has the most blobs gives up its oldest, so that none can displace the others'.
@@ -291,7 +283,7 @@ void BlobStore::trim_history() {
   size_t count = 0;
   for (auto& [source, newest_first] : history) {
     std::ranges::sort(newest_first, std::greater(),
-                      [](Blobs::iterator blob) { return eviction_rank(blob->second); });
+                      [](Blobs::iterator blob) { return EvictionQueue::rank(blob->second); });
     // A blob that the source's later ones would displace is not worth fetching. But the other
     // nodes keep even that one while it is new, and this node's readers are owed the same.
     uint64_t later_bytes = 0;
@@ -314,23 +306,19 @@ void BlobStore::trim_history() {
     evict(newest_first.back()->first);
     newest_first.pop_back();
   }
-
-  // Values that were under way together, and state that has been replaced, may pass the limit.
-  for (int evicted = 0; has_started_ && evicted < kEvictionsPerSweep; ++evicted) {
-    if (!is_over_retain_bytes() || !evict_next()) break;
-  }
 }
 
-// One value is always kept, however large.
-bool BlobStore::is_over_retain_bytes() const {
-  uint64_t bytes = 0;
-  size_t count = 0;
-  for (const auto& [id, blob] : blobs_) {
-    if (blob.phase != Blob::kStored || !blob.is_history()) continue;
-    bytes += id.ref.size;
-    ++count;
+// Nothing gives way to the limits ahead of a value. Until its message is here, a value may turn out
+// to be state, a retry, or a publish that is refused.
+void BlobStore::keep_to_limits() {
+  EvictionQueue queue(blobs_);
+  int evicted = 0;
+  for (; evicted < kEvictionsPerStep && queue.is_past(limits_); ++evicted) {
+    const auto& [id, blob] = *queue.pop();
+    if (is_young(blob)) break;
+    evict(id);
   }
-  return count > 1 && bytes > limits_.retain_bytes;
+  has_history_grown_ = evicted == kEvictionsPerStep;
 }
 
 }  // namespace toruscast::blobs

@@ -52,8 +52,10 @@ struct Blob {
   bool is_stalled = false;   // no neighbour has supplied any of it for a while
   bool is_seq_known = true;  // if not, `last_seq` is only an upper bound
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
-  uint32_t holds = 0;        // by publishes on this node
-  uint64_t ticket = 0;       // of its offer, until a message names it
+  bool is_late = false;      // it was given room only after its message had come
+  bool was_state = false;
+  uint32_t holds = 0;   // by publishes on this node
+  uint64_t ticket = 0;  // of its offer, until a message names it
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;
@@ -88,8 +90,10 @@ class BlobStore {
   void restore(const FoundBlob& found);
   void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
   // For a log that has no room to open, once all messages and all state have been noted. It deletes
-  // the blob that is the first to give way, and waits for that. False if there is none.
-  bool make_room_for_start(const std::function<Seq(Source)>& last_seq);
+  // the blob that is the first to give way, and waits for that. False if history takes no more
+  // than `spare_bytes`, or if that blob is young and the disk is not yet full.
+  bool make_room_for_start(const std::function<Seq(Source)>& last_seq, uint64_t spare_bytes,
+                           bool is_disk_full);
   // Once the log is open. It gives the last seq of the source that the log holds, even staged.
   void start(const std::function<Seq(Source)>& last_seq, Time now);
 
@@ -110,13 +114,12 @@ class BlobStore {
   // Stops wanting a blob that is lacking. Its readers see a gap.
   void give_up(BlobId id);
 
-  // What has run short: room for more bytes, or for more values.
-  enum class Shortage { kBytes, kCount };
-  // The stored blob that is the first to give way: of the source whose history takes the most of
-  // what is short, the one with the lowest seq.
-  std::optional<BlobId> next_to_evict(Shortage shortage = Shortage::kBytes) const;
-  // Deletes that blob for good. False if there is none, or if its readers have not had their time.
-  bool evict_next(Shortage shortage = Shortage::kBytes);
+  // The stored blob that is the first to give way.
+  std::optional<BlobId> next_to_evict() const;
+  // Deletes that blob for good. False if there is none, or if it is young.
+  bool evict_next();
+  // Whether it is stored, and its readers have not had their time.
+  bool is_young(const Blob& blob) const;
 
   // Call it at least once a second.
   void step(Time now);
@@ -147,11 +150,10 @@ class BlobStore {
 
   void update(Blobs::iterator blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
-  bool is_young(const Blob& blob) const;
   void evict(BlobId id);
   void forget(BlobId id);
   void trim_history();
-  bool is_over_retain_bytes() const;
+  void keep_to_limits();
   void save_floor(Source source);
   void save_seqs();
 
@@ -164,6 +166,7 @@ class BlobStore {
   std::map<Source, BlobOffers> offers_;
   bool has_started_ = false;
   bool has_news_ = false;
+  bool has_history_grown_ = false;  // since keep_to_limits()
   size_t notes_since_sweep_ = 0;
   uint64_t version_ = 0;
   Time now_;

@@ -212,11 +212,14 @@ Json describe_large_values(const Core& core) {
     if (!blob.is_lacking()) continue;
     ++lacking;
     if (!problem.empty() || (blob.refusal.empty() && !blob.is_stalled)) continue;
-    problem =
-        fmt::format("this node lacks the large value of {}:{}: {}", id.source, blob.last_seq,
-                    blob.refusal.empty() ? "no neighbour has it. If no node does, publish it "
-                                           "again, or go on without it by `toruscast skip-gap`"
-                                         : blob.refusal);
+    // The disk is tried again only while a neighbour has the blob, so a refusal may be out of date.
+    const blobs::Transfer* transfer = core.large_values().service().transfer(id);
+    const bool is_unsupplied = blob.is_stalled && transfer && !transfer->picker.has_supplier();
+    problem = fmt::format("this node lacks the large value of {}:{}: {}", id.source, blob.last_seq,
+                          blob.refusal.empty() || is_unsupplied
+                              ? "no neighbour has it. If no node does, publish it "
+                                "again, or go on without it by `toruscast skip-gap`"
+                              : blob.refusal);
   }
   return {
       {"stored", stored}, {"lacking", lacking}, {"disk_bytes", disk_bytes}, {"problem", problem}};

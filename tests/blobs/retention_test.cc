@@ -39,7 +39,12 @@ TEST(Retention, TheBusiestSourceGivesWayButNotBeforeReadersHaveHadTheirTime) {
   const Time published = torus.now;
   for (const uint32_t seed : {3, 4}) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
   EXPECT_GT(torus.now, published + kLeastRetention - 1s);
-  torus.run(1s);
+  // Only an unfinished value may be on top of the limit, so this holds from its message on.
+  torus.tick();
+  EXPECT_FALSE(torus.run(1s, [&] {
+    return std::ranges::any_of(torus.members,
+                               [](Member& each) { return each.disk.used() > 3 * MiB; });
+  }));
   EXPECT_TRUE(torus.all_hold(id_of(quiet, 1)));
 
   // The log still has the message, and a power cut must not make all nodes wait for its blob.
@@ -47,7 +52,7 @@ TEST(Retention, TheBusiestSourceGivesWayButNotBeforeReadersHaveHadTheirTime) {
   for (uint32_t id = 0; id < 9; ++id) torus.start(id);
   for (Member& member : torus.members) {
     EXPECT_EQ(member.store->find(id_of(first)), nullptr);
-    EXPECT_LE(member.disk.most_used, 3 * MiB);
+    EXPECT_LE(member.disk.most_used, 3 * MiB + MiB);
   }
 }
 

@@ -6,6 +6,7 @@ import signal
 import struct
 import subprocess
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import raw_client as raw
@@ -33,20 +34,21 @@ class BesideSlowSentinels(ClusterTest):
 
     def test_no_order_waits_behind_the_answer_to_a_large_one(self):
         size = 1 << 20
-        # These sentinels have room for one value, and keep each for at least 20 s.
+        # These sentinels keep each value for at least 20 s, and take none while five have them far past their limit.
         for node in (self.nodes[each] for each in (4, 5, 7, 8)):
             node.stop(signal.SIGTERM)
             configure(node, retain_value_bytes=size)
             node.start()
             node.wait_ready()
-        self.nodes[0].publish(os.urandom(size), "--wait", "all")
+        with ThreadPoolExecutor(5) as pool:
+            list(pool.map(lambda _: self.nodes[0].publish(os.urandom(size), "--wait", "all"), range(5)))
         with RawClient(self.nodes[0]) as client:
             fields = raw.publish_frame(b"")[5:] + b"\4" + raw.string(struct.pack("<Q", size))
             client.send(raw.frame(raw.PUBLISH, fields) + raw.frame(VALUE, os.urandom(size)))
             client.send(raw.publish_frame(b"", topic=b"forbidden") + raw.publish_frame(b""))
             self.assertEqual(next(kind for kind, _ in iter(client.reply, None) if kind != VALUE_PROGRESS), raw.UNKNOWN)
             client.expect(raw.REFUSED)
-            self.assertEqual(client.acknowledged_seq(), 3)
+            self.assertEqual(client.acknowledged_seq(), 7)
 
 
 class WithoutAQuorum(ClusterTest):

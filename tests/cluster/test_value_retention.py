@@ -39,6 +39,7 @@ class Retention(ValueCluster):
         self.far.start()
         self.far.wait_ready()
         self.controller.publish(last, "--wait", "all", "--timeout", PATIENCE_S)
+        wait_until(lambda: len(blob_files(self.far)) <= 2, "one order has given way")
         self.assertEqual({file.name.split("-")[3] for file in blob_files(self.far)}, {sha256(again), sha256(last)})
 
 
