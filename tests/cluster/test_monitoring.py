@@ -102,8 +102,14 @@ class Seeing(FaultTest):
 
         wait_for_view(self, self.nodes[0], [13, 14], traffic, lying=[13, 14])
         honest = self.others(self.at(13, 14))
-        witness = next(node for node in honest
-                       if any(source["outvoted_lately"] for source in node.status()["sources"]))
+
+        # Their bad frames may have named them before any forgery was judged.
+        def find_witness():
+            traffic()
+            return next((node for node in honest
+                         if any(source["outvoted_lately"] for source in node.status()["sources"])), None)
+
+        witness = wait_until(find_witness, "a forgery is outvoted")
         wait_for_check(witness, WARNING, "forged copies")
         self.assertLess(witness.status()["budget_left_after_lies"], 2)
         self.assertIn(b"forgeries from somewhere upstream", witness.command("status"))
