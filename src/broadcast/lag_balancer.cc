@@ -6,8 +6,6 @@ namespace {
 // Sources whose lags differ by less than this share the links as usual. So a node that is only
 // briefly behind on one source delays no other.
 constexpr Duration kLagTolerance = 300ms;
-// The neighbours' word waits for a tick, and then in the queues of the full links.
-constexpr Duration kAdvertTolerance = 1s;
 // A source that has decided nothing for this long is not waited for. A round trip comes on top,
 // since its next entry waits in the queues of the full links.
 constexpr Duration kStalledAfter = 500ms;
@@ -22,8 +20,9 @@ RateLimit allowance_of(const Controller& controller) {
 
 bool is_trimmed_clearly_sooner(const Context::FurthestBehind& one,
                                const Context::FurthestBehind& other) {
-  return one.lag > kAdvertTolerance && other.retention_used > 0 &&
-         one.retention_used * (one.lag - kAdvertTolerance) / one.lag > other.retention_used;
+  return one.lag > LagBalancer::kAdvertTolerance && other.retention_used > 0 &&
+         one.retention_used * (one.lag - LagBalancer::kAdvertTolerance) / one.lag >
+             other.retention_used;
 }
 
 // A node hears of all the entries of an outage at its end, so its own lags cannot tell which are

@@ -16,6 +16,10 @@ namespace toruscast {
 // up to date at little cost.
 class LagBalancer {
  public:
+  // The neighbours' word waits for a tick, and then in the queues of the full links. So it does not
+  // count for a shorter lag than this.
+  static constexpr Duration kAdvertTolerance = 1s;
+
   LagBalancer(Context& context, const Controller& controller);
 
   // The controller's guaranteed rate may have changed.

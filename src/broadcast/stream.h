@@ -195,6 +195,7 @@ class Stream final : public Flow {
   struct Advertised {
     std::optional<RangeAdvert> extent;
     int changes_since_tick = 0;
+    Time tells_retention_from = Time::max();  // The child has no use for that any sooner.
   };
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   Backfill backfill_;

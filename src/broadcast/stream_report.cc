@@ -132,8 +132,20 @@ bool Stream::has_room(Port port) {
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
-  auto& [told, changes_since_tick] = advertised_[port.value];
+  auto& [told, changes_since_tick, tells_retention_from] = advertised_[port.value];
   if (tick) changes_since_tick = 0;
+
+  // Only a child that is outpaced chooses among sources. Its window shows that: see
+  // choose_demand().
+  const ChildProgress& child = relay().child(port);
+  if (child.wants_shards() || child.is_pulling() || child.next() >= next_at_tick_ ||
+      context_.settings.controllers.size() == 1) {
+    tells_retention_from = Time::max();
+  } else {
+    tells_retention_from = std::min(tells_retention_from,
+                                    context_.now + LagBalancer::kAdvertTolerance - kLagPastTicks);
+    if (context_.now < tells_retention_from) agenda_.ask_for_tick();
+  }
 
   const bool is_due =
       tick || !told ||
@@ -150,8 +162,7 @@ void Stream::report_range(Port port, bool tick) {
 
 RangeAdvert Stream::range_for(Port port) const {
   RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
-  const ChildProgress& child = own_.relay().child(port);
-  const Index child_next = child.next();
+  const Index child_next = own_.relay().child(port).next();
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
@@ -162,10 +173,7 @@ RangeAdvert Stream::range_for(Port port) const {
     const Index parents_floor = heads_.floor(routes().out[port.value]);
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
   }
-  // It serves to choose among sources, and only a child that has been outpaced for a while does
-  // that: see choose_demand().
-  if (child_next < next_at_tick_ && !child.wants_shards() && !child.is_pulling() &&
-      context_.settings.controllers.size() > 1) {
+  if (child_next < next_at_tick_ && context_.now >= advertised_[port.value].tells_retention_from) {
     const double used = std::min(context_.store.retention_used_since(source(), child_next), 2.0);
     extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
   }
