@@ -614,6 +614,8 @@ BackPressure::Status BackPressure::status() const {
   const uint64_t limit = limit_of(pace_setter_, now_);
   // If more than a minority are at their backstops, it waits for them all.
   const bool waits_for_all = cluster_backstop() <= admitted_.end();
+  uint64_t slowest = UINT64_MAX;
+  for (const Follower& node : followers_) slowest = std::min(slowest, backstop_of(node));
   std::vector<NodeId> lagging;
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];
@@ -624,10 +626,14 @@ BackPressure::Status BackPressure::status() const {
         !is_recent(backstop))
       status.falling_behind.push_back(id);
     // Between two reports even a node that is up to date has a limit. That is no fault of its own.
-    if (!status.is_held_back || binding(id) > limit) continue;
-    if (is_waited_for && backstop <= limit && is_near_backstop(node))
+    // The slowest stays named as long as the status lingers, even if its last report has made room.
+    const bool has_just_bound =
+        now_ < site_rate_bound_at_ + kHeldBackLingers && backstop == slowest;
+    if (!status.is_held_back || (binding(id) > limit && !has_just_bound)) continue;
+    if (is_waited_for && (backstop <= limit || has_just_bound) && is_near_backstop(node))
       status.held_back_by.push_back(id);
-    if (is_followed(node) && (node.is_silent || !keeps_up(node))) lagging.push_back(id);
+    if (binding(id) <= limit && is_followed(node) && (node.is_silent || !keeps_up(node)))
+      lagging.push_back(id);
   }
   // A node that merely lags is not named beside one that the backstop waits for.
   if (status.held_back_by.empty()) status.held_back_by = std::move(lagging);
