@@ -202,7 +202,10 @@ void Machine::check_quorum() {
   if (!broken.empty()) ledger_.violate("{}", broken);
 }
 
-bool Machine::is_in_doubt() const { return process_->assembly->quorum().is_in_doubt(); }
+// A doubt without a cause excuses nothing.
+bool Machine::is_in_doubt() const {
+  return ever_damaged_ && process_->assembly->quorum().is_in_doubt();
+}
 
 void Machine::kill() {
   ++life_;
