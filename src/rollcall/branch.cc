@@ -7,6 +7,9 @@ namespace {
 
 // Whoever calls, a link carries at most 1 MB of reports a second for each source and question.
 constexpr Duration kIntervalPerByte = 1us;
+// After an overload each level of a tree holds an old call, and the newest waits behind them all.
+// So a node that has been slow may make up for this many rounds at once.
+constexpr int kSavedRounds = 3;
 constexpr Duration kKeepReports = 5s;
 constexpr uint32_t kReportsPerFrame = 1024;
 
@@ -48,6 +51,8 @@ Duration Branch::interval() const {
 }
 
 void Branch::call(Round round, Duration patience, Seq seq) {
+  // Only a parent that has waited for the last answer may use the saved rounds.
+  next_round_at_ = is_busy() ? begun_ + interval() : paid_until_;
   seq_ = seq;
   called_ = round;
   patience_ = std::clamp(patience, kLeastPatience, kMostPatience);
@@ -68,7 +73,7 @@ bool Branch::hear(Port port, const RollAnswer& answer) {
 }
 
 Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report) {
-  if (stage_ == Accept::kResting && called_ && now >= begun_ + interval()) {
+  if (stage_ == Accept::kResting && called_ && now >= next_round_at_) {
     begin(now, own_report(*called_, seq_));
   }
   if (stage_ == Accept::kCollecting) {
@@ -80,7 +85,7 @@ Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& ow
     stage_ = Accept::kResting;
   }
 
-  if (called_) return begun_ + interval();
+  if (called_) return next_round_at_;
   const Time keep_until = begun_ + patience_ * height_ + interval() + kKeepReports;
   if (now >= keep_until) reports_ = Bytes();
   return reports_.empty() ? Time::max() : keep_until;
@@ -91,6 +96,7 @@ void Branch::begin(Time now, ByteSpan own_report) {
   called_.reset();
   stage_ = Accept::kCollecting;
   begun_ = now;
+  paid_until_ = std::max(paid_until_, now - kSavedRounds * interval()) + interval();
   sent_ = 0;
   for (Stretch& child : children_) child.called = child.answered = false;
 

@@ -33,7 +33,8 @@ class Branch {
   // next round.
   static constexpr Duration kLeastPatience = 10ms;
   static constexpr Duration kMostPatience = 80ms;
-  // Whoever calls, a link carries at most 25 rounds a second for each source and question.
+  // Whoever calls, a link carries no more than 25 rounds a second for long, for each source and
+  // question.
   static constexpr Duration kLeastInterval = 40ms;
 
   Branch(TreeOf tree, Source source, Question question, NodeId self, Links& links);
@@ -81,6 +82,8 @@ class Branch {
   Duration patience_ = kLeastPatience;
   Accept stage_ = Accept::kResting;
   Time begun_ = Time::min();
+  Time paid_until_ = Time::min();     // The rounds so far have used up the rate until then.
+  Time next_round_at_ = Time::min();  // for the call that waits
   uint32_t sent_ = 0;
   Bytes reports_;
 };
