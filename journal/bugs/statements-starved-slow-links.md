@@ -12,6 +12,6 @@ A statement has no room for a new field, and a relay could falsify a mark outsid
 
 **Cost.** Other nodes learn up to a second later that an order has settled, as in 0.2.0. Liars on all of a controller's paths to six sentinels can hold its answers for up to a second.
 
-**What remains.** Statements for state still go to every node, since `get` waits for them. By reading, a steady stream of state does to slow links what orders did here.
+**What remains.** Statements for state still go to every node, since `get` waits for them. Beside 100 state messages a second, a simulated node with 500 kB/s delivers 12% of that. This is known issue 46, and `KnownIssueOfStateOnSlowLinks` is expected to fail. We tried to have a node that lags ask only one neighbour. That gave 34%, and is not merged. The rest would need interim statements for state too, which a waiting `get` would ask for.
 
 **Test.** `SlowNode`, `SlowBlock`, `Overload` and `FullLinks` in `tests/sim` now run with the default answer. `tests/quorum/interim_test.cc` counts the signature checks.

@@ -147,6 +147,16 @@ TEST(RollCall, SendsNothingOnAFullLinkAndAnswersWhenItHasDrained) {
   EXPECT_THAT(hall.lacking(10, round), IsEmpty());
 }
 
+TEST(RollCall, ANodeThatHasBeenSlowMakesUpForAFewRounds) {
+  Hall hall("2");
+  const Port from_controller = hall.shape.opposite(Port(0));
+  for (uint32_t call = 0; call < 10; ++call) {
+    hall[1].clerk.receive(from_controller, encoded(RollCall{Source(0), call}));
+    hall[1].clerk.step(hall.now + call * 1ms);
+  }
+  EXPECT_EQ(hall.frames, 4u);
+}
+
 TEST(RollCall, AFloodOfCallsIsThinnedAtTheFirstHonestNode) {
   Hall hall("4x4x4");
   const Port from_controller = hall.shape.opposite(Port(0));
