@@ -45,7 +45,7 @@ int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core&
   const bool is_in_force =
       controller && state::is_in_force(*controller, core.keeper().table(entry.source()), topic,
                                        entry.index(), seq);
-  const bool is_withheld = controller && (controller->state == ControllerState::kStopping ||
+  const bool is_withheld = controller && (controller->is_being_revoked() ||
                                           state::is_distrusted(*controller, entry.index(), seq));
   return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce) |
          (is_withheld ? reply::Delivery::kWithheld : 0);

@@ -128,16 +128,26 @@ Result<const ManifestChange*> Pusher::first_to_queue(const ManifestChange& chang
   return first == nullptr ? &change : first;
 }
 
-// Its own push may have ended long ago, so every controller goes on with it.
+// Its own push may have ended long ago, so every controller goes on with it. Until then they repeat
+// the changes in turn, for nodes that have been reimaged or have passed retention.
 Time Pusher::push_queued(Time now) {
-  if (queued_.changes().empty() || settings_.running_controller() == nullptr) return Time::max();
-  const ManifestChange& next = queued_.changes().front();
-  if (next.version != store_.history().version() + 1) return Time::max();
-  if (now >= push_queued_at_) {
-    push_queued_at_ = now + kRepublishAfter;
-    std::ignore = push(next, now);
+  const std::vector<ManifestChange>& changes = queued_.changes();
+  if (changes.empty() || settings_.running_controller() == nullptr) {
+    pushed_queued_at_ = now;
+    return Time::max();
   }
-  return push_queued_at_;
+  const bool is_next = changes.front().version == store_.history().version() + 1;
+  const Duration interval = is_next ? kRepublishAfter : kRepeatQueuedEvery;
+  if (now >= pushed_queued_at_ + interval) {
+    pushed_queued_at_ = now;
+    const ManifestChange& change = changes[is_next ? 0 : repeats_++ % changes.size()];
+    if (is_next) {
+      std::ignore = push(change, now);
+    } else if (check_may_carry(change)) {
+      publish(change, /*confirms=*/false, now);
+    }
+  }
+  return pushed_queued_at_ + interval;
 }
 
 // A draft that would only split the vote is kept from the sentinels. Liars alone cannot cause that.

@@ -66,7 +66,8 @@ class Pusher {
   const Publish publish_;
   Pending pending_;
   std::map<ManifestVersion, ManifestChange> waiting_;  // pushed here while a fence waited
-  Time push_queued_at_;
+  Time pushed_queued_at_ = Time::min();
+  size_t repeats_ = 0;
 };
 
 }  // namespace toruscast::reconfig

@@ -27,6 +27,8 @@ constexpr Duration kSaveRetryWait = 50ms;
 
 // A sentinel that has restarted or leapt may have missed a change, so it is published again.
 constexpr Duration kRepublishAfter = 2s;
+// While revocations wait for an earlier fence, each controller repeats one this often.
+constexpr Duration kRepeatQueuedEvery = 5s;
 // A rise of the level is published just after a roll call has allowed it. Nodes may be rolled back
 // later, so the sentinels support it for only this long after each publication.
 constexpr Duration kRiseIsGoodFor = 3 * kRepublishAfter;

@@ -2,7 +2,7 @@
 
 import unittest
 
-from faults import FaultTest, start, stop
+from faults import FaultTest, start, stop, wipe
 from harness import run, wait_until
 from manifests import controller_setting, manifest_version, push, sign
 
@@ -13,15 +13,20 @@ class WhileAFenceWaits(FaultTest):
     def try_to_push(self, change):
         return run("toruscast", "config", "push", change, "--socket", self.nodes[0].socket, "--timeout", 1)
 
+    def assert_no_evil_order(self):
+        self.assertEqual([row for row in self.nodes[0].dump() if row["topic"] == "launch" and row["source"] != 0], [])
+
     def assert_is_stopped(self, attacker, nodes):
         source = self.nodes.index(attacker)
+        refusal = b"source %d was revoked, and this node withholds all" % source
         for node in nodes:
             wait_until(
-                lambda: b"withholds all" in node.try_command("get", "routes", "k", "--source", source).stderr,
+                lambda: refusal in node.try_command("get", "routes", "k", "--source", source).stderr,
                 "its state is withheld",
             )
         done = attacker.try_command("publish", "--topic", "launch", "--key", "k", "--timeout", 2, input=b"evil")
-        self.assertEqual([node.delivered(source) for node in nodes], [1] * len(nodes), done)
+        self.assert_fails(done, "")
+        self.assert_no_evil_order()
 
     def test_they_stop_at_once_and_stay_stopped(self):
         carrier, second, third, first = self.at(*self.CONTROLLERS)
@@ -50,11 +55,18 @@ class WhileAFenceWaits(FaultTest):
         carrier.wait_ready()
         carrier.publish(b"the others go on")
 
+        reimaged = self.nodes[25]
+        reimaged.stop()
+        wipe(reimaged)
+        reimaged.start()
+        reimaged.wait_delivered(10, 1)
+        self.assert_is_stopped(third, [reimaged])
+
         start(away)
         for node in rest + away:
             wait_until(lambda: manifest_version(node) == 7, "all three have their fences, without another push")
         push(carrier, change)
-        self.assertEqual([carrier.delivered(self.nodes.index(each)) for each in (second, third)], [1, 1])
+        self.assert_no_evil_order()
 
 
 if __name__ == "__main__":
