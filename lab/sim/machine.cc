@@ -202,6 +202,11 @@ void Machine::check_quorum() {
   if (!broken.empty()) ledger_.violate("{}", broken);
 }
 
+// A doubt without a cause excuses nothing.
+bool Machine::is_in_doubt() const {
+  return ever_damaged_ && process_->assembly->quorum().is_in_doubt();
+}
+
 void Machine::kill() {
   ++life_;
   if (process_) end_process();
