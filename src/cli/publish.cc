@@ -313,12 +313,12 @@ Result<> publish_message(PublishOptions options, const client::Message& message)
 
   if (arrival && answer.sent_as) {
     // The order is delivered all the same, so the caller still learns what has become of it.
+    // The last line is the answer, since programs take a seq there for an acknowledgement.
     const auto [source, seq] = *answer.sent_as;
     if (const Result<> arrived = arrival->await({.source = source, .seq = seq}); !arrived)
       warn(arrived.error());
-  } else if (options.json) {
-    print_line(to_json(answer));
   }
+  if (options.json) print_line(to_json(answer));
   if (answer.outcome == Answer::kRefused) return fail("refused: {}", printable(answer.error));
   if (answer.outcome == Answer::kUnknown) {
     return fail(

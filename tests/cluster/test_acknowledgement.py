@@ -76,7 +76,9 @@ class WithoutAQuorum(ClusterTest):
         done = self.controller.try_command("publish", "--topic", "launch", "--wait", "[1]", "--json",
                                            "--timeout", PATIENCE_S // 2)
         self.assert_fails(done, "is sent, but is not settled")
-        self.assertEqual(json.loads(done.stdout), {"source": 0, "seq": 4, "arrived": 1, "missing": ""})
+        arrival, answer = map(json.loads, done.stdout.splitlines())
+        self.assertEqual(arrival, {"source": 0, "seq": 4, "arrived": 1, "missing": ""})
+        self.assertEqual(answer["outcome"], "unknown")
 
         send_signal(self.far, signal.SIGCONT)
         for node in (*self.far, self.controller):
