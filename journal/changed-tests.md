@@ -212,4 +212,22 @@ Three models that had written none of these changes read them.
 - **Looser.** No cluster test plays a controller that a renumbering has dropped, since none is dropped any more. `dropped_source_test.cc` covers the old histories.
   The test of a rolling upgrade now begins at level 2, so none in the repository rolls from level 1, where real sites are.
 - **Looser, and restored.** `ARoomyDiskNeverWaitsForState` had been given a larger log.
-- **Without a second reading.** The expected failure of slow links reached its 75% on seed 1. That seed must now pass, and the expected failure has the worst of six seeds.
+- **Rejected by its second reader.** The expected failure of slow links reached its 75% on seed 1, and was moved to the worst of six seeds. Both were chosen draws, and they later swapped places.
+
+## With settled acknowledgements
+
+Four models read these changes, and none read its own. They read the diffs, and ran nothing for it.
+
+- **As strict.** Tests that publish without a quorum ask for the early answer, with the same limits and seeds. The simulator's seeds and pairs run with both answers. The tests of conditions have swapped their two controllers.
+  The independent check's allowance for changes of the manifest that recur (d281f7bc) is right, since those have no publish id.
+- **Stricter.** The independent check fails a run in which a `ready` node lacks an acknowledged order. Many expected failures are now plain assertions. `make upgrade-test` rolls from level 1 and from 0.2.0's own programs.
+- **Looser, because a fix costs that much.**
+  - Slow links must carry 75% of their rate in one of 12 runs, where seed 1 had to, and 50% in all. No run with the default answer reaches 75%.
+  - Large values may peak at their limit and one unfinished value, which is 4 MiB where it was 3. A test waits for an eviction that used to come at once.
+  - Other users' cursors are shown to displace none of root's only at level 2.
+- **Looser otherwise.**
+  - The simulator asks for no progress while faulty sentinels, and those in doubt on a damaged disk, leave no quorum. Seed 1318 with early answers needs that.
+  - The test of two liars waits for a forgery to be outvoted, where that had to come before they were named. It had failed once on a loaded machine.
+  - A former owner gets 100 ms to adopt the change before it must refuse.
+- **Other cases than before.** The expected failure of links that turn slow had a node that was also silent for 10 s. It is replaced by a test of whole nodes, in which the node is only slow.
+  The rig of `tests/quorum` publishes state, and so does not reach interim statements. The sentinel that was rolled back has its `sure-choice` too.

@@ -18,3 +18,53 @@ bf29a673 and 621cc8e1 ran in turn, three times each, on one 32-vCPU VM with a no
 
 Only in the bold rows was every new run worse than every old one. The main job's p99 followed the host's load, and the one quiet pair gave 9.45 and 9.65 ms.
 Each of its runs acknowledged all 360,282 orders, with none wrong or missing. Other publishes, `get`, transactions and `rollback` showed no clear cost, through the command, C++ or Python.
+
+## With settled acknowledgements
+
+bf29a673 and f623d94a ran in turn in the same way, so the difference holds every fix between them. Each cell has the old figure and then the new.
+
+In `bench/main-job`, every run acknowledged all 360,282 orders, with none wrong or missing. The old lab was given the new report of `ack_ms`. Its worst latencies are all from one run on a noisy host.
+
+| | old → new |
+|---|---|
+| ack p50, ms | **4.28 (5.16) → 47.1 (47.2)** |
+| ack p99 | **7.47 (12.9) → 65.2 (66.6)** |
+| ack max | **14.8 (45.2) → 95.3 (155)** |
+| last node p50, ms | 6.42 (8.9) → 7.02 (7.52) |
+| last node p99 | 11.3 (20.6) → 11.5 (12.9) |
+| last node max | 20.9 (61.9) → 42.1 (52.4) |
+| cores a node | **0.39 (0.392) → 0.418 (0.43)** |
+| cores, busiest node | **0.567 (0.584) → 0.603 (0.616)** |
+| largest RSS, MiB | 48.5 (48.9) → 49.1 (52) |
+| wire ratio | **0.464 (0.465) → 0.485 (0.485)** |
+
+`bench/answers --seconds 3` has 48 nodes, and *busy* is 3,000 orders a second. A publisher that waits for each answer gets far fewer than a controller's mean of 75 a second there.
+
+| | idle | busy |
+|---|---|---|
+| lone, median ms | **7.5 (7.6) → 9.4 (9.7)** | **15.6 (18.4) → 76 (76.1)** |
+| lone, slowest ms | **14.3 (14.7) → 19.4 (20.9)** | **23.9 (26.3) → 81.9 (85.8)** |
+| serial, a second | **157 (152) → 58 (58)** | **57 (52) → 17 (17)** |
+| serial, median ms | **6.4 (6.9) → 19.3 (19.5)** | **17.1 (18.5) → 59.2 (59.3)** |
+| serial, slowest ms | **12 (13.8) → 22.8 (24.1)** | **33 (34.5) → 66.4 (69.6)** |
+| pipelined, a second | 13370 (11935) → 11377 (11110) | 15034 (10895) → 12630 (11379) |
+| cores a node, no timed publisher | 0.004 (0.005) → 0.004 (0.004) | **0.352 (0.369) → 0.387 (0.391)** |
+| cores a node, lone | **0.021 (0.021) → 0.023 (0.023)** | **0.344 (0.363) → 0.39 (0.393)** |
+| cores a node, serial | 0.143 (0.144) → 0.082 (0.082) | **0.354 (0.366) → 0.389 (0.396)** |
+
+`bench/interfaces --rounds 1` has nine nodes, and gives ms for each use unless the row says otherwise.
+
+| | command | C++ | Python |
+|---|---|---|---|
+| publish 100 B | **10.4 (10.8) → 12.4 (12.4)** | **3.87 (4.1) → 18.2 (18.2)** | **4.01 (4.18) → 19.9 (19.9)** |
+| publish 8 MiB | 103 (137) → 110 (113) | 98.9 (106) → 109 (112) | 97.3 (111) → 108 (110) |
+| pipeline 100 B, µs | **5.66 (9.23) → 10.2 (10.5)** | 11.6 (12) → 11.9 (13.8) | 10.6 (13.4) → 12 (14) |
+| pipeline 64 KiB | 1.33 (1.48) → 1.48 (1.79) | **0.504 (0.525) → 0.591 (0.666)** | **0.478 (0.514) → 0.594 (0.789)** |
+| reconnecting 100 B, µs |  | 15.6 (16.6) → 17.7 (18.4) | **14.6 (16.3) → 27.9 (28.1)** |
+| reconnecting 64 KiB |  | 0.627 (0.745) → 0.771 (0.776) | **0.526 (0.552) → 0.665 (0.68)** |
+| get 100 B | 6.4 (6.64) → 6.09 (6.15) | **0.0769 (0.0947) → 0.101 (0.108)** | 0.213 (0.244) → 0.244 (0.292) |
+| get 8 MiB | 17.4 (17.7) → 18.4 (19.2) | 12.4 (13.6) → 11.6 (12.6) | 10.3 (10.8) → 10.3 (10.8) |
+| txn | 16.1 (17.9) → 16.5 (17.7) | 7.16 (7.39) → 7.16 (7.32) | 13.4 (14.3) → 12.8 (12.9) |
+| prefix | 37.8 (38.3) → 37.2 (39) | 25.8 (29.2) → 22.6 (24.4) | 42.3 (55.4) → 33.4 (35.4) |
+| applied | 6.5 (7.47) → 7.55 (8.2) | 2.88 (2.94) → 2.94 (3.15) | 3.54 (3.55) → 3.55 (3.69) |
+| rollback | 53.5 (53.9) → 51.6 (53.2) | 57.1 (58.1) → 58.1 (59.4) | 120 (121) → 119 (120) |
