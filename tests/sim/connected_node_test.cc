@@ -33,9 +33,9 @@ TEST(ConnectedNode, IsWaitedForWhenItsLinksTurnSlowInAFlood) {
   for (const NodeId node : world.neighbours(kVictim))
     world.network().set_extra_delay(node, *world.shape().port_to(node, kVictim), 80ms);
   ASSERT_TRUE(world.settle(5s));
-  flood(world, 3s, 4ms);
-  world.network().set_receive_rate(kVictim, 200'000);
-  flood(world, 12s, 4ms);
+  flood(world, 3s, 2ms);
+  world.network().set_receive_rate(kVictim, 130'000);
+  flood(world, 18s, 4ms);
   EXPECT_FALSE(is_past_retention(world, kBusy));
 }
 
