@@ -16,6 +16,7 @@ Now a full segment takes no more entries if the log is near its limit, or the se
 The tester's load still reached 15.4 MiB with the first of those rules alone, since a controller's neighbours repeat their staged entries in each opening. So a controller with a small log now has at most a sixteenth of its history uncommitted. Two runs then reached 11.8 and 12.1 MiB.
 
 That costs a wait of a few syncs where the next segment is late. A `retain_bytes` below 103 MiB also limits what one round of commits can carry, to 480 KiB at 12 MiB.
+Nine daemons with logs of 16 MiB took a flood at 35 MB/s, against 44 before, in one run each on shared cores. The later build also waited for each order to settle, so that is not the cost of this change alone.
 
 **Still open.** A segment may always take 512 KiB, and one and a half times its opening. Otherwise every few entries would wait for several syncs. So a log of under 16 MiB may still pass its limit.
 
