@@ -32,13 +32,14 @@ Result<HeldKeys> HeldKeys::open(const CursorFile& cursor) {
 }
 
 Result<> HeldKeys::add(const Key& key) {
-  const Key* known = handed_.find(state::slot_of(key.topic, key.name));
+  const Digest slot = state::slot_of(key.topic, key.name);
+  const Key* known = handed_.find(slot);
   if (known && known->source == key.source && known->value.kept_from == key.value.kept_from &&
       known->value.seq <= key.value.seq)
     return {};
   const bool is_new = !known && !cursor_->with_unlisted_keys.contains(key.topic);
   TRY(handed_.put(key, /*syncs=*/true));
-  if (is_new) record({key.topic, key.name, key.source, {kNoValue}});
+  if (is_new) set_aside_[slot] = {key.topic, key.name, key.source, {kNoValue}};
   return {};
 }
 
@@ -49,13 +50,17 @@ Result<> HeldKeys::remove(const Digest& slot) {
   return accepted_.remove(slot);
 }
 
+const HeldKeys::Key* HeldKeys::find_record(const Digest& slot) const {
+  return set_aside_.contains(slot) ? &set_aside_.at(slot) : accepted_.find(slot);
+}
+
 const HeldKeys::Key* HeldKeys::accepted(const Digest& slot) const {
-  const Key* key = accepted_.find(slot);
+  const Key* key = find_record(slot);
   return key && key->value.seq != kNoValue ? key : nullptr;
 }
 
 bool HeldKeys::holds_no_value(const Digest& slot) const {
-  const Key* key = accepted_.find(slot);
+  const Key* key = find_record(slot);
   return key ? key->value.seq == kNoValue : !handed_.find(slot);
 }
 
@@ -72,6 +77,18 @@ void HeldKeys::note_no_value(const Digest& slot) {
   sync();
 }
 
+void HeldKeys::begin_run(const Digest& slot, Source source, Seq seq) {
+  const Key* key = accepted_.find(slot);
+  if (!key || (key->source == source && key->value.seq == seq)) return;
+  set_aside_[slot] = *key;
+  if (!accepted_.remove(slot)) accepted_.unlink();
+  sync();
+}
+
+void HeldKeys::note_rejection(const Digest& slot) {
+  if (const auto before = set_aside_.extract(slot)) record(before.mapped());
+}
+
 Index HeldKeys::outlasted_fence(const Digest& slot, Source source) const {
   const Key* key = outlasted_.find(slot);
   return key && key->source == source ? key->value.kept_from : Index();
@@ -85,7 +102,9 @@ Result<> HeldKeys::note_outlasted(const Digest& slot, Source source, Index fence
 
 // A file that has missed a change would send the program back too far, so a failure removes it.
 void HeldKeys::record(const Key& key) {
-  const Key* known = accepted_.find(state::slot_of(key.topic, key.name));
+  const Digest slot = state::slot_of(key.topic, key.name);
+  set_aside_.erase(slot);
+  const Key* known = accepted_.find(slot);
   if (known && *known == key) return;
   if (const Result<> noted = accepted_.put(key, /*syncs=*/false); !noted) {
     warn(noted.error());

@@ -32,6 +32,10 @@ class HeldKeys {
   // These two are on the disk when they return, or else the disk no longer names any value.
   void accept(const Key& key);
   void note_no_value(const Digest& slot);
+  // Until one of those or note_rejection() is called, the disk does not say what the program holds,
+  // since a crash may come between the run's success and its record.
+  void begin_run(const Digest& slot, Source source, Seq seq);
+  void note_rejection(const Digest& slot);
 
   // The fence of that source after which its table still had the key, or 0. If such a key goes, it
   // was not the attacker that deleted it.
@@ -41,13 +45,15 @@ class HeldKeys {
 
  private:
   explicit HeldKeys(const CursorFile& cursor) : cursor_(&cursor) {}
+  const Key* find_record(const Digest& slot) const;
   void record(const Key& key);
   void sync();
 
   const CursorFile* cursor_;
   KeyFile handed_;
   KeyFile accepted_;
-  KeyFile outlasted_;  // It has the fence in place of `kept_from`.
+  std::map<Digest, Key> set_aside_;  // the records that are kept out of `accepted_` during a run
+  KeyFile outlasted_;                // It has the fence in place of `kept_from`.
   std::set<Digest> since_start_;
 };
 

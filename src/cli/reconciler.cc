@@ -229,7 +229,10 @@ std::optional<Delivery> Reconciler::take_next() {
   const Digest slot = queue_.extract(queue_.begin()).mapped();
   keys_.at(slot).queued.reset();
   try {
-    return choose(slot);
+    std::optional<Delivery> chosen = choose(slot);
+    if (chosen && !trials_.is_on_trial(*chosen))
+      held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
+    return chosen;
   } catch (const client::Error& error) {
     report_waiting(error.what());
     enqueue(slot, steady_clock::now() + kFirstRetry);
@@ -372,6 +375,7 @@ void Reconciler::erase_if_idle(const Digest& slot) {
 
 void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::string_view reason) {
   const Digest slot = state::slot_of(topic_, value.message.key);
+  held_.note_rejection(slot);
   keys_.at(slot).rejected = {value.source, value.seq};
   for (const Delivery& deletion : keys_.at(slot).pending_deletions)
     reporter_.finished(deletion, exit.code, exit.error, /*will_retry=*/true);

@@ -88,6 +88,14 @@ class HeldValue(RolloutTest):
         self.restart_and_reject()
         self.assert_declines()
 
+    def test_nor_how_a_run_has_ended_that_it_did_not_outlive(self):
+        self.begin_with_old([CANARY])
+        self.hand_over("installed", "sleep 1000")
+        self.stop_apply(CANARY)
+        self.nodes[CANARY].wait_delivered(0, self.put(value("replaced", "exit 1")))
+        self.restart_and_reject()
+        self.assert_declines()
+
     def test_nor_whether_an_expired_value_has_outlasted_the_process_that_handed_it_over(self):
         self.start_applies([CANARY])
         expires = time.time() + 10
