@@ -1,5 +1,6 @@
 #include "results/cursor_service.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -291,6 +292,22 @@ TEST_F(Cursors, OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser) {
   }
   EXPECT_TRUE(at(host).service->report(request, now, owner).is_witnessed);
   expect_complete(5);
+}
+
+using KnownIssueOfCursorsAtTheFirstLevel = Cursors;
+
+// See journal/bugs/cursor-copied-out-of-sight.md.
+TEST_F(KnownIssueOfCursorsAtTheFirstLevel, OtherUsersCursorsDisplaceNoneOfRoots) {
+  build("5x5x5");
+  store_and_restart(5);
+  for (uint8_t i = 0; i < 100; ++i) {
+    at(host).service->report(
+        {.name = {9, i}, .secret = kSecret, .version = 1, .generation = 1, .is_trusted = true}, now,
+        {CursorOwner::kReader, 1});
+    if (i % 50 == 49) run(2s);
+  }
+  const auto evidence = ask().evidence;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evidence, kComplete), "kComplete");
 }
 
 TEST(CursorTracker, AtTheFirstLevelARecordIsTheSameWhoeverOwnsIt) {
