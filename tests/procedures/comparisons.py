@@ -67,7 +67,8 @@ def compare_state(world, host):
         for key in KEYS:
             eventually(compare_get, node, topic, key)
         for key in world.random.sample(KEYS, 2):
-            eventually(compare_history, world.model, node, topic, key)
+            if world.compares_history:
+                eventually(compare_history, world.model, node, topic, key)
 
 
 def compare_delivery(controller, delivery, what):

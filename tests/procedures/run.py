@@ -82,13 +82,15 @@ def main():
     parser.add_argument("--steps", type=int, default=12, help="how many steps to take")
     parser.add_argument("--only", nargs="+", choices=STEPS, metavar="STEP", help="take these steps, in this order")
     parser.add_argument("--level", type=int, help="the level at which the cluster begins; by default the highest")
+    parser.add_argument("--without-history", action="store_true",
+                        help="do not compare `history`, whose bugs in release 0.2.0 hide others")
     parser.add_argument("--keep", action="store_true", help="leave the hosts' folders behind")
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     steps = [STEPS[name] for name in options.only] if options.only else choose_steps(options.seed, options.steps)
     folder = Path(tempfile.mkdtemp(prefix="toruscast-"))
-    world = World(folder, options.seed, options.level)
+    world = World(folder, options.seed, options.level, compares_history=not options.without_history)
     try:
         play(world, options.seed, steps)
     finally:

@@ -11,7 +11,8 @@ from model import KEYS, PROBES, Model
 
 
 class World:
-    def __init__(self, folder, seed, level):
+    def __init__(self, folder, seed, level, compares_history):
+        self.compares_history = compares_history
         self.cluster = Cluster(folder, level)
         self.model = Model()
         # The runner gives each step a generator of its own.
