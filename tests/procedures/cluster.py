@@ -1,4 +1,4 @@
-"""A site's folder and its 27 hosts, each of which is a folder with a real daemon. It knows nothing of the model."""
+"""A site's folder and its 27 hosts, each of which is a folder with a real daemon."""
 
 import json
 import random
@@ -9,9 +9,9 @@ import time
 
 from harness import BIN, PATIENCE_S, Node, run, succeed
 from manifests import to_toml
+from model import LOG_MIB, SEGMENT_MIB
 
 HOSTS = [f"cn{number}" for number in range(27)]
-LOG_MIB = 10
 
 
 class NotYet(Exception):
@@ -48,7 +48,7 @@ class Cluster:
         # The logs are small so that they turn over, and a node that was away for that long skips by itself.
         self.settings = {"cluster": "halvard", "shape": "3x3x3", "epoch": 1, "data_dir": "data",
                          "socket": "client.sock", "allow_volatile_log": True, "skip_gaps": True,
-                         "log": {"retain_bytes": LOG_MIB << 20, "segment_bytes": 2 << 20}}
+                         "log": {"retain_bytes": LOG_MIB << 20, "segment_bytes": SEGMENT_MIB << 20}}
         if level:
             self.settings["level"] = level
 

@@ -52,11 +52,12 @@ def compare_history(model, node, topic, key):
         assert fitting, f"{what} offers {message or seq}, which is withheld, dropped or unknown"
         if shown.returncode == 0:
             assert any(shown.stdout == each.data for each in fitting), f"{what} gives {label(shown.stdout)} for {seq}"
-        elif not (message and model.may_be_trimmed(message)):
+        elif not (message and model.may_be_trimmed(message, node.folder.name)):
             raise NotYet(complaint(shown))
     for message in restorable:
         is_listed = any(each["seq"] == message.seq for each in versions)
-        assert is_listed or message.is_inherited or model.may_be_trimmed(message), f"{what} lacks {message}"
+        assert is_listed or message.is_inherited or model.may_be_trimmed(message, node.folder.name), \
+            f"{what} lacks {message}"
 
 
 def compare_state(world, host):
@@ -94,7 +95,8 @@ def compare_subscriber(world, host):
         for seq, message in controllers[source].stream.items():
             assert not position[source] < seq < first, f"{what} misses {message}, and hears of no gap"
             if is_gap and first <= seq <= last:
-                assert world.model.may_be_trimmed(message), f"{what} has a gap from {first} to {last}, with {message}"
+                assert world.model.may_be_trimmed(message, host), \
+                    f"{what} has a gap from {first} to {last}, with {message}"
         position[source] = last
 
     def read_all(subscriber):
@@ -119,7 +121,7 @@ def judge_order(model, applier, run):
     stream = next(each.stream for each in model.controllers if each.source == run.source)
     for seq, message in stream.items():
         if message.topic == ORDERS and last < seq < run.seq:
-            assert model.may_be_trimmed(message), f"{what} passes over {message}: {applier.last_words()}"
+            assert model.may_be_trimmed(message, applier.host), f"{what} passes over {message}: {applier.last_words()}"
     if run.topic != PROBES:
         message = stream.get(run.seq)
         assert message and (message.topic, digest(message.data)) == (ORDERS, run.digest), f"{what} runs {run}"
@@ -149,7 +151,7 @@ def compare_apply(world, applier):
     for controller in world.model.controllers:
         for seq, message in controller.stream.items():
             is_due = message.topic == ORDERS and seq > applier.orders_until.get(controller.source, 0)
-            if is_due and not world.model.may_be_trimmed(message):
+            if is_due and not world.model.may_be_trimmed(message, applier.host):
                 raise NotYet(f"{what} has not run {message}: {applier.last_words()}")
     applier.abandoned -= rows.keys()
 

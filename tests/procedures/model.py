@@ -8,6 +8,7 @@ FILLER, PROBES = "filler", "probes"
 STATE_TOPICS = ("a", "b", "c")
 KEYS = tuple(f"k{number}" for number in range(6))
 LARGEST_SMALL_VALUE = 64 << 10
+LOG_MIB, SEGMENT_MIB = 10, 2
 # Without filler, the logs keep at least the messages of this many steps.
 STEPS_IN_A_LOG = 5
 
@@ -101,7 +102,10 @@ class Model:
         self.controllers = [first, second]
         self.topics = {name: Topic(name, each) for each in self.controllers for name in each.state_topics}
         self.step = 0
-        self.last_filled_in_step = -1
+        # By step, the MiB of filler that it has sent.
+        self.filler = {}
+        # By host, the last step in which it has caught up on enough filler to turn its log over.
+        self.caught_up_in_step = {}
         # The limits that have been lowered, by their names in the inventory.
         self.limits = {}
 
@@ -122,8 +126,14 @@ class Model:
 
         return [table(each) for each in self.active()]
 
-    def may_be_trimmed(self, message):
-        return message.step < max(self.last_filled_in_step, self.step - STEPS_IN_A_LOG)
+    def may_be_trimmed(self, message, host):
+        return (message.step < max([*self.filler, self.step - STEPS_IN_A_LOG]) or
+                message.step <= self.caught_up_in_step.get(host, -1))
+
+    def catch_up(self, host, since_step=0):
+        """A node logs the streams that it has missed in any order, so old filler may push newer messages out."""
+        if sum(mib for step, mib in self.filler.items() if step >= since_step) > LOG_MIB - 2 * SEGMENT_MIB:
+            self.caught_up_in_step[host] = self.step
 
     def acknowledge(self, controller, last_seq, topic, changes):
         """`changes` has a key and its data for each seq that the request has taken."""

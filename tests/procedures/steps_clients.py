@@ -2,9 +2,9 @@
 
 import json
 
-from cluster import LOG_MIB, complaint
+from cluster import complaint
 from harness import PATIENCE_S, message_line
-from model import FILLER, KEYS, ORDERS, label
+from model import FILLER, KEYS, LOG_MIB, ORDERS, label
 
 
 def put(world, topic):
@@ -52,10 +52,11 @@ def transact(world):
 def fill_logs(world):
     """Sends between half a log and more than a whole one. It is paced, so that no running node falls behind."""
     controller = world.random.choice(world.model.active())
-    world.model.last_filled_in_step = world.model.step
-    for _ in range(world.random.randint(LOG_MIB // 4, LOG_MIB * 3 // 4)):
+    batches, count, size = world.random.randint(LOG_MIB // 4, LOG_MIB * 3 // 4), 35, 60_000
+    world.model.filler[world.model.step] = batches * count * size / (1 << 20)
+    for _ in range(batches):
         world.node_of(controller).publish_lines(
-            message_line(world.random.randbytes(60_000), topic=FILLER) for _ in range(35))
+            message_line(world.random.randbytes(size), topic=FILLER) for _ in range(count))
         for each in world.model.active():
             world.probe(each)
 
@@ -103,7 +104,8 @@ def roll_back(world):
     done, result = run_rollout(world, topic, "rollback", topic.name, key)
     if result.get("outcome") != "kept":
         since = topic.past[key][topic.past[key].index(earlier[-1]):] if earlier else []
-        is_doubtful = any(each.is_withheld or each.is_inherited or world.model.may_be_trimmed(each) for each in since)
+        is_doubtful = any(each.is_withheld or each.is_inherited or world.model.may_be_trimmed(each, topic.owner.host)
+                          for each in since)
         assert not earlier or is_doubtful or names_a_lowered_limit(world, done), complaint(done)
         assert done.returncode == 1, complaint(done)
         return

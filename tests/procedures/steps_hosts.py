@@ -12,6 +12,7 @@ from steps_clients import put
 
 class Backup(NamedTuple):
     host: str
+    step: int
     # These are as in Applier, and stay empty if the host runs no `apply`.
     held: dict
     abandoned: set
@@ -35,9 +36,10 @@ def leave_or_return(world):
         world.appliers[host].stop()
         judge_new_runs(world, world.appliers[host])
         world.cluster.stop(host)
-        world.flaky_host_left_in_epoch = epoch
+        world.flaky_host_left_in_epoch, world.flaky_host_left_in_step = epoch, world.model.step
         return None
     print(f"  {host} returns")
+    world.model.catch_up(host, world.flaky_host_left_in_step)
     world.cluster.start(host)
     # Its orders are in doubt if an epoch has ended meanwhile, and the operator knows that none of them has run.
     world.appliers[host].start(*["--from-start"] * (epoch != world.flaky_host_left_in_epoch))
@@ -83,6 +85,7 @@ def replace_disk(world, host, backup=None):
     world.cluster.replace_data(host, backup and folder / "data")
     world.cluster.start(host)
     world.positions[host].clear()
+    world.model.catch_up(host, backup.step if backup else 0)
     if applier:
         resume_at_the_present(world, applier)
     # A publisher does not wait for its controller to catch up.
@@ -118,5 +121,6 @@ def back_up_or_restore(world):
     world.cluster.start(host)
     if applier:
         applier.start()
-    world.backup = Backup(host, dict(applier.held), set(applier.abandoned)) if applier else Backup(host, {}, set())
+    held, abandoned = (applier.held, applier.abandoned) if applier else ((), ())
+    world.backup = Backup(host, world.model.step, dict(held), set(abandoned))
     return host

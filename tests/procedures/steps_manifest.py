@@ -167,6 +167,7 @@ def renumber(world):
     if mover:
         mover.host = inventory[model.active().index(mover)]["host"] = second
         cluster.replace_data(second, cluster.nodes[first].data)
+        model.caught_up_in_step[second] = model.caught_up_in_step.get(first, -1)
     world.discard_backup_of(first, second, *world.appliers)
     for controller in model.controllers:
         controller.is_retired = controller.is_removed

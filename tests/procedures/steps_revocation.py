@@ -68,6 +68,7 @@ def revoke(world):
         cluster.make_keys(controller.host)
         world.change_manifest(but_not_on=controller)
     cluster.start(controller.host)
+    model.catch_up(controller.host)
     world.probe(controller)
     cluster.wait_ready()
     for topic in model.owned_by(controller):

@@ -21,7 +21,7 @@ class World:
         self.appliers = {}
         # Both run `apply`. Only the second is ever down for longer than a step.
         self.steady_host, self.flaky_host = self.random.sample(self.plain_hosts(), 2)
-        self.flaky_host_left_in_epoch = None
+        self.flaky_host_left_in_epoch = self.flaky_host_left_in_step = None
         self.backup = None
         # By host, where its subscriber stands in each source.
         self.positions = {host: {} for host in HOSTS}
