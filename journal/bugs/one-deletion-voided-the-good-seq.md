@@ -18,6 +18,6 @@ The first fix told it of both, and an independent tester had it run an attacker'
 That tester also found that a successor with a failed seq owned its topic in the eyes of new nodes alone, so a standby of 0.2.0 took it over empty. At level 1 such an owner now renews its term before it takes a publish.
 And a takeover from it needs `--accept-risk` while all its keys wait for a good seq. That [also held up the renewal](successor-could-not-renew-its-term.md).
 
-After a false last stamp, a successor with a named seq publishes no state until the operator withdraws that seq. Checkpoints that 0.2.0 has moved stay where they are, and its sentinels still judge by the old rule.
+After a false last stamp, a successor with a named seq [publishes no state](false-stamp-blocks-the-successor.md) until the operator withdraws that seq. Checkpoints that 0.2.0 has moved stay where they are, and its sentinels still judge by the old rule.
 
 **Test.** The first two tests of `tests/cluster/test_good_state.py`, `test_the_sentinels_keep_no_state_that_rests_on_a_stamp_after_the_good_seq` in `tests/cluster/test_revoked_state.py`, and `tests/standby/false_stamp_test.cc`.

@@ -8,6 +8,7 @@
 #include "manifest/former_ids.h"
 #include "node/readiness.h"
 #include "rollcall/reporter.h"
+#include "state/revocation.h"
 
 namespace toruscast {
 namespace {
@@ -318,6 +319,12 @@ Status Assembly::status(Time now) const {
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
     const state::Table& table = keeper_->table(source);
+    // A successor whose good seq has failed repeats the revoked stamp, which may be false. All that
+    // state is withheld, and must not keep every node unready until the operator withdraws the seq.
+    if (!table.is_proven() && table.at() > controller.fence() &&
+        state::has_unchecked_stamp(controller, table)) {
+      continue;
+    }
     kept.push_back({source, table.is_proven() && keeper_->lacking(source).empty()});
   }
   Readiness::judge_state(status, kept);
