@@ -227,7 +227,8 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const Time now = turn.now;
   // The end of an epoch means the same under every version of the manifest.
   tl::expected<void, Refusal> is_current;
-  if (message.topic != kEndOfEpochTopic) is_current = core_.node().check_version_is_current(now);
+  if (message.topic != kEndOfEpochTopic)
+    is_current = core_.node().check_version_is_current(core_.time_for_answer());
   auto seq = is_current.and_then([&] { return check_age_of_id(request); }).and_then([&] {
     return not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message);
   });
