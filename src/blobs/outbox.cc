@@ -167,6 +167,14 @@ void Outbox::await_receipts(Outgoing& outgoing, Time now) {
   outgoing.progress_at = now;
 }
 
+std::shared_ptr<Outgoing> Outbox::confirm(const BlobRef& ref, Time now) {
+  const BlobId id{source_, ref};
+  store_.set_suspect(id, true);  // its file may have rotted since
+  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{.id = id});
+  await_receipts(outgoing, now);
+  return {&outgoing, [this](Outgoing* ended) { end(*ended); }};
+}
+
 // Its message has ended the first offer, and nodes pass on receipts only for an offer that stands.
 // Returns when it will run out of patience.
 Time Outbox::offer_again(Outgoing& outgoing, QuorumView quorum, Time now) {

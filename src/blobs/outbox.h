@@ -79,6 +79,8 @@ class Outbox {
   // For a value that is safe but not on a quorum, and whose message has been admitted. It ends on a
   // quorum, or as failed.
   void await_receipts(Outgoing& outgoing, Time now);
+  // The same for the value of an earlier message, which is being retried.
+  std::shared_ptr<Outgoing> confirm(const BlobRef& ref, Time now);
 
   bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
   // Returns when to call it again.

@@ -125,6 +125,38 @@ bool reserve(const Fd& file, uint64_t offset, uint64_t size) {
          (errno != ENOSPC && errno != EDQUOT);
 }
 
+// The table has its full size, and must outlive the result.
+blobs::TableBuilder build_in_memory(uint64_t size, Bytes& table) {
+  return {size,
+          [&table](uint64_t offset, std::span<uint8_t> into) {
+            copy_bytes(ByteSpan(table).subspan(offset, into.size()), into.data());
+            return true;
+          },
+          [&table](uint64_t offset, ByteSpan bytes) {
+            copy_bytes(bytes, &table[offset]);
+            return true;
+          }};
+}
+
+// Passes a value of that size from the input to the builder, and to the file if there is one.
+BlobFiles::Upload take_value(uint64_t size, const BlobFiles::Input& input,
+                             blobs::TableBuilder& builder, const Fd* file) {
+  uint64_t taken = 0;
+  for (Bytes chunk; taken < size;) {
+    chunk.resize(std::min(kChunkBytes, size - taken));
+    const uint64_t offset = taken;
+    taken += input(chunk);
+    if (taken < offset + chunk.size())
+      return {taken, fail("only {} of the value's {} bytes have come", taken, size)};
+    if (!builder.add(chunk) ||
+        (file && !write_chunk(*file, offset, chunk, kUploadedChunksInFlight)))
+      return {taken, tl::unexpected(describe_errno("write"))};
+  }
+  const std::optional<BlobRef> ref = builder.finish();
+  if (!ref) return {taken, tl::unexpected(describe_errno("write"))};
+  return {taken, *ref};
+}
+
 }  // namespace
 
 std::string BlobFiles::path(const BlobId& id, std::string_view suffix) const {
@@ -274,21 +306,17 @@ BlobFiles::Upload BlobFiles::fill(const BlobId& id, const Input& input) const {
   if (!data || !table) return {0, tl::unexpected(describe_errno("open"))};
   blobs::TableBuilder builder(id.ref.size, std::bind_front(read_at, std::cref(table)),
                               std::bind_front(write_at, std::cref(table)));
-  uint64_t taken = 0;
-  for (Bytes chunk; taken < id.ref.size;) {
-    chunk.resize(std::min(kChunkBytes, id.ref.size - taken));
-    const uint64_t offset = taken;
-    taken += input(chunk);
-    if (taken < offset + chunk.size())
-      return {taken, fail("only {} of the value's {} bytes have come", taken, id.ref.size)};
-    if (!builder.add(chunk) || !write_chunk(data, offset, chunk, kUploadedChunksInFlight))
-      return {taken, tl::unexpected(describe_errno("write"))};
-  }
+  Upload upload = take_value(id.ref.size, input, builder, &data);
   // The table may replace that of a complete blob, so it must be synced before it is renamed.
-  const std::optional<BlobRef> ref = builder.finish();
-  if (!ref || ::fdatasync(table.get()) != 0)
-    return {taken, tl::unexpected(describe_errno("write"))};
-  return {taken, *ref};
+  if (upload.ref && ::fdatasync(table.get()) != 0)
+    upload.ref = tl::unexpected(describe_errno("write"));
+  return upload;
+}
+
+BlobFiles::Upload BlobFiles::hash(uint64_t size, const Input& input) {
+  Bytes table(Layout(size).table_bytes());
+  blobs::TableBuilder builder = build_in_memory(size, table);
+  return take_value(size, input, builder, /*file=*/nullptr);
 }
 
 blobs::BlobDisk::Write BlobFiles::copy(const BlobId& from, const BlobId& to) const {
@@ -311,16 +339,7 @@ blobs::BlobDisk::Write BlobFiles::verify(const BlobId& id) const {
   if (::fstat(file.get(), &about) != 0 || uint64_t(about.st_size) != id.ref.size) return {};
 
   Bytes table(Layout(id.ref.size).table_bytes());
-  blobs::TableBuilder builder(
-      id.ref.size,
-      [&](uint64_t offset, std::span<uint8_t> into) {
-        copy_bytes(ByteSpan(table).subspan(offset, into.size()), into.data());
-        return true;
-      },
-      [&](uint64_t offset, ByteSpan bytes) {
-        copy_bytes(bytes, &table[offset]);
-        return true;
-      });
+  blobs::TableBuilder builder = build_in_memory(id.ref.size, table);
   Bytes chunk;
   for (uint64_t offset = 0; offset < id.ref.size; offset += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, id.ref.size - offset));

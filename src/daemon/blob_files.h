@@ -48,6 +48,8 @@ class BlobFiles {
 
   // Fills the files that allocate() has made with a new value.
   Upload fill(const blobs::BlobId& id, const Input& input) const;
+  // Only computes the reference of a value, and stores nothing.
+  static Upload hash(uint64_t size, const Input& input);
   // Reads all of a complete blob, and gives its file only if that has the right SHA-256.
   Opened open_verified(const blobs::BlobId& id) const;
 

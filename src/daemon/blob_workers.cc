@@ -46,13 +46,13 @@ size_t receive_all(const Fd& socket, std::span<uint8_t> into, const std::weak_pt
   return filled;
 }
 
-BlobFiles::Upload receive_frame(const BlobFiles& files, const BlobId& id,
-                                const BlobFiles::Input& input) {
-  const Bytes expected = value_frame_header(id.ref.size);
+BlobFiles::Upload receive_frame(const BlobFiles& files, uint64_t size,
+                                const std::optional<BlobId>& id, const BlobFiles::Input& input) {
+  const Bytes expected = value_frame_header(size);
   Bytes header(expected.size());
   const size_t taken = input(header);
   if (header != expected) return {taken, fail("the value's frame does not follow its request")};
-  BlobFiles::Upload upload = files.fill(id, input);
+  BlobFiles::Upload upload = id ? files.fill(*id, input) : BlobFiles::hash(size, input);
   upload.taken_bytes += taken;
   return upload;
 }
@@ -232,8 +232,9 @@ void BlobWorkers::read(const BlobId& id, blobs::ChunkNumber chunk, Done<Bytes> d
       *chunks_, [=](const BlobFiles& files) { return files.read(id, chunk); }, std::move(done));
 }
 
-BlobWorkers::Pending<BlobFiles::Upload> BlobWorkers::upload(const BlobId& id, ByteSpan head,
-                                                            int socket) {
+BlobWorkers::Pending<BlobFiles::Upload> BlobWorkers::upload(uint64_t size,
+                                                            const std::optional<BlobId>& id,
+                                                            ByteSpan head, int socket) {
   auto pending = std::make_shared<std::optional<BlobFiles::Upload>>();
   const std::weak_ptr client = pending;
   // The session may close its own descriptor at any time.
@@ -245,7 +246,7 @@ BlobWorkers::Pending<BlobFiles::Upload> BlobWorkers::upload(const BlobId& id, By
     return first + receive_all(*copy, into.subspan(first), client);
   };
   run<BlobFiles::Upload>(
-      *uploads_, [=](const BlobFiles& files) { return receive_frame(files, id, input); },
+      *uploads_, [=](const BlobFiles& files) { return receive_frame(files, size, id, input); },
       [client](BlobFiles::Upload outcome) {
         if (const auto waiting = client.lock()) *waiting = std::move(outcome);
       });

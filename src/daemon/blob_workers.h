@@ -37,8 +37,9 @@ class BlobWorkers final : public blobs::BlobDisk {
   template <class Outcome>
   using Pending = std::shared_ptr<std::optional<Outcome>>;
   // The value's frame is `head`, and then the next bytes on the socket, which nobody else may read
-  // meanwhile.
-  Pending<BlobFiles::Upload> upload(const blobs::BlobId& id, ByteSpan head, int socket);
+  // meanwhile. Without a blob to fill, the value is only hashed.
+  Pending<BlobFiles::Upload> upload(uint64_t size, const std::optional<blobs::BlobId>& id,
+                                    ByteSpan head, int socket);
   // Users take turns, so one user's many readers do not keep another's waiting.
   Pending<BlobFiles::Opened> open_verified(const blobs::BlobId& id, std::optional<uid_t> user);
 

@@ -38,7 +38,7 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
   }
   if (!value_->id) value_->id = core_.node().pin_id(request.message);
   ValueUpload& upload = *value_->upload;
-  Result<ByteSpan> attribute = upload.advance(core_, socket_);
+  Result<ByteSpan> attribute = upload.advance(core_, socket_, value_->id.get(), turn.now);
   if (can_answer()) upload.report_progress(socket_, turn.now);
   if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
     return fail("the value has not reached enough nodes within the publisher's limit on its wait");
@@ -47,6 +47,9 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
       core_.assembly().is_own_state_topic(request.message.topic)) {
     return fail("the topic has become state while the value was on its way; publish it again");
   }
+  if (attribute && !attribute->empty() && upload.is_retry() &&
+      !core_.node().may_be_retry(request.message))
+    return fail("this controller has forgotten the id while the value was on its way");
   return attribute;
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "consensus/dedup_cache.h"
+
 namespace toruscast {
 namespace {
 
@@ -9,11 +11,22 @@ using blobs::Blob;
 using blobs::Outgoing;
 
 constexpr Duration kProgressInterval = 100ms;
+// Retries often follow a restart, and a controller knows no ids until it has recovered.
+constexpr Duration kPatienceForIds = 5s;
 constexpr std::string_view kNotKept = "this node no longer keeps the value";
 
 std::optional<Digest> state_slot(const MessageView& message, const Core& core) {
   if (!core.assembly().is_own_state_topic(message.topic)) return std::nullopt;
   return state::slot_of(message.topic, message.key);
+}
+
+// Otherwise a retry's bytes may be the only ones that can reach a quorum.
+bool has_value_of(Seq seq, Core& core) {
+  return std::ranges::any_of(core.large_values().store().blobs(), [&](const auto& each) {
+    const auto& [id, blob] = each;
+    return id.source == core.node().own_source() && blob.phase == Blob::kStored &&
+           (blob.first_seq == seq || blob.known_seq == seq);
+  });
 }
 
 }  // namespace
@@ -35,35 +48,45 @@ ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobR
 ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, Core& core,
                          Time now)
     : request_bytes_(request_bytes),
-      is_state_(core.assembly().is_own_state_topic(request.message.topic)),
-      outgoing_(core.large_values().outbox()->begin(request.value_bytes.value,
-                                                    state_slot(request.message, core),
-                                                    /*must_settle=*/is_state_, now)) {}
+      size_(request.value_bytes.value),
+      slot_(state_slot(request.message, core)),
+      awaits_id_until_(request.message.publish_id.empty() ? now : now + kPatienceForIds) {}
 
-Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket) {
-  if (outgoing_->phase == Outgoing::kUploading && !upload_) {
+// A retry takes no room, which on a small disk would be that of its own first try.
+Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const PinnedId* id,
+                                      Time now) {
+  if (!outgoing_ && !upload_) {
+    if (!id && now < awaits_id_until_) return ByteSpan();
+    if (!id || !id->first_try || !has_value_of(id->first_try->seq, core))
+      outgoing_ =
+          core.large_values().outbox()->begin(size_, slot_, /*must_settle=*/is_state(), now);
+  }
+  if (!upload_ && (!outgoing_ || outgoing_->phase == Outgoing::kUploading)) {
     const ByteSpan head = socket.input().subspan(request_bytes_);
     head_bytes_ = head.size();
-    upload_ = core.blob_workers().upload(outgoing_->id, head, socket.fd());
+    upload_ = core.blob_workers().upload(
+        size_, outgoing_ ? std::optional(outgoing_->id) : std::nullopt, head, socket.fd());
   }
-  if (outgoing_->phase == Outgoing::kUploading && !is_reading()) {
+  if (upload_ && !is_reading() && attribute_.empty()) {
     const Result<BlobRef>& ref = (*upload_)->ref;
     TRY(ref);
     attribute_ = ref->encode();
-    core.large_values().outbox()->finish_upload(outgoing_, *ref);
+    if (outgoing_) core.large_values().outbox()->finish_upload(outgoing_, *ref);
   }
+  if (!outgoing_) return ByteSpan(attribute_);
   if (outgoing_->phase == Outgoing::kFailed) return tl::unexpected(outgoing_->error);
   return outgoing_->phase == Outgoing::kSafe ? attribute_ : ByteSpan();
 }
 
 std::shared_ptr<const Outgoing> ValueUpload::await_receipts(Core& core, Time now) {
+  if (is_retry()) return core.large_values().outbox()->confirm(*(*upload_)->ref, now);
   if (outgoing_->is_on_a_quorum) return nullptr;
   core.large_values().outbox()->await_receipts(*outgoing_, now);
   return outgoing_;
 }
 
 void ValueUpload::report_progress(ClientSocket& socket, Time now) {
-  if (now < report_at_ || outgoing_->sent_bytes == reported_bytes_) return;
+  if (now < report_at_ || !outgoing_ || outgoing_->sent_bytes == reported_bytes_) return;
   report_at_ = now + kProgressInterval;
   reported_bytes_ = outgoing_->sent_bytes;
   socket.queue(reply::ValueProgress{reported_bytes_, outgoing_->id.ref.size});

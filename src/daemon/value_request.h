@@ -21,12 +21,15 @@ class ValueUpload {
  public:
   ValueUpload(const request::Publish& request, size_t request_bytes, Core& core, Time now);
 
-  // The attribute for the message once it may be proposed, and no bytes until then.
-  Result<ByteSpan> advance(Core& core, ClientSocket& socket);
+  // The attribute for the message once it may be proposed, and no bytes until then. `id` is null
+  // unless the publish has one that the controller can judge.
+  Result<ByteSpan> advance(Core& core, ClientSocket& socket, const PinnedId* id, Time now);
+  // Its id has been used, so its bytes are only hashed. It must not be admitted as a new message.
+  bool is_retry() const { return upload_ && !outgoing_; }
   // Tells the client how far the value has come, unless it has lately.
   void report_progress(ClientSocket& socket, Time now);
   // Whether its topic was state when it began.
-  bool is_state() const { return is_state_; }
+  bool is_state() const { return slot_.has_value(); }
   // Once its message is admitted: null if a quorum of the sentinels have the value. Otherwise their
   // receipts are collected for as long as the result lives.
   std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Time now);
@@ -39,8 +42,10 @@ class ValueUpload {
 
  private:
   const size_t request_bytes_;
-  const bool is_state_;
-  std::shared_ptr<blobs::Outgoing> outgoing_;
+  const uint64_t size_;
+  const std::optional<Digest> slot_;  // of the key, on a state topic
+  const Time awaits_id_until_;
+  std::shared_ptr<blobs::Outgoing> outgoing_;  // null for a retry, and until that is known
   BlobWorkers::Pending<BlobFiles::Upload> upload_;
   size_t head_bytes_ = 0;  // of the value, that the session had read along with the request
   Bytes attribute_;

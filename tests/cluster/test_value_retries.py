@@ -1,0 +1,36 @@
+"""The retry of a large value takes no room."""
+
+import os
+import unittest
+
+import test_large_values
+from harness import PATIENCE_S
+from test_large_values import MIB, ValueCluster, blob_files, sha256
+
+
+class Retries(ValueCluster):
+    move_to_small_disk = test_large_values.Disks.move_to_small_disk
+
+    def test_an_order_outlasts_its_retries_on_disks_that_have_room_for_only_one(self):
+        for node in (self.far, self.controller):
+            self.move_to_small_disk(node, ballast_mib=1)
+        data = os.urandom(30 * MIB)
+        for _ in range(2):
+            answer = self.controller.publish(data, "--id", "a", "--wait", "all", "--timeout", PATIENCE_S)
+            self.assertEqual(answer["seq"], 1)
+        self.assert_fails(self.controller.try_command("publish", "--topic", "launch", "--key", "k", "--id", "a",
+                                                      input=data[::-1]), "this id was used for seq 1")
+        for node in (self.controller, self.far):
+            self.assertEqual(node.status()["large_values"]["stored"], 1)
+            self.assertEqual(self.subscribe(node, 1), [(1, sha256(data))])
+
+    def test_a_retry_mends_a_value_that_every_node_has_lost(self):
+        data = os.urandom(MIB)
+        self.controller.publish(data, "--id", "a", "--wait", "all", "--timeout", PATIENCE_S)
+        self.restart_all(lambda node: blob_files(node)[0].unlink())
+        self.assertEqual(self.controller.publish(data, "--id", "a")["seq"], 1)
+        self.assertEqual(self.subscribe(self.far, 1), [(1, sha256(data))])
+
+
+if __name__ == "__main__":
+    unittest.main()
