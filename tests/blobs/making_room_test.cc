@@ -1,4 +1,5 @@
 // What must not cost an order its value.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/blobs/torus.h"
@@ -121,6 +122,22 @@ TEST(LowDisk, IsNotKeptWaitingByMessagesThatNameAValueAgain) {
   }
   EXPECT_EQ(torus[4].disk.used(), 0);
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
+}
+
+// See journal/bugs/low-disks-deleted-a-new-large-order.md.
+TEST(KnownIssue, AnOrderThatIsNamedAgainOutlastsLowDisks) {
+  Torus torus("3x3");
+  const Value order(4 * MiB, 1);
+  ASSERT_EQ(torus.publish(0, order), "");
+  torus.run(1s);
+  for (Member& member : torus.members) squeeze(member, 3 * MiB);
+  for (int again = 0; again < 5; ++again) {
+    torus.log_message(id_of(order));
+    torus.run(kLeastRetention / 2);
+  }
+  for (Member& member : torus.members) squeeze(member, 100 * MiB);
+  torus.run(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus.all_hold(id_of(order))), "all_hold");
 }
 
 }  // namespace
