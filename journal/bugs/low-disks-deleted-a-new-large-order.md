@@ -11,7 +11,7 @@ A start deletes such a value only below an eighth of the margin. `check` no long
 
 **Cost.** On nearly full disks publishers may wait for 20 s, or for 40 s if the value is named again. The log runs closer to the end of its disk. In two runs with more state than fitted beside the order, none of 27 daemons stopped, and the order gave way.
 
-**Still open.** A value under 20 s old is still deleted after those 40 s, and by a start on a full disk. The node fetches it again, but if all nodes do so it is lost.
+**Still open.** A value under 20 s old is still deleted after those 40 s, and by a start on a full disk. The node fetches it again, but if all nodes do so it is lost. An independent test of the start found that readers then waited for ever, so such a value is given up when nobody has supplied it for 10 s while a quorum was heard.
 To wait for longer would let one controller stop all state by naming a value again and again, and a daemon that cannot start has no readers to wait for.
 
 **Test.** `LowDisk` in tests/blobs/making_room_test.cc, and tests/cluster/test_value_low_disk.py. `KnownIssue.AnOrderThatIsNamedAgainOutlastsLowDisks` is expected to fail.

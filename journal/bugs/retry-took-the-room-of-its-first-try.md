@@ -2,7 +2,7 @@
 
 **Found by** reading the code, after [a retry had evicted its order for another limit](offers-evicted-large-orders.md).
 
-**How it showed.** On a disk whose half has room for only one copy, the retry was acknowledged, and the order became a gap on the controller.
+**How it showed.** On a disk whose half has room for only one copy, a retry with `--wait all` had not ended after 120 s. By reading, its upload had evicted the order on the controller.
 
 **Cause.** A retry was stored and offered like a new value, and only then compared with its first try.
 

@@ -194,7 +194,9 @@ void Allocator::review(uint64_t free_bytes) {
     review_at_ = now_ + kRetryInterval;
   } else if (is_short) {
     // Further messages have kept it young, and must not hold the other files back for ever.
-    store_.refuse(*store_.next_to_evict(),
+    const BlobId id = *store_.next_to_evict();
+    store_.find(id)->was_displaced = true;
+    store_.refuse(id,
                   fmt::format("the disk has no room for it: other files have left only {:.1f} MiB "
                               "free, which the log needs",
                               in_mib(free_bytes)));

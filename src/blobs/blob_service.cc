@@ -82,6 +82,8 @@ bool BlobService::take(Port port, const BlobStatus& status) {
   Transfer& transfer = *found->second;
   Transfer::Neighbour& neighbour = transfer.neighbours[port.value];
   neighbour.holding = static_cast<BlobStatus::Holding>(status.holding);
+  neighbour.has_dropped = status.holding == BlobStatus::kGone && status.marks.empty();
+  neighbour.gone_ports = status.gone_ports.value;
   if (status.wants_answer) neighbour.tell_at = Time::min();
   if (status.holding == BlobStatus::kAll) {
     transfer.picker.set_has_all(port);
@@ -378,56 +380,6 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.tell_all(now_);
 }
 
-// A node in a block that was off has few neighbours outside it, or none. So the word that a blob is
-// gone goes down the source's trees, as copies do. A node's paths meet only at the controller,
-// whose word is not passed on, so each liar still speaks on only one of its links.
-bool BlobService::is_gone_above(Port child, const Transfer& transfer, const Blob& blob) const {
-  if (transfer.count(BlobStatus::kGone) == 0 || !blob.is_lacking() || !blob.is_history() ||
-      transfer.picker.is_complete() || transfer.picker.has_supplier()) {
-    return false;
-  }
-  const Controller* controller = settings_.controller(transfer.id.source);
-  if (!controller || controller->node == settings_.self) return false;
-  const Routes& routes = origins_.at(transfer.id.source).routes;
-  for (Port parent; parent.value < peers_.size(); ++parent) {
-    if (routes.in[parent.value] != routes.out[child.value]) continue;
-    return transfer.neighbours[parent.value].holding == BlobStatus::kGone &&
-           parent != settings_.port_to(controller->node);
-  }
-  return false;
-}
-
-// Time alone is no reason, since a partition may last for any time. More neighbours than may lie
-// must say that retention has passed the message.
-bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) const {
-  // A neighbour that offers the blob gets its full time, even if an earlier try has stalled.
-  const int patience = transfer.picker.has_supplier() ? kPollsUntilStalled : 1;
-  const bool has_stalled = blob.is_stalled && transfer.idle_polls >= patience;
-  if (blob.is_revoked && transfer.idle_polls_with_quorum >= kPollsUntilRevokedIsGivenUp)
-    return true;
-  if (blob.is_state() || transfer.picker.is_complete()) return false;
-  const size_t gone = transfer.count(BlobStatus::kGone);
-  if (has_stalled) return gone > settings_.fault_budget;
-  const bool have_all_spoken = std::ranges::all_of(
-      transfer.neighbours, [](const auto& neighbour) { return neighbour.holding.has_value(); });
-  return gone >= settings_.shape.majority() && !transfer.picker.has_supplier() &&
-         (have_all_spoken || transfer.idle_polls > 0);
-}
-
-bool BlobService::give_up_stalled() {
-  std::set<Source> sources;
-  for (const BlobId& id : store_.pending()) {
-    if (store_.find(id)->is_stalled) sources.insert(id.source);
-  }
-  for (const BlobId& id : std::set(store_.pending())) {
-    const Blob& blob = *store_.find(id);
-    const Transfer* fetch = transfer(id);
-    const bool is_arriving = fetch && fetch->picker.held_count() > 0 && !blob.is_stalled;
-    if (sources.contains(id.source) && blob.is_lacking() && !is_arriving) store_.give_up(id);
-  }
-  return !sources.empty();
-}
-
 // Returns when the neighbour is next due a status.
 Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
   if (!peers_[port.value].is_up || !links_.has_room(port)) return Time::max();
@@ -440,7 +392,8 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
                       .seq = blob.last_seq,
                       .ticket = transfer.receipts.ticket(),
                       .receipts = transfer.receipts.mask(),
-                      .marks = transfer.picker.marks()};
+                      .marks = transfer.picker.marks(),
+                      .gone_ports = {gone_ports(transfer, blob)}};
     for (ChunkNumber& mark : status.marks) mark = std::min(mark, transfer.released.value_or(mark));
     send(port, status);
   }

@@ -17,6 +17,8 @@ struct Transfer {
     Time tell_at = Time::min();
     bool is_polled = true;       // the next status asks for its own
     bool is_gone_above = false;  // in the tree in which it is this node's child
+    bool has_dropped = false;    // it has said kGone of itself
+    uint32_t gone_ports = 0;     // its own ports on which that has been said to it
   };
 
   BlobId id;
@@ -105,6 +107,8 @@ class BlobService final : public Service {
   void verify(const BlobId& id);
   RateLimit& rate_for(const BlobId& id, const Blob& blob);
   bool is_gone_above(Port child, const Transfer& transfer, const Blob& blob) const;
+  uint32_t gone_ports(const Transfer& transfer, const Blob& blob) const;
+  size_t count_gone_paths(const Transfer& transfer) const;
   bool should_give_up(const Transfer& transfer, const Blob& blob) const;
   void poll(Transfer& transfer, const Blob& blob);
   Time tell(Port port, Transfer& transfer, const Blob& blob);

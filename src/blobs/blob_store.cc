@@ -36,6 +36,7 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   if (is_young(blob) && blob.is_named()) {
     if (!is_disk_full) return false;
     // Its readers have not had their time, so it is fetched again once there is room.
+    blob.was_displaced = true;
     discard(*id);
   } else {
     if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id->source));
@@ -142,7 +143,7 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
-    blob.is_stalled = false;
+    blob.is_stalled = blob.was_displaced = false;
     blob.saved_seq = {};
     ++version_;
   }

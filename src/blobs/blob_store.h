@@ -54,8 +54,9 @@ struct Blob {
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
-  uint32_t holds = 0;   // by publishes on this node
-  uint64_t ticket = 0;  // of its offer, until a message names it
+  bool was_displaced = false;  // it was deleted while young, because the log needed its room
+  uint32_t holds = 0;          // by publishes on this node
+  uint64_t ticket = 0;         // of its offer, until a message names it
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;

@@ -28,7 +28,11 @@ struct BlobStatus {
   uint64_t ticket = 0;    // of its offer, or 0
   uint32_t receipts = 0;  // a bit for each sentinel whose receipt for that offer the sender has
   Marks marks;            // empty unless it is fetching the blob
-  auto fields() { return std::tie(id, holding, wants_answer, seq, ticket, receipts, marks); }
+  // A bit for each of the sender's ports on which it has heard kGone without marks.
+  Extension<1, uint32_t> gone_ports;
+  auto fields() {
+    return std::tie(id, holding, wants_answer, seq, ticket, receipts, marks, gone_ports);
+  }
 };
 
 struct ChunkRequest {

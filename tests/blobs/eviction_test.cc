@@ -235,6 +235,36 @@ TEST(CatchingUp, SoDoAdjacentPlanes) {
   }
 }
 
+TEST(CatchingUp, SoDoesAPlaneBehindOneThatIsOff) {
+  Torus torus("4x4x4", {.retain_bytes = MiB});
+  const Value evicted(MiB, 1);
+  torus.log_message(id_of(evicted));
+  torus.run(100ms);
+  for (uint32_t node = 0; node < 64; ++node) {
+    if (node / 16 == 1) torus.kill(node);
+    if (node / 16 != 2) torus[node].store->give_up(id_of(evicted));
+  }
+  torus.run(5s);
+  for (const Member& member : torus.members) EXPECT_TRUE(member.store->pending().empty());
+}
+
+TEST(CatchingUp, TwoLiarsCannotInventTheWordOfTheirNeighbours) {
+  for (const uint32_t second : {14, 17, 26}) {
+    Torus torus("3x3x3");
+    for (const uint32_t liar : {13U, second}) {
+      torus[liar].lie = [](const Bytes& frame) {
+        auto status = decode_as<BlobStatus>(frame);
+        if (status)
+          *status = {.id = status->id, .holding = BlobStatus::kGone, .gone_ports = {UINT32_MAX}};
+        return std::vector<Bytes>{status ? encode_as_frame(*status) : frame};
+      };
+    }
+    torus.log_message(id_of(Value(MiB, 1)));
+    torus.run(1min);
+    for (const Member& member : torus.members) EXPECT_EQ(member.store->pending().size(), 1);
+  }
+}
+
 // Up to symmetry, these are all the places of a second liar.
 TEST(CatchingUp, TwoLiarsCannotMakeNodesThatAreCutOffGiveAValueUp) {
   for (const uint32_t second : {1, 4, 13}) {

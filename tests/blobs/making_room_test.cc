@@ -124,6 +124,20 @@ TEST(LowDisk, IsNotKeptWaitingByMessagesThatNameAValueAgain) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
+TEST(LowDisk, AStartDeletesANewOrderOnlyFromAFullDisk) {
+  MemoryDisk disk;
+  FakeHost host;
+  BlobStore store({}, disk, host);
+  const BlobId id{Source(0), {4 * MiB}};
+  store.restore({id, Seq(1), 1s});
+  store.note_message(id, Seq(1), /*key=*/{}, /*is_revoked=*/false);
+  const auto last_seq = [](Source) { return Seq(1); };
+  EXPECT_FALSE(store.make_room_for_start(last_seq, 3 * MiB, /*is_disk_full=*/false));
+  EXPECT_FALSE(store.make_room_for_start(last_seq, 4 * MiB, /*is_disk_full=*/true));
+  EXPECT_TRUE(store.make_room_for_start(last_seq, 0, /*is_disk_full=*/true));
+  EXPECT_TRUE(store.find(id)->was_displaced);
+}
+
 // See journal/bugs/low-disks-deleted-a-new-large-order.md.
 TEST(KnownIssue, AnOrderThatIsNamedAgainOutlastsLowDisks) {
   Torus torus("3x3");
@@ -137,6 +151,7 @@ TEST(KnownIssue, AnOrderThatIsNamedAgainOutlastsLowDisks) {
   }
   for (Member& member : torus.members) squeeze(member, 100 * MiB);
   torus.run(1min);
+  EXPECT_TRUE(torus[4].store->pending().empty()) << "its readers must get a gap";
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus.all_hold(id_of(order))), "all_hold");
 }
 
