@@ -55,6 +55,8 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [volatile-logs.md](volatile-logs.md): refusing storage on which a sync saves nothing
 - [frame-numbers.md](frame-numbers.md): numbering frames, and room to extend them
 - [continuous-integration.md](continuous-integration.md): markers for the planted bugs, the quick tests and ThreadSanitizer
+- [pace-of-settling.md](pace-of-settling.md): how often sentinels speak for orders, and what that costs
+- [random-procedures.md](random-procedures.md): real daemons against a model, and the bugs of 0.2.0 that it finds
 
 **Being fast**
 
@@ -145,161 +147,49 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
-- [dead-plane-hides-slow-nodes.md](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
-- [heavy-controllers-starve-a-light-one.md](bugs/heavy-controllers-starve-a-light-one.md): Busy controllers of a high weight push a slow node past retention on a light one
-- [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
-- [links-turn-slow-in-a-flood.md](bugs/links-turn-slow-in-a-flood.md): A node whose links turn slow in a flood falls past retention
-- [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
-- [old-large-order-filled-the-disk.md](bugs/old-large-order-filled-the-disk.md): An old large order filled the disk as the state grew
-- [one-deletion-voided-the-good-seq.md](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
-- [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
-- [quiet-source-looks-young.md](bugs/quiet-source-looks-young.md): A connected node fell past retention on a source that was quiet after a burst
-- [sign-announces-a-deletion-that-it-does-not-make.md](bugs/sign-announces-a-deletion-that-it-does-not-make.md): `config sign` announces a deletion that the change does not make
-- [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
-- [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
-- [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
+- [acknowledged-before-it-settled.md](bugs/acknowledged-before-it-settled.md): An order was acknowledged before it had settled
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
-- [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
-- [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
-- [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
-- [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
-- [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
-- [lock-across-the-controller.md](bugs/lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
-- [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
-- [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
-- [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
-- [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
+- [check-passes-beside-a-stuck-stream.md](bugs/check-passes-beside-a-stuck-stream.md): `check` passes beside a stuck stream
+- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all (partly open)
 - [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
+- [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation (partly open)
+- [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
+- [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
+- [lacked-entries-outlive-their-age.md](bugs/lacked-entries-outlive-their-age.md): Entries that a stuck neighbour lacks outlive `retain_age_s`
+- [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
+- [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
+- [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
+- [lock-across-the-controller.md](bugs/lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
+- [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
+- [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
+- [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
+- [low-disks-deleted-a-new-large-order.md](bugs/low-disks-deleted-a-new-large-order.md): Disks that ran low together deleted a new large order everywhere
+- [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
+- [old-backup-copied-over-a-log.md](bugs/old-backup-copied-over-a-log.md): An old backup that is copied over a log is not refused
+- [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
+- [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
+- [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
+- [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
+- [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
+- [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
+- [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
+- [statements-starved-slow-links.md](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
+- [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
+- [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
+- [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller runs twice, and neither copy says `forked`
 
 **Fixed**
 
-- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
-- [root-took-a-retired-source-for-its-own.md](bugs/root-took-a-retired-source-for-its-own.md): Clients on one controller took a retired source for its own
-- [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
 - [abort-after-second-renumbering.md](bugs/abort-after-second-renumbering.md): No daemon started after a second renumbering
-- [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
-- [apply-kept-the-epoch-of-its-start.md](bugs/apply-kept-the-epoch-of-its-start.md): `apply` ran orders again if the epoch changed under it
-- [apply-without-its-grant-was-dead.md](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
-- [backlog-of-large-orders-stopped-jobs.md](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
-- [base-refused-after-a-stop.md](bugs/base-refused-after-a-stop.md): `--base` was refused after a revocation in a stop
-- [blank-line-fails-a-publish.md](bugs/blank-line-fails-a-publish.md): A blank line made `publish --jsonl` exit 1 although every message was published
-- [blank-logs-vouch.md](bugs/blank-logs-vouch.md): Sentinels with destroyed logs vouched, so `get` gave a replaced value
-- [burst-passed-retain-age.md](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
-- [canary-went-back-to-a-rejected-value.md](bugs/canary-went-back-to-a-rejected-value.md): A canary that had rejected the current value kept a failed rollout's
-- [check-ok-while-a-job-blocked-apply.md](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
-- [check-ok-while-apply-could-not-start.md](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
-- [commands-counted-a-removed-controller.md](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
-- [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
-- [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
-- [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
-- [deletion-applied-before-the-rival-ran.md](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
-- [deletion-missed-across-owners.md](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
-- [dropped-keys-came-back-through-history.md](bugs/dropped-keys-came-back-through-history.md): A dropped topic's keys came back through `history` and `rollback`
-- [dropped-stream-runs-again.md](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
-- [each-kill-let-a-slow-node-fall-further.md](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind
-- [emptied-owner-stopped-answering.md](bugs/emptied-owner-stopped-answering.md): An owner without keys stopped answering once it had lost its topic
-- [ended-job-unsaved-beside-a-paused-daemon.md](bugs/ended-job-unsaved-beside-a-paused-daemon.md): A job that had ended was launched again if the daemon was paused
-- [failed-rollout-deleted-a-working-value.md](bugs/failed-rollout-deleted-a-working-value.md): A failed rollout deleted the canary's working value
-- [first-init-ignores-revoke.md](bugs/first-init-ignores-revoke.md): The first `init` ignored `--revoke`
-- [folders-draft-cannot-be-cosigned.md](bugs/folders-draft-cannot-be-cosigned.md): The folder's copy of a change could be neither pushed nor cosigned
-- [full-tables-hid-an-apply.md](bugs/full-tables-hid-an-apply.md): Full tables hid a stuck run, or a whole `apply`
-- [gap-that-was-never-missed.md](bugs/gap-that-was-never-missed.md): A subscriber that had missed nothing was told of a gap
-- [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
-- [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
-- [host-named-like-a-range.md](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
-- [id-ages-during-an-upload.md](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
-- [id-from-a-recovering-controller.md](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
-- [inventory-refuses-ipv6.md](bugs/inventory-refuses-ipv6.md): `init` refused IPv6 addresses
-- [inventory-slips-accepted.md](bugs/inventory-slips-accepted.md): `init` accepted values that could not have been meant
-- [job-signalled-applys-group.md](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
-- [large-orders-escaped-back-pressure.md](bugs/large-orders-escaped-back-pressure.md): Large orders escaped back-pressure, so a slow node lost them
-- [large-publish-refused-under-load.md](bugs/large-publish-refused-under-load.md): A large publish was refused while its neighbours only waited for room
-- [large-state-counted-twice.md](bugs/large-state-counted-twice.md): Large state that fitted its limit was refused
-- [large-value-skipped-after-a-reimage.md](bugs/large-value-skipped-after-a-reimage.md): A subscriber passed over a large value that its reimaged node was about to fetch
-- [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
-- [left-out-line-deletes-state.md](bugs/left-out-line-deletes-state.md): A line that was left out of the inventory deleted a topic's keys
-- [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
-- [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
-- [moved-cursor-vouched-for-its-backup.md](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
-- [no-stop-while-a-fence-waits.md](bugs/no-stop-while-a-fence-waits.md): Nothing could be installed in a stop while a fence waited
-- [node-without-room-gave-a-large-order-up.md](bugs/node-without-room-gave-a-large-order-up.md): A node that had no room for a large order gave it up, though its neighbours had it
-- [old-folder-overwrites-a-key.md](bugs/old-folder-overwrites-a-key.md): A site folder from a backup overwrote a host's only secret
-- [old-folder-undoes-a-revocation.md](bugs/old-folder-undoes-a-revocation.md): A site folder from a backup undid a revocation that was installed in a stop
-- [one-pipe-for-two-keys.md](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
-- [part-of-a-changing-file.md](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
-- [paused-node-never-caught-up-on-large-orders.md](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
-- [plane-behind-a-dead-plane-cannot-skip.md](bugs/plane-behind-a-dead-plane-cannot-skip.md): A plane that is past retention behind a dead plane cannot skip its gap
-- [plane-waited-for-an-evicted-large-value.md](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
-- [postinst-with-existing-group.md](bugs/postinst-with-existing-group.md): The package did not install where its group existed
-- [publish-returns-anothers-answer.md](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
-- [readers-cursors-displaced-roots.md](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt
-- [readers-of-a-large-value-stalled-apply.md](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
-- [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
-- [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
-- [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
-- [removed-controller-loses-its-ids.md](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
-- [renewal-stopped-reads.md](bugs/renewal-stopped-reads.md): A topic could not be read if its owner died as a standby left
-- [renewed-term-hid-the-good-keys.md](bugs/renewed-term-hid-the-good-keys.md): A takeover from a revoked owner copied nothing, once a standby had left
-- [renumbering-drops-removed-streams.md](bugs/renumbering-drops-removed-streams.md): A node that was down for a renumbering never got a removed controller's settled orders
-- [renumbering-forgot-a-dead-apply.md](bugs/renumbering-forgot-a-dead-apply.md): A renumbering forgot a dead `apply`
-- [requeued-job-on-former-order.md](bugs/requeued-job-on-former-order.md): A requeued Slurm job started on its former order
-- [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
-- [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
-- [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
-- [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
-- [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
-- [restored-cursor-after-renumbering.md](bugs/restored-cursor-after-renumbering.md): A host that was restored after a renumbering ran its orders again
-- [result-lost-at-a-clean-stop.md](bugs/result-lost-at-a-clean-stop.md): A job that had run was `not-begun`
-- [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
-- [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
-- [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
-- [rollback-skipped-the-previous-value.md](bugs/rollback-skipped-the-previous-value.md): `rollback` restored an older value than the previous one
-- [rollback-succeeded-unconfirmed.md](bugs/rollback-succeeded-unconfirmed.md): `rollback` exited 0 although nobody had confirmed it
-- [routes-rejected-at-boot.md](bugs/routes-rejected-at-boot.md): A routing table that had passed its rollout was rejected at the next boot
-- [saved-up-site-rate-passed-retention.md](bugs/saved-up-site-rate-passed-retention.md): A saved-up second of the declared rate was more than the logs kept
-- [second-container-went-unheard.md](bugs/second-container-went-unheard.md): `--wait applied` missed a failure in a second container
-- [second-revoke-only-rotates.md](bugs/second-revoke-only-rotates.md): A second `--revoke` signed only a rotation of the keys
-- [short-pause-lost-large-orders.md](bugs/short-pause-lost-large-orders.md): A short pause made a node give up large orders that all the others had
-- [signed-revocation-discarded.md](bugs/signed-revocation-discarded.md): `init --signed` exited 0 and discarded a signed revocation
-- [skipped-node-stays-at-the-edge.md](bugs/skipped-node-stays-at-the-edge.md): A node that had skipped went on losing new orders
-- [source-number-used-again.md](bugs/source-number-used-again.md): A source number was used again after a renumbering, so one seq had two contents
-- [spare-key-locks-a-node-out.md](bugs/spare-key-locks-a-node-out.md): A wiped node got no links if its key file ended in a key that was never signed
-- [stale-rows-fill-the-table.md](bugs/stale-rows-fill-the-table.md): A node that was past retention never regained the state while keys were updated
-- [start-replays-old-copies.md](bugs/start-replays-old-copies.md): Two restarts brought deleted keys back, and left a controller's whole state unreadable
-- [stopped-controller-says-ok.md](bugs/stopped-controller-says-ok.md): A controller whose stream had stopped said `ready`
-- [subscribed-deletions-refused.md](bugs/subscribed-deletions-refused.md): `publish --jsonl` refused the line that `subscribe` prints for a deletion
-- [subscribed-transactions-refused.md](bugs/subscribed-transactions-refused.md): `publish --jsonl` refused the lines that `subscribe` prints for a transaction
-- [successor-deleted-the-good-state.md](bugs/successor-deleted-the-good-state.md): A successor deleted all the good state if one topic had left its lists
-- [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
-- [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
-- [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state
-- [unread-answers-dropped.md](bugs/unread-answers-dropped.md): A `ReconnectingPublisher` threw away answers that had arrived
-- [wait-confirmed-a-value-that-was-given-up.md](bugs/wait-confirmed-a-value-that-was-given-up.md): `--wait all` confirmed a node that had never had a large order
-- [waiting-job-dropped-at-a-reconnection.md](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
-- [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
-- [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
-- [unsettled-hole-beside-a-dead-node.md](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
-- [word-outlasts-the-disk.md](bugs/word-outlasts-the-disk.md): A sentinel's word outlasted its disk
-- [slewed-clock-stops-settling.md](bugs/slewed-clock-stops-settling.md): A slewed clock stopped settling
-- [forced-quorum-of-one.md](bugs/forced-quorum-of-one.md): A forced quorum of one
-- [cornered-and-unheard.md](bugs/cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
-- [entry-signed-again.md](bugs/entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
-- [very-slow-links-wasted.md](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
-- [restored-past-retention.md](bugs/restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
-- [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
-- [staged-entries-skipped.md](bugs/staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
-- [ready-behind-a-partition.md](bugs/ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
-- [old-config-after-a-skip.md](bugs/old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
-- [old-configs-in-a-block.md](bugs/old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
 - [acknowledged-messages-wait-for-a-dead-controller.md](bugs/acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
 - [alarm-outlasts-a-revocation.md](bugs/alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
+- [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
 - [answer-of-a-dead-peer.md](bugs/answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
 - [apply-arguments.md](bugs/apply-arguments.md): `apply` ran its program with other arguments than it was given
 - [apply-cursor-rot.md](bugs/apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
 - [apply-expired.md](bugs/apply-expired.md): `apply` handed over an order that had expired while its node was paused
+- [apply-kept-the-epoch-of-its-start.md](bugs/apply-kept-the-epoch-of-its-start.md): `apply` ran orders again if the epoch changed under it
 - [apply-last-orders.md](bugs/apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
 - [apply-late-rival.md](bugs/apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
 - [apply-orphan.md](bugs/apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
@@ -309,34 +199,65 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [apply-state-outruns-orders.md](bugs/apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
 - [apply-stream-anew.md](bugs/apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
 - [apply-unheard-standby.md](bugs/apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
+- [apply-without-its-grant-was-dead.md](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
+- [backlog-of-large-orders-stopped-jobs.md](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
 - [backstop-ignores-small-disks.md](bugs/backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [backstop-small-entries.md](bugs/backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
 - [backstop-waits-in-vain.md](bugs/backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
+- [base-refused-after-a-stop.md](bugs/base-refused-after-a-stop.md): `--base` was refused after a revocation in a stop
 - [behind-with-no-way-on.md](bugs/behind-with-no-way-on.md): A node that was behind never delivered again, and `skip-gap` said that there was nothing to skip
 - [bid-from-a-wrong-clock.md](bugs/bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
+- [blank-line-fails-a-publish.md](bugs/blank-line-fails-a-publish.md): A blank line made `publish --jsonl` exit 1 although every message was published
+- [blank-logs-vouch.md](bugs/blank-logs-vouch.md): Sentinels with destroyed logs vouched, so `get` gave a replaced value
+- [burst-passed-retain-age.md](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
+- [canary-went-back-to-a-rejected-value.md](bugs/canary-went-back-to-a-rejected-value.md): A canary that had rejected the current value kept a failed rollout's
+- [canary-went-back-too-far.md](bugs/canary-went-back-too-far.md): A canary went back too far, or declined every rollout
 - [catching-up-trims-new-orders.md](bugs/catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
+- [check-ok-while-a-job-blocked-apply.md](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
+- [check-ok-while-apply-could-not-start.md](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
 - [clock-jump.md](bugs/clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [closed-standard-descriptors.md](bugs/closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
 - [colliding-publish-ids.md](bugs/colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
+- [commands-counted-a-removed-controller.md](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
 - [config-goes-back.md](bugs/config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [controller-among-new-hosts.md](bugs/controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
 - [controller-leaps-over-its-tail.md](bugs/controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
+- [cornered-and-unheard.md](bugs/cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
 - [cornered-between-pauses.md](bugs/cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
 - [costly-stamps.md](bugs/costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
+- [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [crowd-starves-a-subscriber.md](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [crowds-of-clients.md](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
+- [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
+- [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
+- [damaged-manifest-gave-up-entries.md](bugs/damaged-manifest-gave-up-entries.md): A damaged entry was given up if the version that added its controller was damaged too
+- [dead-plane-hides-slow-nodes.md](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
+- [deletion-applied-before-the-rival-ran.md](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
+- [deletion-missed-across-owners.md](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
+- [dropped-keys-came-back-through-history.md](bugs/dropped-keys-came-back-through-history.md): A dropped topic's keys came back through `history` and `rollback`
+- [dropped-stream-runs-again.md](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
+- [dropped-topic-was-acknowledged.md](bugs/dropped-topic-was-acknowledged.md): A controller acknowledged state on a topic that it had already lost
+- [each-kill-let-a-slow-node-fall-further.md](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind
+- [emptied-owner-stopped-answering.md](bugs/emptied-owner-stopped-answering.md): An owner without keys stopped answering once it had lost its topic
 - [empty-option.md](bugs/empty-option.md): `publish --id= FILE` sent standard input instead of the file
+- [ended-job-unsaved-beside-a-paused-daemon.md](bugs/ended-job-unsaved-beside-a-paused-daemon.md): A job that had ended was launched again if the daemon was paused
 - [entries-limit-bytes.md](bugs/entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
+- [entry-signed-again.md](bugs/entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [evicted-history.md](bugs/evicted-history.md): History that had left the page cache was served at one entry in many seconds
 - [evicted-retry-refused.md](bugs/evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
+- [failed-rollout-deleted-a-working-value.md](bugs/failed-rollout-deleted-a-working-value.md): A failed rollout deleted the canary's working value
 - [false-certificates.md](bugs/false-certificates.md): False certificates took a whole core of each of a controller's neighbours
 - [false-receipt.md](bugs/false-receipt.md): A compromised controller got two contents for one seq across a renumbering
 - [false-twin-alarm.md](bugs/false-twin-alarm.md): A plain restart of a controller left a neighbour saying that it ran twice
 - [fetched-ids-not-saved.md](bugs/fetched-ids-not-saved.md): Publish ids that were fetched quickly were not saved
 - [files-past-retain-bytes.md](bugs/files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
+- [first-init-ignores-revoke.md](bugs/first-init-ignores-revoke.md): The first `init` ignored `--revoke`
+- [flush-raised-a-later-failure.md](bugs/flush-raised-a-later-failure.md): `flush()` raised a later message's failure
 - [folder-without-a-log.md](bugs/folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
+- [folders-draft-cannot-be-cosigned.md](bugs/folders-draft-cannot-be-cosigned.md): The folder's copy of a change could be neither pushed nor cosigned
 - [force-recovery-of-every-source.md](bugs/force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
 - [force-recovery-refused.md](bugs/force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
+- [forced-quorum-of-one.md](bugs/forced-quorum-of-one.md): A forced quorum of one
 - [foreign-topic-acknowledged.md](bugs/foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
 - [forgotten-source-again.md](bugs/forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
 - [forgotten-source-damage.md](bugs/forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
@@ -347,15 +268,24 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [format-numbers.md](bugs/format-numbers.md): Logs and peers from before the countersignature were misread as damaged or lying
 - [from-now-after-a-retired-controller.md](bugs/from-now-after-a-retired-controller.md): `apply --from-now` exited 1 once a retired controller had been deleted from the config
 - [full-disk.md](bugs/full-disk.md): A node whose log had filled its disk could not start again
+- [full-tables-hid-an-apply.md](bugs/full-tables-hid-an-apply.md): Full tables hid a stuck run, or a whole `apply`
 - [gap-of-a-quiet-controller.md](bugs/gap-of-a-quiet-controller.md): `apply` said nothing of orders that retention had taken
+- [gap-that-was-never-missed.md](bugs/gap-that-was-never-missed.md): A subscriber that had missed nothing was told of a gap
 - [gaps-in-a-row-fill-memory.md](bugs/gaps-in-a-row-fill-memory.md): A compromised controller and one liar could fill their neighbours' memory, gap after gap
+- [get-ignored-a-publisher-after-the-standby-left.md](bugs/get-ignored-a-publisher-after-the-standby-left.md): `get` ignored another publisher once a topic's last standby had left
 - [gets-fill-the-memory.md](bugs/gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
+- [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
 - [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
+- [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
 - [healthy-nodes-named-as-slow.md](bugs/healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
+- [heavy-controllers-starve-a-light-one.md](bugs/heavy-controllers-starve-a-light-one.md): Busy controllers of a high weight push a slow node past retention on a light one
 - [hidden-advice.md](bugs/hidden-advice.md): A neighbour that needed `force-recovery` did not say so
 - [hole-everywhere.md](bugs/hole-everywhere.md): Old entries that no node had never became a gap
+- [host-named-like-a-range.md](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
 - [hosts-with-many-dots.md](bugs/hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
+- [id-ages-during-an-upload.md](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
+- [id-from-a-recovering-controller.md](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
 - [ids-of-a-new-controller.md](bugs/ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
 - [inherited-promise-refused.md](bugs/inherited-promise-refused.md): A controller bid again and again, because its reimaged neighbours had inherited each promise before they were asked for it
 - [input-that-does-not-block.md](bugs/input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
@@ -364,121 +294,233 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [interrupted-key-switch.md](bugs/interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
 - [interrupted-trim-looks-like-damage.md](bugs/interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
 - [invented-state.md](bugs/invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
+- [inventory-refuses-ipv6.md](bugs/inventory-refuses-ipv6.md): `init` refused IPv6 addresses
+- [inventory-slips-accepted.md](bugs/inventory-slips-accepted.md): `init` accepted values that could not have been meant
+- [job-signalled-applys-group.md](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
 - [keys-that-print-alike.md](bugs/keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [large-orders-escaped-back-pressure.md](bugs/large-orders-escaped-back-pressure.md): Large orders escaped back-pressure, so a slow node lost them
+- [large-publish-refused-under-load.md](bugs/large-publish-refused-under-load.md): A large publish was refused while its neighbours only waited for room
+- [large-state-counted-twice.md](bugs/large-state-counted-twice.md): Large state that fitted its limit was refused
+- [large-value-skipped-after-a-reimage.md](bugs/large-value-skipped-after-a-reimage.md): A subscriber passed over a large value that its reimaged node was about to fetch
 - [late-end-epoch.md](bugs/late-end-epoch.md): A late retry of `end-epoch` ended the new epoch
 - [late-proposals-count-as-bad.md](bugs/late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [late-shards-throttle-a-stream.md](bugs/late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
 - [leap-drops-staged-entries.md](bugs/leap-drops-staged-entries.md): Two liars made a controller's neighbours leap over acknowledged entries that only they had, and those were lost
+- [left-out-line-deletes-state.md](bugs/left-out-line-deletes-state.md): A line that was left out of the inventory deleted a topic's keys
+- [left-out-or-deleted.md](bugs/left-out-or-deleted.md): After a revocation, `apply` could not tell a key that was left out from one that was deleted
 - [liar-spends-the-detour.md](bugs/liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
 - [liar-steers-the-turns.md](bugs/liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
 - [liar-takes-every-turn.md](bugs/liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
 - [liar-trickles-its-turn.md](bugs/liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
+- [links-turn-slow-in-a-flood.md](bugs/links-turn-slow-in-a-flood.md): A node whose links turn slow in a flood falls past retention
 - [lists-pin-the-memory.md](bugs/lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [log-fuzzer-crash.md](bugs/log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
+- [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
+- [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
+- [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [lower-key-limit.md](bugs/lower-key-limit.md): A lower `max_state_keys` deleted current state for good
 - [lowered-limit-false-stamp.md](bugs/lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
 - [many-keys.md](bugs/many-keys.md): Many keys of state made an idle node deaf
 - [mark-outlasts-a-stolen-key.md](bugs/mark-outlasts-a-stolen-key.md): A compromised controller and two liars in turn split the nodes
 - [metrics-idle-connections.md](bugs/metrics-idle-connections.md): Two idle connections, from anybody, silenced the metrics endpoint
+- [missed-orders-waited-behind-new-ones.md](bugs/missed-orders-waited-behind-new-ones.md): A node that was paused within retention lost large orders
 - [missing-controller-unseen.md](bugs/missing-controller-unseen.md): `check --torus` said OK, although a node's config lacked a controller
 - [missing-state-said-ok.md](bugs/missing-state-said-ok.md): `check` said OK while all of a node's state was still missing
 - [mixed-copies-of-a-log.md](bugs/mixed-copies-of-a-log.md): A stale `segment-N.open` hid the whole segment, and seqs were used again
+- [moved-cursor-vouched-for-its-backup.md](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
 - [moved-source.md](bugs/moved-source.md): Moving a source to another host silently dropped its signing keys
+- [moved-topic-lost-its-keys.md](bugs/moved-topic-lost-its-keys.md): Moving a topic, or making a keeper a standby, deleted keys that nobody had asked to delete
 - [neighbours-replaced-in-turn.md](bugs/neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
+- [new-node-key-made-nodes-look-like-liars.md](bugs/new-node-key-made-nodes-look-like-liars.md): Replacing a node key beside large values made healthy nodes look like liars
 - [new-node-key-with-a-tail.md](bugs/new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
 - [new-source-inherits-a-fence.md](bugs/new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
+- [new-standby-stopped-apply.md](bugs/new-standby-stopped-apply.md): A new standby stopped an `apply` that followed only state
 - [no-leap-after-a-skip.md](bugs/no-leap-after-a-skip.md): A controller's neighbour never leapt after a skip in a burst, and beside two dead nodes the stream stopped
+- [no-stop-while-a-fence-waits.md](bugs/no-stop-while-a-fence-waits.md): Nothing could be installed in a stop while a fence waited
+- [node-without-room-gave-a-large-order-up.md](bugs/node-without-room-gave-a-large-order-up.md): A node that had no room for a large order gave it up, though its neighbours had it
 - [nul-in-a-json-line.md](bugs/nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
 - [octal-options.md](bugs/octal-options.md): `get --source 010` gave the value of controller 8
+- [offer-ended-in-a-gap.md](bugs/offer-ended-in-a-gap.md): The pieces of an offer that had ended in a gap stayed on the disk
+- [offers-evicted-large-orders.md](bugs/offers-evicted-large-orders.md): State, retries and refused publishes evicted large orders that were within their limit
+- [old-config-after-a-skip.md](bugs/old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
 - [old-config-denies-a-key.md](bugs/old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
 - [old-config-drops-state-again.md](bugs/old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
 - [old-config-drops-state.md](bugs/old-config-drops-state.md): A controller that came back with an old config erased a state topic on every node
+- [old-configs-in-a-block.md](bugs/old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
 - [old-disk-then-liar.md](bugs/old-disk-then-liar.md): A neighbour caught up without a lock, on the denials of an old disk and of a liar that began afterwards
 - [old-disks-beside-a-leader.md](bugs/old-disks-beside-a-leader.md): While the controller ran, neighbours on old disks said where its stream ended, and `get` gave a replaced value
 - [old-disks-claim-an-end.md](bugs/old-disks-claim-an-end.md): Neighbours on old disks said where a stream ended before they had caught up, and `get` gave a replaced value
 - [old-disks-lose-a-publish.md](bugs/old-disks-lose-a-publish.md): An acknowledged publish was lost when a controller's neighbours came back from backups one at a time
 - [old-disks-split.md](bugs/old-disks-split.md): A compromised controller split healthy nodes after two of its neighbours came back from backups
+- [old-folder-overwrites-a-key.md](bugs/old-folder-overwrites-a-key.md): A site folder from a backup overwrote a host's only secret
+- [old-folder-undoes-a-revocation.md](bugs/old-folder-undoes-a-revocation.md): A site folder from a backup undid a revocation that was installed in a stop
+- [old-large-order-filled-the-disk.md](bugs/old-large-order-filled-the-disk.md): An old large order filled the disk as the state grew
+- [old-rounds-held-publishers.md](bugs/old-rounds-held-publishers.md): Old rounds of the roll call held publishers after an overload
 - [old-value-after-a-pause.md](bugs/old-value-after-a-pause.md): A node that woke from a pause said `ready`, and `get` gave a value that had been replaced
 - [old-votes-freeze-a-node.md](bugs/old-votes-freeze-a-node.md): A liar that asked for old votes froze its neighbours
 - [one-controller-stops-state.md](bugs/one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
+- [one-deletion-voided-the-good-seq.md](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
+- [one-pipe-for-two-keys.md](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
 - [overload-loses-messages.md](bugs/overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
+- [part-of-a-changing-file.md](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
+- [paused-in-mid-turn.md](bugs/paused-in-mid-turn.md): A controller that was paused in the middle of a turn admitted a publish under an old version
+- [paused-node-never-caught-up-on-large-orders.md](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
 - [pipelined-status.md](bugs/pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
+- [plane-behind-a-dead-plane-cannot-skip.md](bugs/plane-behind-a-dead-plane-cannot-skip.md): A plane that is past retention behind a dead plane cannot skip its gap
+- [plane-waited-for-an-evicted-large-value.md](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
 - [polls-in-step.md](bugs/polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
+- [postinst-with-existing-group.md](bugs/postinst-with-existing-group.md): The package did not install where its group existed
 - [promise-outlives-its-epoch.md](bugs/promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
+- [publish-returns-anothers-answer.md](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
 - [publish-timeout.md](bugs/publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [publishers-dropped.md](bugs/publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
 - [python-connect.md](bugs/python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
 - [questions-on-a-full-link.md](bugs/questions-on-a-full-link.md): A node that lacked state went on queueing questions on a full link
+- [quiet-source-looks-young.md](bugs/quiet-source-looks-young.md): A connected node fell past retention on a source that was quiet after a burst
+- [readers-cursors-displaced-roots.md](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt
+- [readers-of-a-large-value-stalled-apply.md](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
 - [ready-after-a-hung-disk.md](bugs/ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
+- [ready-behind-a-partition.md](bugs/ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
 - [ready-behind-slow-links.md](bugs/ready-behind-slow-links.md): A node behind slow or cut cables, or on a hung disk, said `ready` and gave old values
 - [ready-below-resume-after.md](bugs/ready-below-resume-after.md): After a renumbering, nodes were `ready` without the old epoch's last messages, and `get` gave replaced values
 - [ready-in-an-ended-epoch.md](bugs/ready-in-an-ended-epoch.md): Hosts with the config of an ended epoch were `ready`, and `get` gave replaced values
 - [ready-without-an-acknowledged-message.md](bugs/ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
+- [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
 - [ready-without-state.md](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
+- [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [reimaged-neighbour-passes-copies.md](bugs/reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
+- [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
 - [remedy-for-lost-state.md](bugs/remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
+- [removed-controller-loses-its-ids.md](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
 - [removed-segment.md](bugs/removed-segment.md): A daemon exited when retention came to an old segment that had been removed
+- [removed-source-could-not-be-revoked.md](bugs/removed-source-could-not-be-revoked.md): A removed source could not be revoked while its host ran another
+- [renewal-stopped-reads.md](bugs/renewal-stopped-reads.md): A topic could not be read if its owner died as a standby left
+- [renewed-term-hid-the-good-keys.md](bugs/renewed-term-hid-the-good-keys.md): A takeover from a revoked owner copied nothing, once a standby had left
+- [renumbering-drops-removed-streams.md](bugs/renumbering-drops-removed-streams.md): A node that was down for a renumbering never got a removed controller's settled orders
+- [renumbering-forgot-a-dead-apply.md](bugs/renumbering-forgot-a-dead-apply.md): A renumbering forgot a dead `apply`
 - [renumbering-leaves-ids-on-one-disk.md](bugs/renumbering-leaves-ids-on-one-disk.md): After a renumbering, a controller called its publish ids lost while its former neighbours had them
 - [reopened-windows.md](bugs/reopened-windows.md): A liar that closed and reopened its windows was sent 47 MiB a second, where the documents promise 2
 - [repaired-liar-copies.md](bugs/repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
 - [replaced-liar-still-named.md](bugs/replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
 - [replayed-state.md](bugs/replayed-state.md): `apply` installed an old value of state after the newest
 - [republished-key.md](bugs/republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
+- [requeued-job-on-former-order.md](bugs/requeued-job-on-former-order.md): A requeued Slurm job started on its former order
+- [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
+- [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
+- [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
+- [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
+- [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
+- [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [restored-cursor-after-renumbering.md](bugs/restored-cursor-after-renumbering.md): A host that was restored after a renumbering ran its orders again
+- [restored-past-retention.md](bugs/restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
+- [result-lost-at-a-clean-stop.md](bugs/result-lost-at-a-clean-stop.md): A job that had run was `not-begun`
+- [results-lost-at-a-hang-up.md](bugs/results-lost-at-a-hang-up.md): A program's results were lost if it exited beside a slow daemon
+- [resumed-subscriber-told-of-a-gap.md](bugs/resumed-subscriber-told-of-a-gap.md): A subscriber that was resumed by hand was told of a gap that it had not missed
 - [resuming-skips.md](bugs/resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
 - [retired-config-key.md](bugs/retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
 - [retired-controller-called-a-liar.md](bugs/retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
+- [retired-root-counted-as-its-controller.md](bugs/retired-root-counted-as-its-controller.md): The root of a retired source's trees was taken for its controller
 - [retired-stamp-hides-orders.md](bugs/retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
+- [retried-condition-was-unknown-for-good.md](bugs/retried-condition-was-unknown-for-good.md): The retry of a condition was unknown for good
 - [retry-at-a-former-controller.md](bugs/retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
 - [retry-refused-beside-its-first-try.md](bugs/retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
 - [retry-refused.md](bugs/retry-refused.md): A retry was refused, although its first try was delivered everywhere
+- [retry-took-the-room-of-its-first-try.md](bugs/retry-took-the-room-of-its-first-try.md): The retry of a large order took the room of its first try
 - [revocation-forgets-dropped-topics.md](bugs/revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
 - [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
+- [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
+- [rollback-overwrote-a-publish.md](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
+- [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
+- [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
+- [rollback-skipped-the-previous-value.md](bugs/rollback-skipped-the-previous-value.md): `rollback` restored an older value than the previous one
+- [rollback-succeeded-unconfirmed.md](bugs/rollback-succeeded-unconfirmed.md): `rollback` exited 0 although nobody had confirmed it
+- [root-took-a-retired-source-for-its-own.md](bugs/root-took-a-retired-source-for-its-own.md): Clients on one controller took a retired source for its own
 - [rot-stalls-the-cluster.md](bugs/rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
 - [rot-stops-a-controller.md](bugs/rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
 - [routes-example.md](bugs/routes-example.md): The routes example installed another table than was sent, and exited 0
 - [routes-nhid.md](bugs/routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
+- [routes-rejected-at-boot.md](bugs/routes-rejected-at-boot.md): A routing table that had passed its rollout was rejected at the next boot
 - [routes-rejected-table.md](bugs/routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
+- [saved-up-site-rate-passed-retention.md](bugs/saved-up-site-rate-passed-retention.md): A saved-up second of the declared rate was more than the logs kept
+- [second-attacker-stayed-free.md](bugs/second-attacker-stayed-free.md): While a fence waited, a second compromised controller could not be stopped
+- [second-container-went-unheard.md](bugs/second-container-went-unheard.md): `--wait applied` missed a failure in a second container
+- [second-revoke-only-rotates.md](bugs/second-revoke-only-rotates.md): A second `--revoke` signed only a rotation of the keys
 - [segments-in-a-tight-loop.md](bugs/segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [seqs-used-again-after-a-revocation.md](bugs/seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
+- [short-pause-lost-large-orders.md](bugs/short-pause-lost-large-orders.md): A short pause made a node give up large orders that all the others had
 - [sighup.md](bugs/sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
+- [sign-announces-a-deletion-that-it-does-not-make.md](bugs/sign-announces-a-deletion-that-it-does-not-make.md): `config sign` announced a deletion that the change did not make
+- [signed-revocation-discarded.md](bugs/signed-revocation-discarded.md): `init --signed` exited 0 and discarded a signed revocation
 - [signing-key-left-by-a-move.md](bugs/signing-key-left-by-a-move.md): `key revoke` revoked the signing key that was in use, after its source had moved
 - [simulator-missed-the-signature.md](bugs/simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
 - [skip-keeps-planted-copies.md](bugs/skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
 - [skip-outlasts-a-revocation.md](bugs/skip-outlasts-a-revocation.md): A skip that a compromised controller had provoked outlasted its revocation
 - [skip-to-the-present.md](bugs/skip-to-the-present.md): A skip gave up history that the neighbours still kept
+- [skipped-node-stays-at-the-edge.md](bugs/skipped-node-stays-at-the-edge.md): A node that had skipped went on losing new orders
+- [slewed-clock-stops-settling.md](bugs/slewed-clock-stops-settling.md): A slewed clock stopped settling
 - [slow-disk-given-up.md](bugs/slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
+- [slow-node-named-only-at-times.md](bugs/slow-node-named-only-at-times.md): A controller that was held back at times named nobody
 - [slow-node-uneven-lag.md](bugs/slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
+- [slow-state-held-up-orders.md](bugs/slow-state-held-up-orders.md): A slow answer about state held up orders, and a request to stop
 - [small-segments-fill-a-small-disk.md](bugs/small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
+- [source-number-used-again.md](bugs/source-number-used-again.md): A source number was used again after a renumbering, so one seq had two contents
+- [spare-key-locks-a-node-out.md](bugs/spare-key-locks-a-node-out.md): A wiped node got no links if its key file ended in a key that was never signed
 - [staged-entries-dropped.md](bugs/staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
+- [staged-entries-skipped.md](bugs/staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 - [stale-config-of-a-returning-host.md](bugs/stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
 - [stale-neighbours-under-overload.md](bugs/stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
 - [stale-promise.md](bugs/stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk
+- [stale-rows-fill-the-table.md](bugs/stale-rows-fill-the-table.md): A node that was past retention never regained the state while keys were updated
 - [stale-statement.md](bugs/stale-statement.md): Two liars completed a certificate with the statement of a neighbour that had lost its disk and caught up
+- [stall-outlived-its-partition.md](bugs/stall-outlived-its-partition.md): After a partition a node was ready without its large orders
+- [stalled-stream-trimmed-by-a-busy-one.md](bugs/stalled-stream-trimmed-by-a-busy-one.md): A busy source trimmed what a connected node still lacked of a quiet one
 - [stand-ins-outvote-two-trees.md](bugs/stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
+- [start-replays-old-copies.md](bugs/start-replays-old-copies.md): Two restarts brought deleted keys back, and left a controller's whole state unreadable
 - [starved-subscribers.md](bugs/starved-subscribers.md): Retention took messages from a subscriber that read at once
 - [state-asked-for-late.md](bugs/state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
+- [state-files-mended-one-by-one.md](bugs/state-files-mended-one-by-one.md): Damaged files of state were mended at one a second
+- [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
 - [status-miscounts-lost-disks.md](bugs/status-miscounts-lost-disks.md): A recovering controller said for a moment that it needed more neighbours, when it needed one seeded
 - [stolen-key-roll-waits.md](bugs/stolen-key-roll-waits.md): The runbook's roll for a stolen node key waited for an OK that could not come
 - [stolen-signing-key.md](bugs/stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
 - [stop-behind-a-reload.md](bugs/stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
+- [stopped-controller-says-ok.md](bugs/stopped-controller-says-ok.md): A controller whose stream had stopped said `ready`
 - [stranded-stream.md](bugs/stranded-stream.md): A stranded stream had no way out, and two seeds stalled
+- [subscribed-deletions-refused.md](bugs/subscribed-deletions-refused.md): `publish --jsonl` refused the line that `subscribe` prints for a deletion
+- [subscribed-transactions-refused.md](bugs/subscribed-transactions-refused.md): `publish --jsonl` refused the lines that `subscribe` prints for a transaction
+- [subscribers-got-withheld-state.md](bugs/subscribers-got-withheld-state.md): Subscribers got a revoked controller's withheld values as plain state
+- [successor-could-not-renew-its-term.md](bugs/successor-could-not-renew-its-term.md): At level 1 a successor refused its topic after a good seq had failed
+- [successor-deleted-the-good-state.md](bugs/successor-deleted-the-good-state.md): A successor deleted all the good state if one topic had left its lists
 - [successor-false-receipt.md](bugs/successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
+- [successor-forced-past-the-sentinels.md](bugs/successor-forced-past-the-sentinels.md): A successor could be forced past sentinels that had more
 - [tests-that-depended-on-the-machine.md](bugs/tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
 - [topic-in-brackets.md](bugs/topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
+- [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
+- [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
 - [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
+- [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state
+- [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
 - [undecided-end.md](bugs/undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
 - [undrained-renumbering.md](bugs/undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
 - [unhelpful-errors.md](bugs/unhelpful-errors.md): Two errors did not say what to do
+- [unread-answers-dropped.md](bugs/unread-answers-dropped.md): A `ReconnectingPublisher` threw away answers that had arrived
 - [unreadable-sector.md](bugs/unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
 - [unready-beside-a-stalled-neighbour.md](bugs/unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
+- [unsettled-hole-beside-a-dead-node.md](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [unsynced-promises-split.md](bugs/unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
 - [useless-promise-ends-the-bidding.md](bugs/useless-promise-ends-the-bidding.md): One liar kept a controller `recovering`, with its five honest neighbours ready
+- [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
+- [very-slow-links-wasted.md](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
+- [wait-confirmed-a-value-that-was-given-up.md](bugs/wait-confirmed-a-value-that-was-given-up.md): `--wait all` confirmed a node that had never had a large order
 - [wait-counts-a-forked-node.md](bugs/wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
 - [wait-hides-a-node-with-a-gap.md](bugs/wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
+- [waiting-job-dropped-at-a-reconnection.md](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
 - [waiting-publishes-fill-the-memory.md](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
 - [way-back-forks.md](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
 - [without-on-odd-links.md](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [without-says-ok.md](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
 - [witnesses-in-turn.md](bugs/witnesses-in-turn.md): Two liars in turn made every node hand over a value that no entry had held
+- [word-outlasts-the-disk.md](bugs/word-outlasts-the-disk.md): A sentinel's word outlasted its disk
 - [wrongly-absent-key.md](bugs/wrongly-absent-key.md): `get` said for certain that a key had not been published, although it had

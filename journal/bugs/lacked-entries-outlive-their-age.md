@@ -2,7 +2,7 @@
 
 This is not fixed.
 
-**Found by** an independent test of overload, in one run.
+**Found by** an independent test of overload.
 
 **How it showed.** Beside a node with a hung disk, a node with logs of 8 MiB and a limit of 10 s still served messages that were 37 s old.
 
