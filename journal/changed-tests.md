@@ -231,3 +231,9 @@ Four models read these changes, and none read its own. They read the diffs, and 
   - A former owner gets 100 ms to adopt the change before it must refuse.
 - **Other cases than before.** The expected failure of links that turn slow had a node that was also silent for 10 s. It is replaced by a test of whole nodes, in which the node is only slow.
   The rig of `tests/quorum` publishes state, and so does not reach interim statements. The sentinel that was rolled back has its `sure-choice` too.
+
+## `apply` and rollouts, after bc8f0ef7
+
+| test | why it was wrong | now |
+|---|---|---|
+| `WayBack.test_even_if_that_has_expired_since` | It asked that [an expired value be handed over](bugs/went-back-to-an-expired-value.md). | With the same steps, the program must still end on that value, and must not be run at all. Two more cases have the expiry during the trial. |

@@ -230,8 +230,10 @@ std::optional<Delivery> Reconciler::take_next() {
   keys_.at(slot).queued.reset();
   try {
     std::optional<Delivery> chosen = choose(slot);
-    if (chosen && !trials_.is_on_trial(*chosen))
-      held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
+    if (!chosen || trials_.is_on_trial(*chosen)) return chosen;
+    // The search for a way back may have taken long.
+    if (pass_over_if_expired(*chosen, reporter_)) return std::nullopt;
+    held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
     return chosen;
   } catch (const client::Error& error) {
     report_waiting(error.what());

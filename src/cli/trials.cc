@@ -23,9 +23,10 @@ Digest slot_of(const client::Message& message) {
   return state::slot_of(message.topic, message.key);
 }
 
-// A key that had no value goes back to having none, if the program can be told so.
+// A key that had no value goes back to having none, if the program can be told so. So does one
+// whose value has expired while `apply` could not go back, since the value on trial must not stay.
 Delivery way_back(const Undo& undo, const ApplyOptions& options) {
-  Delivery earlier = undo.earlier;
+  Delivery earlier = has_expired(undo.earlier) ? undo.no_value() : undo.earlier;
   if (earlier.seq == 0 && options.deletions) earlier.kind = Delivery::kDeleted;
   return earlier;
 }
@@ -176,6 +177,8 @@ std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
     rollout::Participant& participant = key.participant;
     if (now() >= participant.lease_end() && participant.give_up(now()))
       report_failure(key, "this node was not told in time to keep the value");
+    if (key.undo && time_to_go_back(key.undo->earlier) <= 0s && participant.give_up(now()))
+      report_failure(key, "the value to go back to is about to expire");
     bool is_running = false;
     bool has_to_queue = false;
     for (const auto& run : queue.running()) {
@@ -189,7 +192,9 @@ std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
     if (participant.state() != State::kMustRevert || is_running) continue;
     if (now() < participant.revert_at() + (has_to_queue ? rollout::kRevertPatience : 0s)) continue;
     participant.begin_revert();
-    return way_back(*key.undo, options_);
+    Delivery earlier = way_back(*key.undo, options_);
+    if (earlier.seq == 0) held_.note_no_value(slot);
+    return earlier;
   }
   return std::nullopt;
 }
@@ -197,7 +202,9 @@ std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
 Duration Trials::time_left() const {
   Duration left = 24h;
   for (const auto& [slot, key] : keys_) {
-    const Time due = std::min(key.participant.lease_end(), key.participant.revert_at());
+    Time due = std::min(key.participant.lease_end(), key.participant.revert_at());
+    if (key.participant.is_on_trial())
+      due = std::min(due, now() + time_to_go_back(key.undo->earlier));
     left = std::min(left, std::max(due, now() + kLookAgainAfter) - now());
   }
   return left;

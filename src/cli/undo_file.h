@@ -17,10 +17,12 @@ struct Undo {
   // the value again and reports a success in place of the failure.
   bool is_done = false;
 
-  Undo as_done() const {
-    const client::Message name{earlier.message.topic, earlier.message.key};
-    return {trial, {.source = earlier.source, .message = name}, true};
+  client::Delivery no_value() const {
+    return {.source = earlier.source,
+            .message = {earlier.message.topic, earlier.message.key},
+            .kind = client::Delivery::kState};
   }
+  Undo as_done() const { return {trial, no_value(), true}; }
 };
 
 // These two are on the disk when they return.

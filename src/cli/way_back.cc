@@ -1,6 +1,6 @@
 #include "cli/way_back.h"
 
-#include "cli/handler.h"
+#include "rollout/tuning.h"
 #include "state/value.h"
 
 namespace toruscast::cli {
@@ -27,21 +27,6 @@ std::optional<Delivery> read_accepted(const client::VersionedKey& stored,
   return client::find_version(stored, accepted.value.seq, kFetchPatience);
 }
 
-Result<Delivery> find_held_value(const client::VersionedKey& stored, const HeldKeys& held,
-                                 const KeyStanding& standing) {
-  const Digest slot = state::slot_of(stored.topic, stored.key);
-  const HeldKeys::Key* accepted = held.accepted(slot);
-  if (!accepted) return refuse("`apply` has no record of the value that the program holds");
-  std::optional<Delivery> value = read_accepted(stored, *accepted, standing);
-  if (!value) return refuse("this node no longer has the value that the program holds");
-  // To go back must neither revive such a value nor remove one that is still at work.
-  const bool is_over = standing.has_expired || has_expired(*value) || is_deleted(standing);
-  if (is_over && !held.is_accepted_since_start(slot))
-    return refuse(
-        "the key's value has expired or is deleted, and the program may or may not still hold it");
-  return std::move(*value);
-}
-
 }  // namespace
 
 Result<std::optional<Delivery>> find_way_back(const client::VersionedKey& stored,
@@ -50,12 +35,28 @@ Result<std::optional<Delivery>> find_way_back(const client::VersionedKey& stored
   if (current && !standing.has_expired && !is_deleted(standing) &&
       current->source != stored.source.value)
     return fail("the key is source {}'s, so roll it out there", current->source);
-  if (held.holds_no_value(state::slot_of(stored.topic, stored.key))) return std::nullopt;
-  Result<Delivery> value = find_held_value(stored, held, standing);
-  // A program that was not told of the deletion has not rejected it, and the key has no value.
-  if (!value && !current && standing.is_deleted) return std::nullopt;
-  TRY(value);
-  return std::move(*value);
+  const Digest slot = state::slot_of(stored.topic, stored.key);
+  if (held.holds_no_value(slot)) return std::nullopt;
+  const HeldKeys::Key* accepted = held.accepted(slot);
+  if (!accepted) return refuse("`apply` has no record of the value that the program holds");
+  std::optional<Delivery> value = read_accepted(stored, *accepted, standing);
+  if (!value) return refuse("this node no longer has the value that the program holds");
+  if (time_to_go_back(*value) <= 0s)
+    return refuse("the value that the program holds has expired, or is about to");
+  // To go back must neither revive such a value nor remove one that is still at work.
+  if ((standing.has_expired || is_deleted(standing)) && !held.is_accepted_since_start(slot))
+    return refuse(
+        "the key's value has expired or is deleted, and the program may or may not still hold it");
+  return value;
+}
+
+Duration time_to_go_back(const Delivery& earlier) {
+  constexpr Duration kLong = 24h;
+  const uint64_t expiry_ms = earlier.message.expires_unix_ms;
+  if (expiry_ms == 0) return kLong;
+  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const int64_t left_ms = std::min<uint64_t>(expiry_ms - std::min(expiry_ms, now_ms), kLong / 1ms);
+  return left_ms * 1ms - rollout::kExpiryMargin;
 }
 
 }  // namespace toruscast::cli

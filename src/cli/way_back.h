@@ -26,4 +26,7 @@ Result<std::optional<client::Delivery>> find_way_back(const client::VersionedKey
                                                       const HeldKeys& held,
                                                       const KeyStanding& standing);
 
+// How long a trial may still last, if the node is to be back on that value before it expires.
+Duration time_to_go_back(const client::Delivery& earlier);
+
 }  // namespace toruscast::cli

@@ -122,9 +122,12 @@ Version to_version(const Revision& revision) {
 }  // namespace
 
 std::optional<Delivery> find_previous_version(const VersionedKey& key) {
-  const VersionedKey::Stat stat = key.stat();
-  const Seq current = stat.seq;
+  const Seq current = key.stat().seq;
   const Record record = key.read_record().record;
+  // Only the record or an unbroken log can show that no other value has come in between.
+  if (const auto [before, after] = record.last_replacement(); after == current && before > Seq()) {
+    if (std::optional<Delivery> replaced = find_version(key, before)) return replaced;
+  }
   Revision saved;
   for (const Revision& each : record.revisions) {
     if (each.copy && each.seq != current) saved = each;
@@ -138,14 +141,9 @@ std::optional<Delivery> find_previous_version(const VersionedKey& key) {
   const Seq found = logged ? Seq(logged->value.seq) : saved.seq;
   if (found == Seq()) return std::nullopt;
 
-  // A rollout saves the value that it replaces, so no log is needed to tell which that was.
-  const Revision* known = record.find(current);
-  if (!known && stat.publish_id == record.trial.keep_id()) known = &record.candidate;
-  const bool was_rolled_out =
-      known && known->status != Version::kPublished && !known->note.ends_with(kAfterDeletion);
   // A takeover lists an earlier owner's saved values under the seqs of their copies.
   const bool is_of_earlier_owner = !logged && saved.seq == saved.copy.seq;
-  if (!was_rolled_out && (unseen > found || is_of_earlier_owner)) {
+  if (unseen > found || is_of_earlier_owner) {
     throw Error("the newest earlier value that is left is seq " + std::to_string(found.value) +
                 ", but the key may have had others since; name that seq to restore it");
   }

@@ -202,11 +202,7 @@ class Driver {
     lease_->update([&](Record& changed) { changed.note_copy(revision); });
   }
 
-  Seq save_new_value(std::string note) {
-    const Record record = lease_->stored().record;
-    if (record.trial.base == Seq() &&
-        std::ranges::any_of(record.revisions, [](const auto& each) { return bool(each.copy); }))
-      note.append(note.empty() ? "" : ", ").append(kAfterDeletion);
+  Seq save_new_value(const std::string& note) {
     if (value_.size() > kMaxDataBytes && plan_.on_progress)
       plan_.on_progress({.kind = RolloutProgress::kSending, .total = value_.size()});
     const rollout::Copy copy =

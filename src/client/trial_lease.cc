@@ -39,10 +39,10 @@ TrialLease::~TrialLease() {
 void TrialLease::open(Seq base) {
   std::random_device random;
   const Duration lease = rollout::lease_for(timeout_);
-  stored_.record.trial = {.id = uint64_t{random()} << 32 | random() | 1,
-                          .phase = rollout::Trial::kOpen,
-                          .base = base,
-                          .lease_ms = static_cast<uint64_t>(lease / 1ms)};
+  stored_.record.open({.id = uint64_t{random()} << 32 | random() | 1,
+                       .phase = rollout::Trial::kOpen,
+                       .base = base,
+                       .lease_ms = static_cast<uint64_t>(lease / 1ms)});
   try {
     stored_.seq = key_.write_record(stored_, at(steady_clock::now() + lease));
   } catch (const Error&) {

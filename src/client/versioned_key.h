@@ -68,9 +68,6 @@ VersionedKey::GivesUp at(Time deadline);
 // Calls `attempt` until it does not throw Error, and throws the last one once `gives_up`.
 void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& attempt);
 
-// Ends the note of a rollout that has replaced no value, and so has saved none.
-constexpr std::string_view kAfterDeletion = "after the key had no value";
-
 // The value that the key had before its current one, or nothing if no earlier value is left. It
 // throws Error if it cannot tell that the newest of those is the one.
 std::optional<Delivery> find_previous_version(const VersionedKey& key);

@@ -41,6 +41,9 @@ class Participant {
   // It cannot be tried here, and is not offered again.
   void decline() { tried_ = offer_.trial.id; }
 
+  bool is_on_trial() const {
+    return (state_ == State::kTrying && !is_over_) || state_ == State::kHolding;
+  }
   // When the lease ends, or Time::max() if nothing depends on it.
   Time lease_end() const { return is_on_trial() ? deadline_ : Time::max(); }
   // Ends the trial on this node alone. False if none was running.
@@ -76,9 +79,6 @@ class Participant {
   std::optional<Answer> take_answer();
 
  private:
-  bool is_on_trial() const {
-    return (state_ == State::kTrying && !is_over_) || state_ == State::kHolding;
-  }
   void revert_from(Time at);
 
   State state_ = State::kIdle;

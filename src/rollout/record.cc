@@ -1,7 +1,5 @@
 #include "rollout/record.h"
 
-#include "wire/codec.h"
-
 namespace toruscast::rollout {
 namespace {
 
@@ -11,7 +9,7 @@ constexpr uint8_t kFormat = 1;
 
 std::string Record::encode() const {
   Bytes bytes;
-  Writer{bytes}(kFormat, trial, candidate, revisions);
+  Writer{bytes}(kFormat, trial, candidate, revisions, earlier_replacement);
   return std::string(as_text(bytes));
 }
 
@@ -19,7 +17,7 @@ std::optional<Record> Record::decode(std::string_view bytes) {
   Record record;
   uint8_t format = 0;
   Reader in(as_bytes(bytes));
-  in(format, record.trial, record.candidate, record.revisions);
+  in(format, record.trial, record.candidate, record.revisions, record.earlier_replacement);
   const auto is_known = [](const Revision& each) {
     return each.status < client::Version::kOnTrial;
   };
@@ -40,6 +38,16 @@ Seq Record::kept_as() const {
     return each.copy && each.copy.seq == trial.value.seq;
   });
   return kept == revisions.end() ? trial.value.seq : kept->seq;
+}
+
+Replacement Record::last_replacement() const {
+  if (trial.phase != Trial::kKept || revisions.empty()) return earlier_replacement.value;
+  return {trial.base, revisions.back().seq};
+}
+
+void Record::open(Trial next) {
+  earlier_replacement = {last_replacement()};
+  trial = std::move(next);
 }
 
 uint8_t Record::free_copy_number() const {

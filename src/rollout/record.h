@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "toruscast/rollout.h"
+#include "wire/codec.h"
 
 namespace toruscast::rollout {
 
@@ -56,6 +57,16 @@ struct Revision {
   auto fields() { return std::tie(seq, status, unix_ms, bytes, copy, note); }
 };
 
+// A rollout keeps its value only while the key is as the trial found it. So the key has had no
+// other value between these two, whatever the log still shows.
+struct Replacement {
+  Seq before;  // 0 if the key had no value
+  Seq after;
+
+  bool operator==(const Replacement&) const = default;
+  auto fields() { return std::tie(before, after); }
+};
+
 struct Record {
   static constexpr size_t kMaxRevisions = 20;
   static constexpr size_t kMaxNoteBytes = 160;
@@ -66,6 +77,8 @@ struct Record {
   Trial trial;                      // the latest
   Revision candidate;               // its value
   std::vector<Revision> revisions;  // oldest first
+  // That of the last trial that was kept before the latest. Release 0.2.0 leaves it out.
+  Extension<1, Replacement> earlier_replacement{};
 
   std::string encode() const;
   // Any bytes at all are safe.
@@ -74,7 +87,11 @@ struct Record {
   const Revision* find(Seq seq) const;
   // The seq under which the trial's value has been kept, or else that of its copy.
   Seq kept_as() const;
+  // That of the last trial that was kept, or zeros if that is not known.
+  Replacement last_replacement() const;
   uint8_t free_copy_number() const;
+  // Begins another trial, once the latest has been closed.
+  void open(Trial next);
   // For a value that the key has had. It keeps what is already known of that seq.
   void note_copy(Revision revision);
   // Ends the trial, as kept if `kept_as` is a seq. Returns the copies that are no longer needed.

@@ -41,6 +41,9 @@ constexpr Duration kReturnTime = 10s;
 constexpr Duration kRestartGrace = 3s;
 // Going back waits this long for another run to end. That one may hang because the node is cut off.
 constexpr Duration kRevertPatience = 3s;
+// A node goes back this long before the earlier value expires, since it may not be handed over
+// later.
+constexpr Duration kExpiryMargin = kRevertPatience + 2s;
 constexpr Duration kFirstRevertRetry = 1s;
 constexpr Duration kSlowestRevertRetry = 60s;
 

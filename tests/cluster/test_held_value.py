@@ -5,6 +5,7 @@ import os
 import signal
 import time
 import unittest
+from pathlib import Path
 
 from harness import message_line, wait_until
 from test_rollout import LONG, PROGRAM, RolloutTest, Running, value
@@ -29,15 +30,20 @@ class HeldValue(RolloutTest):
         self.assertIn("no way back", str(self.fail_a_rollout()))
         self.assertNotIn("bad?", self.ran(CANARY))
 
-    def test_a_value_that_was_kept_and_replaced_while_another_key_ran(self):
-        self.begin_with_old([CANARY])
+    def keep_while_another_key_runs(self, runs: str) -> Path:
+        """Returns the file for which that run waits."""
         tried, go = self.dir / "tried", self.dir / "go"
         rollout = Running(self, value("kept", f"until [ -e {tried} ]; do sleep 0.02; done"), *LONG, *ONLY_THE_CANARY)
-        self.assert_ran([CANARY], "old kept?")
+        self.assert_ran([CANARY], runs)
         self.put(value("slow", f"until [ -e {go} ]; do sleep 0.02; done"), "other")
         tried.touch()
         self.assert_ran([CANARY], "slow", "other")
         rollout.result(code=0)
+        return go
+
+    def test_a_value_that_was_kept_and_replaced_while_another_key_ran(self):
+        self.begin_with_old([CANARY])
+        go = self.keep_while_another_key_runs("old kept?")
         self.nodes[CANARY].wait_delivered(0, self.put(value("rejected", "exit 1")))
         go.touch()
         wait_until(lambda: "rejected" in self.ran(CANARY), "it has rejected the value")
@@ -55,11 +61,38 @@ class HeldValue(RolloutTest):
         self.nodes[0].command("delete", "routes", "table")
         self.assert_goes_back_to("old")
 
-    def test_a_value_whose_deletion_it_rejects(self):
+    def test_it_does_not_guess_whether_that_has_outlasted_a_restart(self):
+        self.begin_with_old([CANARY])
+        self.nodes[0].command("delete", "routes", "table")
+        self.stop_apply(CANARY, signal.SIGTERM)
+        self.spawn_apply(CANARY)
+        self.hand_over("mark", key="other")
+        self.assert_declines()
+        self.assert_ended_with([CANARY], "old")
+
+    def apply_with_deletions(self, program: str) -> None:
         node = self.nodes[CANARY]
         self.spawn("apply", "--socket", node.socket, "--topic", "routes", "--cursor", node.folder / "cursor",
-                   "--deletions", "--", "sh", "-c", PROGRAM + ' && [ -n "$name" ]',
-                   env=os.environ | {"FOLDER": str(node.folder)})
+                   "--deletions", "--", "sh", "-c", program, env=os.environ | {"FOLDER": str(node.folder)})
+
+    def test_a_new_key_that_came_by_a_rollout_so_that_it_is_told_of_the_deletion(self):
+        self.apply_with_deletions(PROGRAM)
+        self.hand_over("mark", key="other")
+        self.roll_out(value("new"), *ONLY_THE_CANARY)
+        self.nodes[0].command("delete", "routes", "table")
+        self.assert_ended_with([CANARY], "new? none")
+
+    def test_also_if_that_has_come_before_the_turn_of_the_kept_value(self):
+        self.apply_with_deletions(PROGRAM)
+        self.hand_over("mark", key="first")
+        go = self.keep_while_another_key_runs("kept?")
+        self.nodes[0].command("delete", "routes", "table")
+        self.nodes[CANARY].wait_delivered(0, self.put(value("mark"), "last"))
+        go.touch()
+        self.assert_ended_with([CANARY], "kept? none")
+
+    def test_a_value_whose_deletion_it_rejects(self):
+        self.apply_with_deletions(PROGRAM + ' && [ -n "$name" ]')
         self.hand_over("old")
         self.nodes[0].command("delete", "routes", "table")
         wait_until(lambda: "none" in self.ran(CANARY), "it has rejected the deletion")

@@ -7,8 +7,9 @@ import time
 import unittest
 
 from faults import begin_again, start, stop, wait_status
-from harness import message_line, wait_until
+from harness import PATIENCE_S, message_line, wait_until
 from manifests import change_manifest, controller_setting
+from test_large_values import MIB
 from test_renumbering import RenumberingTest
 from test_rollout import LONG, RolloutTest, Running, value
 
@@ -50,6 +51,37 @@ class Rollback(RolloutTest):
         self.roll_out(value("fourth"), *self.ONLY_NODE_4, code=0)
         wait_until(has_lost_it, "the log has turned over")
         self.assert_fails(self.try_to_roll_back(), "may have had others")
+
+    def test_nor_over_an_evicted_one_that_was_deleted_before_the_first_rollout(self):
+        begin_again(self, retain_value_bytes=MIB)
+        older = self.put(value("older"))
+        large = self.put(os.urandom(MIB))
+        self.nodes[0].command("delete", "routes", "table")
+
+        def is_evicted() -> bool:
+            self.nodes[0].publish(os.urandom(MIB), "--timeout", PATIENCE_S)
+            return large not in [each["seq"] for each in self.history()]
+
+        wait_until(is_evicted, "the large value is evicted")
+        self.start_applies([4])
+        self.roll_out(value("new"), *self.ONLY_NODE_4)
+        self.assert_fails(self.try_to_roll_back(), f"is seq {older}")
+        self.assertEqual(self.get(), value("new"))
+
+    def test_it_undoes_a_rollout_without_the_log_though_another_has_failed_since(self):
+        begin_again(self, log={"retain_bytes": 8 << 20})
+        self.begin_with_old([4])
+        self.roll_out(value("new"), *self.ONLY_NODE_4)
+        self.roll_out(value("bad", "exit 1"), *self.ONLY_NODE_4, code=1)
+        mark, _ = (self.put(b"", "mark") for _ in range(2))
+
+        def has_turned_over() -> bool:
+            self.nodes[0].publish_lines(message_line(os.urandom(60_000)) for _ in range(40))
+            return self.nodes[0].try_command("history", "routes", "mark", "--show", mark).returncode != 0
+
+        wait_until(has_turned_over, "the log has turned over")
+        self.roll_back(*self.ONLY_NODE_4)
+        self.assertEqual(self.get(), value("old"))
 
     def test_it_revives_an_expired_value_only_by_its_seq(self):
         seq = self.nodes[0].publish(value("brief"), "--expires-in", "1s", topic="routes", key="table")["seq"]

@@ -5,9 +5,13 @@ import unittest
 
 from harness import message_line, wait_until
 from manifests import change_manifest, controller_setting
-from test_rollout import RolloutTest, value
+from test_rollout import LONG, RolloutTest, Running, value
 
 CANARY = 4
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
 
 
 class WayBack(RolloutTest):
@@ -24,15 +28,36 @@ class WayBack(RolloutTest):
         self.put(value("rejected", "exit 1"))
         wait_until(lambda: "rejected" in self.ran(CANARY), "it has rejected the value")
 
-    def test_even_if_that_has_expired_since(self):
+    def begin_with_a_value_that_expires(self, after_s: float) -> float:
         self.start_applies([CANARY])
-        expires = time.time() + 10
+        expires = time.time() + after_s
         line = message_line(value("old"), "routes", "table", expires_unix_ms=int(expires * 1000))
         self.nodes[0].publish_lines([line])
         self.assert_ran([CANARY], "old")
-        time.sleep(max(0, expires - time.time()))
-        self.fail_a_rollout()
-        self.assert_ended_with([CANARY], "old bad? old")
+        return expires
+
+    def soak(self) -> Running:
+        return Running(self, value("new"), "--exclude", "[0-3,5-8]", "--soak", "40s", *LONG).until("soaking")
+
+    def test_one_whose_value_has_expired_tries_nothing(self):
+        sleep_until(self.begin_with_a_value_that_expires(10))
+        self.assertIn("has expired", str(self.fail_a_rollout()))
+        self.assert_ended_with([CANARY], "old")
+
+    def test_it_goes_back_before_that_value_expires(self):
+        self.begin_with_a_value_that_expires(20)
+        self.assertIn("about to expire", str(self.soak().result()))
+        self.assert_ended_with([CANARY], "old new? old")
+
+    def test_and_to_no_value_if_apply_was_dead_until_then(self):
+        expires = self.begin_with_a_value_that_expires(20)
+        rollout = self.soak()
+        self.stop_apply(CANARY)
+        rollout.kill()
+        sleep_until(expires)
+        self.spawn_apply(CANARY)
+        self.assert_ran([CANARY], "old new? none")
+        self.roll_out(value("good"), "--exclude", "[0-3,5-8]")
 
     def test_even_if_it_has_rejected_a_newer_one_which_is_then_tried_again(self):
         self.begin_with_old([CANARY])

@@ -42,6 +42,7 @@ TEST(CarriedRecord, HasAValueThatWasKeptJustBeforeTheOwnerDied) {
   EXPECT_EQ(carried.revisions[1].seq, Seq(12));
   EXPECT_EQ(carried.revisions[1].status, Version::kKept);
   EXPECT_EQ(carried.revisions[1].copy.seq, Seq(11));
+  EXPECT_EQ(carried.last_replacement(), (rollout::Replacement{Seq(10), Seq(12)}));
 }
 
 }  // namespace
