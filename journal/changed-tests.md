@@ -237,3 +237,9 @@ Four models read these changes, and none read its own. They read the diffs, and 
 | test | why it was wrong | now |
 |---|---|---|
 | `WayBack.test_even_if_that_has_expired_since` | It asked that [an expired value be handed over](bugs/went-back-to-an-expired-value.md). | With the same steps, the program must still end on that value, and must not be run at all. Two more cases have the expiry during the trial. |
+
+## When no lack of room deletes a young value
+
+- `test_value_room.py` and `LowDisk.AStartDeletesANewOrderOnlyFromAFullDisk` required a start to delete an order that was seconds old, which was [the bug](bugs/low-disks-deleted-a-new-large-order.md). They now require that of an old order, and that a young one stays.
+- The expected failure of an order that is named again logged messages without offers, as only a compromised controller does. Its replacement publishes them, and requires the bytes for 20 s after each.
+- The torus of `tests/blobs` keeps a value young across a restart, and obeys the cap on its log.

@@ -92,9 +92,7 @@ void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
   const auto last_seq = [this](Source source) { return recovered_ends_[source]; };
   for (bool has_deleted = true; has_deleted;) {
     const uint64_t spare = free_bytes() + log_bytes - std::min(log_bytes, needs.least_bytes);
-    const bool is_full = spare < needs.margin_bytes / 8;
-    has_deleted =
-        spare < needs.margin_bytes / 2 && store_.make_room_for_start(last_seq, spare, is_full);
+    has_deleted = spare < needs.margin_bytes / 2 && store_.make_room_for_start(last_seq, spare);
   }
 }
 

@@ -71,6 +71,7 @@ class LargeValues final : private blobs::BlobHost {
   bool hears_quorum(Time now) const override;
   LogRoom log_room() const override;
   void shrink_log(uint64_t free_bytes) override { shrink_to_free_ = free_bytes; }
+  void cap_log(uint64_t bytes) override { log_->set_cap(bytes); }
 
   const Settings& settings_;
   blobs::BlobDisk& disk_;

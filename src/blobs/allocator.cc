@@ -10,8 +10,11 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr int kMaxShrinkRequests = 10s / kRetryInterval;
 // The free room is looked at this often, and whenever the state has written files.
 constexpr Duration kReviewInterval = 10s;
-// Other files wait this long at most, which also covers a value that was still under way.
-constexpr Duration kMostWaitForRoom = 2 * kLeastRetention;
+// Later requests may pass one for as long as it could have to wait without them. It then has its
+// turn, which covers the blobs that were still under way. The turn ends, because messages that name
+// a blob again and again can keep it young.
+constexpr Duration kWaitForTurn = kLeastRetention;
+constexpr Duration kTurnLength = 2 * kLeastRetention;
 
 uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(bytes, over); }
 
@@ -27,11 +30,12 @@ void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
   }
   if (blob.is_state()) state += bytes;
   if (blob.phase != Blob::kStored || !blob.is_named()) unfinished += bytes;
+  if (!blob.is_named()) unnamed += bytes;
   if (blob.is_lacking()) repairs += bytes;
 }
 
-void Allocator::request(const BlobId& id) {
-  if (waiting_.try_emplace(id, Request{++requests_}).second) try_at_ = {};
+void Allocator::request(const BlobId& id, bool is_for_state) {
+  if (waiting_.try_emplace(id, Request{++requests_, is_for_state}).second) try_at_ = {};
 }
 
 void Allocator::measure() {
@@ -59,6 +63,7 @@ bool Allocator::may_begin(const BlobId& id) {
 // Late blobs hold nothing back. They are older on the other nodes, so this one would stay behind
 // those. A compromised controller could also keep all offers waiting with them.
 bool Allocator::would_displace_young(const BlobId& id) const {
+  if (waiting_.at(id).is_for_state) return false;
   for (EvictionQueue queue(store_.blobs(), id.ref.size); queue.is_past(store_.limits());) {
     const Blob& blob = queue.pop()->second;
     if (store_.is_young(blob) && !blob.is_late) return true;
@@ -66,18 +71,45 @@ bool Allocator::would_displace_young(const BlobId& id) const {
   return false;
 }
 
-// The source that would have the least goes first, so that none can keep the others waiting. Its
-// own blobs go in turn, or smaller ones could pass a large one for ever.
+// The history that could give way to this blob at once.
+uint64_t Allocator::evictable_bytes(const BlobId& id) const {
+  EvictionQueue queue(store_.blobs(), id.ref.size);
+  uint64_t bytes = 0;
+  for (auto* next = queue.pop(); next && !store_.is_young(next->second); next = queue.pop())
+    bytes += next->first.ref.size;
+  return bytes;
+}
+
+bool Allocator::has_turn(const Request& request) const {
+  return (now_ - request.since.value_or(now_)) % (kWaitForTurn + kTurnLength) >= kWaitForTurn;
+}
+
+// The source that would have the least goes first, so that none can keep the others waiting, and
+// its own blobs go in order. But smaller blobs could then take each bit of room that a large one
+// waits for, so no later request passes one that has its turn.
 std::optional<BlobId> Allocator::choose(bool must_be_named) {
   std::erase_if(waiting_, [this](const auto& each) {
     const Blob* blob = store_.find(each.first);
     return !blob || blob->phase != Blob::kAbsent;
   });
+  std::map<uint64_t, BlobId> in_order;
+  for (auto& [id, request] : waiting_) {
+    if (!request.since) request.since = now_;
+    if (!must_be_named || store_.find(id)->is_named()) in_order[request.serial] = id;
+  }
   std::map<Source, BlobId> firsts;
-  for (const auto& [id, request] : waiting_) {
-    if (!may_begin(id) || (must_be_named && !store_.find(id)->is_named())) continue;
-    BlobId& first = firsts.try_emplace(id.source, id).first->second;
-    if (request.serial < waiting_.at(first).serial) first = id;
+  // A source's named blobs have one budget in may_begin(), and its others have another.
+  std::set<std::pair<Source, bool>> awaited_budgets;
+  for (const BlobId& id : in_order | std::views::values) {
+    const std::pair budget(id.source, store_.find(id)->is_named());
+    if (awaited_budgets.contains(budget)) continue;
+    const bool is_due = has_turn(waiting_.at(id));
+    if (may_begin(id)) {
+      if (is_due) return id;
+      firsts.try_emplace(id.source, id);
+    } else if (is_due) {
+      awaited_budgets.insert(budget);
+    }
   }
   std::optional<std::pair<uint64_t, BlobId>> best;
   for (const auto& [source, id] : firsts) {
@@ -95,7 +127,7 @@ bool Allocator::is_far_past_state_limit(Source source) {
 
 Time Allocator::step(Time now) {
   now_ = now;
-  if (!is_busy_ && now >= review_at_ && (short_since_ || !store_.blobs().empty())) {
+  if (!is_busy_ && now >= review_at_ && (shortage_ || !store_.blobs().empty())) {
     is_busy_ = true;
     disk_.measure_free([this](uint64_t free_bytes) { review(free_bytes); });
   }
@@ -122,9 +154,11 @@ Time Allocator::step(Time now) {
   Blob& blob = *store_.find(*id);
   blob.is_late = blob.is_named();
   // The blobs have at most half if no more than the log and what stays free have together.
+  // What review() will evict once this one has its message counts as free.
   const BlobHost::LogRoom log = host_.log_room();
+  const uint64_t to_go = blob.is_named() ? 0 : evictable_bytes(*id);
   const uint64_t keep_free =
-      std::max(log.margin_bytes, excess(total_.all + id->ref.size, log.bytes));
+      std::max(log.margin_bytes, excess(total_.all - to_go + id->ref.size, log.bytes + to_go));
   is_busy_ = true;
   store_.set_phase(*id, Blob::kAllocating);
   disk_.allocate(*id, keep_free,
@@ -139,7 +173,10 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   const Blob* blob = store_.find(id);
   if (!blob || blob->phase != Blob::kAllocating) return;
   store_.set_phase(id, outcome.has_room ? Blob::kAllocated : Blob::kAbsent);
-  if (outcome.has_room) return cancel(id);
+  if (outcome.has_room) {
+    review_at_ = std::min(review_at_, now_ + kRetryInterval);
+    return cancel(id);
+  }
   if (!outcome.error.empty()) return refuse(id, outcome.error);
 
   measure();
@@ -170,10 +207,6 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   }
 }
 
-bool Allocator::is_making_room() const {
-  return short_since_ && now_ < *short_since_ + kMostWaitForRoom;
-}
-
 // The half that the blobs may take shrinks as the state or another writer grows.
 void Allocator::review(uint64_t free_bytes) {
   is_busy_ = false;
@@ -181,27 +214,31 @@ void Allocator::review(uint64_t free_bytes) {
   const BlobHost::LogRoom log = host_.log_room();
   measure();
   const uint64_t spare = free_bytes + excess(log.bytes, log.least_bytes);
-  const bool is_over_half = total_.all > free_bytes + log.bytes;
+  const uint64_t half = (free_bytes + log.bytes + total_.all) / 2;
+  // An offer of the same bytes must not let the other files have the room that is left.
+  uint64_t orders = total_.history;
+  for (const auto& [id, blob] : store_.blobs()) {
+    if (!blob.is_history() && !blob.is_state() && blob.is_named() && store_.is_young(blob))
+      orders += id.ref.size;
+  }
   // A value may have been given all but the margin, and must not lose that to the next few writes.
   // Values that take less than the log can still spare are not worth their loss.
-  const bool is_short = spare < std::min(log.margin_bytes / 2, total_.history);
-  short_since_ = is_short ? std::optional(short_since_.value_or(now_)) : std::nullopt;
-  if (!is_over_half && !is_short) return;
-  if (store_.evict_next()) {
-    review_at_ = {};
-  } else if (is_making_room()) {
-    // All disks may be running low together, so no node may count on fetching a value again.
-    review_at_ = now_ + kRetryInterval;
-  } else if (is_short) {
-    // Further messages have kept it young, and must not hold the other files back for ever.
-    const BlobId id = *store_.next_to_evict();
-    store_.find(id)->was_displaced = true;
-    store_.refuse(id,
-                  fmt::format("the disk has no room for it: other files have left only {:.1f} MiB "
-                              "free, which the log needs",
-                              in_mib(free_bytes)));
-    review_at_ = {};
+  const bool is_short = spare < std::min(log.margin_bytes / 2, orders);
+  note_shortage(is_short, log.bytes + free_bytes / 2);
+  if (is_short || total_.all > half) review_at_ = now_ + kRetryInterval;
+  if ((is_short || total_.all - total_.unnamed > half) && store_.evict_next()) review_at_ = {};
+}
+
+// The log must not fill the disk while it waits for a young blob. If further messages keep that
+// blob young, the log takes none at all, so the wait still ends.
+void Allocator::note_shortage(bool is_short, uint64_t log_cap_bytes) {
+  if (!is_short) {
+    if (std::exchange(shortage_, {})) host_.cap_log(UINT64_MAX);
+    return;
   }
+  if (!shortage_) shortage_ = {now_, log_cap_bytes};
+  const bool is_overdue = now_ > shortage_->since + kLeastRetention && total_.history > 0;
+  host_.cap_log(is_overdue ? 0 : shortage_->log_cap_bytes);
 }
 
 void Allocator::refuse(const BlobId& id, std::string reason) {

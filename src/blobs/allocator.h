@@ -6,17 +6,19 @@
 
 namespace toruscast::blobs {
 
-// Blobs take at most half of the room that they and the log have together, and never the margin
-// that the log needs. To make room the log shrinks, and the oldest history gives way. For the
-// limits on history it evicts nothing, and only makes new blobs wait.
+// Named blobs take at most half of the room that they and the log have together, and no blob takes
+// the margin that the log needs. To make room the log shrinks, and the oldest history gives way. A
+// young blob never does: whoever needs its room waits. History gives way to a blob that has no
+// message yet only if the disk cannot hold both, since that publish may still fail.
 class Allocator {
  public:
   // All of these must outlive it.
   Allocator(BlobStore& store, BlobDisk& disk, BlobHost& host)
       : store_(store), disk_(disk), host_(host) {}
 
-  // The blob is absent. In time it is either allocated, or has a refusal.
-  void request(const BlobId& id);
+  // The blob is absent. In time it is either allocated, or has a refusal. Before its message, only
+  // its controller knows whether it is for state.
+  void request(const BlobId& id, bool is_for_state = false);
   void cancel(const BlobId& id) { waiting_.erase(id); }
   bool is_waiting(const BlobId& id) const { return waiting_.contains(id); }
   // Whether another blob of the same source waits.
@@ -28,7 +30,7 @@ class Allocator {
   // Other files have taken room on the disk.
   void note_other_files() { review_at_ = {}; }
   // Whether files that can wait should, since a young blob has room that the log will need.
-  bool is_making_room() const;
+  bool is_making_room() const { return shortage_.has_value(); }
   // Returns when to call it again.
   Time step(Time now);
 
@@ -38,6 +40,7 @@ class Allocator {
     uint64_t history = 0;  // stored, and free to go
     size_t history_count = 0;
     uint64_t state = 0;
+    uint64_t unnamed = 0;
     uint64_t unfinished = 0;  // not both stored and named
     uint64_t repairs = 0;     // named and not stored
 
@@ -46,16 +49,27 @@ class Allocator {
 
   struct Request {
     uint64_t serial = 0;
-    int shrinks = 0;  // how often the log has been asked to shrink for it
+    bool is_for_state = false;
+    std::optional<Time> since;  // the first step that has seen it
+    int shrinks = 0;            // how often the log has been asked to shrink for it
+  };
+
+  // The log lacks room that history takes.
+  struct Shortage {
+    Time since;
+    uint64_t log_cap_bytes = 0;
   };
 
   void measure();
   std::optional<BlobId> choose(bool must_be_named);
+  bool has_turn(const Request& request) const;
   bool may_begin(const BlobId& id);
   bool would_displace_young(const BlobId& id) const;
+  uint64_t evictable_bytes(const BlobId& id) const;
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
+  void note_shortage(bool is_short, uint64_t log_cap_bytes);
   void refuse(const BlobId& id, std::string reason);
 
   BlobStore& store_;
@@ -69,7 +83,7 @@ class Allocator {
   Time now_;
   Time try_at_;
   Time review_at_;
-  std::optional<Time> short_since_;  // since when the log has lacked room that history takes
+  std::optional<Shortage> shortage_;
 };
 
 }  // namespace toruscast::blobs

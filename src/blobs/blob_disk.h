@@ -8,8 +8,9 @@ namespace toruscast::blobs {
 // A complete blob that a start has found.
 struct FoundBlob {
   BlobId id;
-  Seq seq;         // as last given to save_seq(), or 0
-  Duration age{};  // since then, or since it was written
+  Seq seq;                // as last given to save_seq(), or 0
+  Duration age{};         // since it was written
+  bool is_young = false;  // as last given to save_seq(), or true
 };
 
 // No call waits for the disk. Each `done` is called later, on the caller's thread, and is followed
@@ -41,8 +42,9 @@ class BlobDisk {
   virtual void remove(const BlobId& id) = 0;
   // Records that the blobs of the source's messages up to this seq are not to be fetched again.
   virtual void save_floor(Source source, Seq floor) = 0;
-  // Records beside a complete blob that this message names it. A power cut may undo that.
-  virtual void save_seq(const BlobId& id, Seq seq) = 0;
+  // Records beside a complete blob that this message names it, and whether its readers have yet to
+  // have their time. A power cut may undo that.
+  virtual void save_seq(const BlobId& id, Seq seq, bool is_young) = 0;
   virtual void measure_free(Done<uint64_t> done) = 0;
   // Only for a start. Unlike the other calls it waits, until the above have taken effect.
   virtual void flush() {}

@@ -24,27 +24,30 @@ void BlobStore::restore(const FoundBlob& found) {
                       .is_seq_known = false,
                       .known_seq = found.seq,
                       .saved_seq = found.seq,
-                      .used_at = Time() - found.age};
+                      .is_saved_as_young = found.is_young,
+                      .used_at = Time() - found.age,
+                      .young_until = found.is_young ? Time() + kLeastRetention : Time::min()};
 }
 
 bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
-                                    uint64_t spare_bytes, bool is_disk_full) {
+                                    uint64_t spare_bytes) {
   sweep();
-  const std::optional<BlobId> id = next_to_evict();
-  if (!id || EvictionQueue(blobs_).bytes() <= spare_bytes) return false;
-  Blob& blob = blobs_.at(*id);
-  if (is_young(blob) && blob.is_named()) {
-    if (!is_disk_full) return false;
-    // Its readers have not had their time, so it is fetched again once there is room.
-    blob.was_displaced = true;
-    discard(*id);
-  } else {
-    if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id->source));
-    blob.known_seq = std::min(blob.known_seq, blob.last_seq);
-    evict(*id);
-    // Until now the disk may have had no room even for this.
-    disk_.save_floor(id->source, floors_[id->source].saved);
-  }
+  EvictionQueue queue(blobs_);
+  if (queue.bytes() <= spare_bytes) return false;
+  const auto is_owed = [this](const Blob& blob) {
+    return is_young(blob) && (blob.is_named() || !blob.is_seq_known);
+  };
+  const EvictionQueue::Item* first = queue.pop();
+  while (first && is_owed(first->second)) first = queue.pop();
+  if (!first) return false;
+  const BlobId id = first->first;
+  Blob& blob = blobs_.at(id);
+  if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id.source));
+  blob.known_seq = std::min(blob.known_seq, blob.last_seq);
+  evict(id);
+  discard(id);  // Before start(), a file that no message names would otherwise stay.
+  // Until now the disk may have had no room even for this.
+  disk_.save_floor(id.source, floors_[id.source].saved);
   disk_.flush();
   return true;
 }
@@ -54,9 +57,8 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [id, blob] : blobs_) {
     if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id.source));
-    // The last run has ended before it could record the newest message, so that one is recent.
-    const bool is_named_anew = blob.saved_seq > Seq() && blob.known_seq > blob.saved_seq;
-    blob.used_at = is_named_anew ? now : now + blob.used_at.time_since_epoch();
+    blob.used_at = now + blob.used_at.time_since_epoch();
+    if (is_young(blob)) blob.young_until = now + kLeastRetention;
     blob.known_seq = std::min(blob.known_seq, blob.last_seq);
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
@@ -75,6 +77,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
     return update(found);
   }
   if (blob.first_seq == Seq() || seq < blob.first_seq) blob.first_seq = seq;
+  if (seq > blob.known_seq) blob.young_until = now_ + kLeastRetention;
   blob.known_seq = std::max(blob.known_seq, seq);
   if (seq > blob.last_seq) {
     blob.last_seq = seq;
@@ -143,8 +146,10 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
-    blob.is_stalled = blob.was_displaced = false;
+    blob.young_until = now_ + kLeastRetention;
+    blob.is_stalled = false;
     blob.saved_seq = {};
+    blob.is_saved_as_young = true;
     ++version_;
   }
   update(found);
@@ -195,7 +200,7 @@ void BlobStore::forget(BlobId id) {
 }
 
 bool BlobStore::is_young(const Blob& blob) const {
-  return blob.phase == Blob::kStored && now_ < blob.used_at + kLeastRetention;
+  return blob.phase == Blob::kStored && now_ < blob.young_until;
 }
 
 std::optional<BlobId> BlobStore::next_to_evict() const {
@@ -224,9 +229,12 @@ void BlobStore::save_floor(Source source) {
 
 void BlobStore::save_seqs() {
   for (auto& [id, blob] : blobs_) {
-    if (blob.phase != Blob::kStored || blob.saved_seq == blob.known_seq) continue;
+    const bool is_saved =
+        blob.saved_seq == blob.known_seq && blob.is_saved_as_young == is_young(blob);
+    if (blob.phase != Blob::kStored || is_saved) continue;
     blob.saved_seq = blob.known_seq;
-    disk_.save_seq(id, blob.known_seq);
+    blob.is_saved_as_young = is_young(blob);
+    disk_.save_seq(id, blob.saved_seq, blob.is_saved_as_young);
   }
 }
 

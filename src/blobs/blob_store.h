@@ -35,6 +35,8 @@ class BlobHost {
   virtual LogRoom log_room() const = 0;
   // Has the log trim itself as if the disk had only so much free.
   virtual void shrink_log(uint64_t free_bytes) = 0;
+  // Has the log take no entries while it has more than this on the disk.
+  virtual void cap_log(uint64_t bytes) = 0;
 };
 
 struct Blob {
@@ -54,9 +56,8 @@ struct Blob {
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
-  bool was_displaced = false;  // it was deleted while young, because the log needed its room
-  uint32_t holds = 0;          // by publishes on this node
-  uint64_t ticket = 0;         // of its offer, until a message names it
+  uint32_t holds = 0;   // by publishes on this node
+  uint64_t ticket = 0;  // of its offer, until a message names it
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;
@@ -64,10 +65,12 @@ struct Blob {
   // The last message that is known to name it, or 0. A source's blobs are evicted in this order.
   Seq known_seq;
   Seq saved_seq;  // what the disk has of `known_seq`
+  bool is_saved_as_young = true;
   std::vector<Key> keys;
   // A node that still lacks it at this time is behind.
   Time due_at = Time::min();
   Time used_at;  // when it was last named, stored, or tried in vain
+  Time young_until = Time::min();
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
 
@@ -91,10 +94,9 @@ class BlobStore {
   void restore(const FoundBlob& found);
   void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
   // For a log that has no room to open, once all messages and all state have been noted. It deletes
-  // the blob that is the first to give way, and waits for that. False if history takes no more
-  // than `spare_bytes`, or if that blob is young and the disk is not yet full.
-  bool make_room_for_start(const std::function<Seq(Source)>& last_seq, uint64_t spare_bytes,
-                           bool is_disk_full);
+  // the first blob that may give way, and waits for that. False if history takes no more than
+  // `spare_bytes`, or if all of it is young.
+  bool make_room_for_start(const std::function<Seq(Source)>& last_seq, uint64_t spare_bytes);
   // Once the log is open. It gives the last seq of the source that the log holds, even staged.
   void start(const std::function<Seq(Source)>& last_seq, Time now);
 
@@ -119,7 +121,8 @@ class BlobStore {
   std::optional<BlobId> next_to_evict() const;
   // Deletes that blob for good. False if there is none, or if it is young.
   bool evict_next();
-  // Whether it is stored, and its readers have not had their time.
+  // Whether it is stored, and its readers have not had their time, which passes only while the node
+  // runs. No lack of room deletes such a blob, since all disks may be running low together.
   bool is_young(const Blob& blob) const;
 
   // Call it at least once a second.

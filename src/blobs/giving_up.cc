@@ -71,8 +71,6 @@ bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) con
   if (blob.is_revoked && transfer.idle_polls_with_quorum >= kPollsUntilRevokedIsGivenUp)
     return true;
   if (blob.is_state() || transfer.picker.is_complete()) return false;
-  // All nodes may have deleted it, each counting on the others. This one could have evicted it.
-  if (blob.was_displaced && transfer.idle_polls_with_quorum >= kPollsUntilStalled) return true;
   size_t gone = transfer.count(BlobStatus::kGone);
   if (transfer.idle_polls > 0) gone = std::max(gone, count_gone_paths(transfer));
   if (has_stalled) return gone > settings_.fault_budget;

@@ -101,7 +101,7 @@ void Outbox::admit(Time now) {
     outgoing.phase = Outgoing::kAllocating;
     outgoing.is_held = true;
     store_.hold(outgoing.id);
-    service_.allocator().request(outgoing.id);
+    service_.allocator().request(outgoing.id, outgoing.slot.has_value());
     service_.allocator().step(now);
   }
 }

@@ -198,23 +198,26 @@ Result<BlobFiles::Inventory> BlobFiles::scan() const {
 
 blobs::FoundBlob BlobFiles::describe(const BlobId& id) const {
   constexpr std::chrono::seconds kOldest = 24h * 365;
-  blobs::FoundBlob found{.id = id, .age = kOldest};
+  blobs::FoundBlob found{.id = id, .age = kOldest, .is_young = true};
   const Fd table = open_file(path(id, kTable), O_RDONLY);
-  if (struct stat about{}; ::fstat(table.get(), &about) == 0)
+  if (struct stat about{}; ::stat(path(id).c_str(), &about) == 0)
     found.age = std::clamp(std::chrono::seconds(::time(nullptr) - about.st_mtime), 0s, kOldest);
-  if (Bytes record(2 * sizeof(uint64_t));
+  if (Bytes record(3 * sizeof(uint64_t));
       read_at(table, Layout(id.ref.size).table_bytes(), record)) {
-    uint64_t seq = 0, inverse = 0;
-    Reader{record}(seq, inverse);
-    if (seq == ~inverse) found.seq = Seq(seq);
+    uint64_t seq = 0, inverse = 0, aged = 0;
+    Reader{record}(seq, inverse, aged);
+    if (seq != ~inverse) return found;
+    found.seq = Seq(seq);
+    found.is_young = aged != inverse;
   }
   return found;
 }
 
 // The seq follows the last page of the table, and its inverse follows that, so that damage shows.
-void BlobFiles::save_seq(const BlobId& id, Seq seq) const {
+// The inverse is repeated once the blob is no longer young.
+void BlobFiles::save_seq(const BlobId& id, Seq seq, bool is_young) const {
   Bytes record;
-  Writer{record}(seq.value, ~seq.value);
+  Writer{record}(seq.value, ~seq.value, is_young ? uint64_t{0} : ~seq.value);
   write_at(open_file(path(id, kTable), O_WRONLY), Layout(id.ref.size).table_bytes(), record);
 }
 

@@ -38,7 +38,7 @@ class BlobFiles {
   Result<> commit(const blobs::BlobId& id) const;
   void remove(const blobs::BlobId& id) const;
   void save_floor(Source source, Seq earlier, Seq floor) const;
-  void save_seq(const blobs::BlobId& id, Seq seq) const;
+  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) const;
   uint64_t measure_free() const;
   blobs::BlobDisk::Write verify(const blobs::BlobId& id) const;
   blobs::BlobDisk::Write write(const blobs::BlobId& id, blobs::ChunkNumber chunk,

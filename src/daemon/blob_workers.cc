@@ -193,8 +193,9 @@ void BlobWorkers::save_floor(Source source, Seq floor) {
   });
 }
 
-void BlobWorkers::save_seq(const BlobId& id, Seq seq) {
-  folder_->push([shared = shared_, id, seq] { shared->files.save_seq(id, seq); });
+void BlobWorkers::save_seq(const BlobId& id, Seq seq, bool is_young) {
+  folder_->push(
+      [shared = shared_, id, seq, is_young] { shared->files.save_seq(id, seq, is_young); });
 }
 
 void BlobWorkers::measure_free(Done<uint64_t> done) {

@@ -24,7 +24,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   void commit(const blobs::BlobId& id, Done<Result<>> done) override;
   void remove(const blobs::BlobId& id) override;
   void save_floor(Source source, Seq floor) override;
-  void save_seq(const blobs::BlobId& id, Seq seq) override;
+  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) override;
   void measure_free(Done<uint64_t> done) override;
   void flush() override;
   void verify(const blobs::BlobId& id, Done<Write> done) override;

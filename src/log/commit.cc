@@ -166,6 +166,12 @@ bool SegmentedLog::is_making_room() const {
          (last_number_ == room_from_ && (unproven_ || untidy_));
 }
 
+// Those who found the log congested look again after a commit.
+void SegmentedLog::set_cap(uint64_t bytes) {
+  if (std::exchange(cap_bytes_, bytes) < bytes && streams_.begin() != streams_.end())
+    wake_readers(streams_.begin()->first);
+}
+
 // A start goes on in the last segment, or a node that keeps crashing would leave a file each time.
 // It does not if a new one is soon needed anyway, or would have the benefit of a spare.
 std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& header,

@@ -234,6 +234,9 @@ class Log : public Store {
   // log too large for its disk, it trims early, and no more should be written until it has.
   virtual void note_other_files(uint64_t free_bytes, WallTime now) = 0;
   virtual bool is_making_room() const = 0;
+  // For a disk on which room is about to be made. All sources are congested() while the files and
+  // the backlog come to more than this.
+  virtual void set_cap(uint64_t bytes) = 0;
   // For how long it is sure to keep an entry, given the sources' rates and the disk's room.
   virtual std::chrono::milliseconds least_retention() const = 0;
   // How much history the limits on bytes and on entries are sure to leave, if each entry is counted

@@ -67,7 +67,7 @@ class SegmentedLog final : public Log {
     lacked_by_neighbours_[source] = from;
   }
   bool congested(Source source) const override {
-    return waits_for_rewrites() || waits_for_state_ || is_segment_closed() ||
+    return waits_for_rewrites() || waits_for_state_ || is_segment_closed() || is_past_cap() ||
            backlog_.is_used_up(source, backlog_bytes());
   }
 
@@ -100,6 +100,7 @@ class SegmentedLog final : public Log {
   bool waits_for_state() const override { return waits_for_state_; }
   void note_other_files(uint64_t free_bytes, WallTime now) override;
   bool is_making_room() const override;
+  void set_cap(uint64_t bytes) override;
   void set_sources(const LogOptions& options) override;
   std::chrono::milliseconds least_retention() const override;
   uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
@@ -176,6 +177,7 @@ class SegmentedLog final : public Log {
   }
   // The last segment takes no more entries, so they wait for the next one.
   bool is_segment_closed() const { return pending_.end() >= closes_at_; }
+  bool is_past_cap() const { return kept_bytes_ + grown_bytes_ + backlog_bytes() > cap_bytes_; }
   void choose_segment_end();
   void shrink_cache();
   Location write(Source source, Record record);
@@ -255,6 +257,7 @@ class SegmentedLog final : public Log {
   int64_t kept_bytes_ = 0;                // these two add up to the size of the files
   int64_t grown_bytes_ = 0;
   std::optional<uint64_t> room_bytes_;  // what the files may grow to, as last measured
+  uint64_t cap_bytes_ = UINT64_MAX;
   bool waits_for_state_ = false;
   SegmentNumber room_from_;  // the segment whose opening is to make room for other files
   // Segments up to `last` are to make such room without an opening, once `written` is durable.

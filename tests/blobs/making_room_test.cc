@@ -1,5 +1,4 @@
 // What must not cost an order its value.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/blobs/torus.h"
@@ -86,6 +85,72 @@ TEST(MakingRoom, ValuesThatWereNeverOfferedNeitherFillADiskNorHoldOthersBack) {
   EXPECT_LT(torus.now - began, 3s);
 }
 
+TEST(MakingRoom, NorDoesItWhenTheValuesHaveTheirHalfOfTheDisk) {
+  Torus torus("3x3");
+  for (Member& member : torus.members) member.disk.capacity = 5 * MiB;
+  const Value order(2 * MiB, 1), next(2 * MiB, 2);
+  ASSERT_EQ(torus.publish(0, order), "");
+  {
+    const auto abandoned = torus.upload(0, next);
+    ASSERT_TRUE(torus.run(1min, [&] { return abandoned->phase == Outgoing::kSafe; }));
+    torus.run(15s);
+  }
+  torus.run(1min);
+  EXPECT_TRUE(torus.all_hold(id_of(order)));
+
+  ASSERT_EQ(torus.publish(0, next), "");
+  torus.run(1s);
+  EXPECT_TRUE(torus.all_hold(id_of(next)));
+  EXPECT_EQ(torus[4].disk.used(), 2 * MiB);
+}
+
+// Whether controller 1 gets a value of 3 MiB through, while controller 0 sends a small one each
+// second as far as it is let.
+bool passes_a_stream(Torus& torus, std::optional<Digest> slot, Duration time) {
+  struct Publish {
+    Value value;
+    std::shared_ptr<Outgoing> outgoing;
+  };
+  std::list<Publish> publishes;
+  uint32_t seed = 0;
+  const auto begin = [&](uint32_t source, uint64_t size, std::optional<Digest> key) {
+    publishes.push_back(
+        {{size, ++seed}, torus[source].outbox->begin(size, key, key.has_value(), torus.now)});
+  };
+  bool has_passed = false;
+  const auto advance = [&](Publish& publish) {
+    const auto& [value, outgoing] = publish;
+    Member& controller = torus[outgoing->id.source.value];
+    if (outgoing->phase == Outgoing::kUploading) {
+      controller.disk.files.at(outgoing->id) = value.files;
+      controller.outbox->finish_upload(outgoing, value.ref);
+    }
+    if (outgoing->phase < Outgoing::kSafe) return false;
+    EXPECT_EQ(outgoing->error, "");
+    has_passed |= outgoing->id.source == Source(1);
+    torus.log_message(outgoing->id, slot && has_passed ? std::optional((*slot)[0]) : std::nullopt);
+    return true;
+  };
+  for (Duration passed = -10s; passed < time && !has_passed; passed += 1s) {
+    if (publishes.size() < 2) begin(0, 128 * KiB, {});
+    if (passed == 0s) begin(1, 3 * MiB, slot);
+    torus.run(1s, [&] { return publishes.remove_if(advance) > 0 && has_passed; });
+  }
+  return has_passed;
+}
+
+TEST(TakingTurns, SmallOrdersDoNotStarveALargerValueAtTheLimit) {
+  Torus for_state("3x3", {.retain_bytes = 3 * MiB}), for_order("3x3", {.retain_bytes = 3 * MiB});
+  EXPECT_TRUE(passes_a_stream(for_state, Digest{1}, 2 * kLeastRetention + 5s));
+  EXPECT_TRUE(passes_a_stream(for_order, {}, 4 * kLeastRetention + 5s));
+}
+
+TEST(TakingTurns, NorOnSmallDisks) {
+  Torus torus("3x3");
+  for (Member& member : torus.members) member.disk.capacity = 7 * MiB;
+  EXPECT_TRUE(passes_a_stream(torus, Digest{1}, 4 * kLeastRetention + 5s));
+}
+
 TEST(LowDisk, KeepsAnOrderThatTakesLessThanIsStillFree) {
   Torus torus("3x3");
   const Value order(100'000, 1);
@@ -124,35 +189,48 @@ TEST(LowDisk, IsNotKeptWaitingByMessagesThatNameAValueAgain) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
-TEST(LowDisk, AStartDeletesANewOrderOnlyFromAFullDisk) {
+TEST(LowDisk, AStartDeletesOnlyOrdersWhoseReadersHaveHadTheirTime) {
   MemoryDisk disk;
   FakeHost host;
   BlobStore store({}, disk, host);
-  const BlobId id{Source(0), {4 * MiB}};
-  store.restore({id, Seq(1), 1s});
-  store.note_message(id, Seq(1), /*key=*/{}, /*is_revoked=*/false);
-  const auto last_seq = [](Source) { return Seq(1); };
-  EXPECT_FALSE(store.make_room_for_start(last_seq, 3 * MiB, /*is_disk_full=*/false));
-  EXPECT_FALSE(store.make_room_for_start(last_seq, 4 * MiB, /*is_disk_full=*/true));
-  EXPECT_TRUE(store.make_room_for_start(last_seq, 0, /*is_disk_full=*/true));
-  EXPECT_TRUE(store.find(id)->was_displaced);
+  const BlobId young{Source(0), {4 * MiB}}, named_again{Source(0), {3 * MiB}};
+  const BlobId old{Source(1), {MiB}};
+  store.restore({young, Seq(2), 1h, /*is_young=*/true});
+  store.restore({named_again, Seq(1), 1h});
+  store.restore({old, Seq(1), 1h});
+  for (const auto& [id, seq] : {std::pair(young, 2), {named_again, 3}, {old, 1}})
+    store.note_message(id, Seq(seq), /*key=*/{}, /*is_revoked=*/false);
+  const auto last_seq = [](Source) { return Seq(3); };
+  EXPECT_FALSE(store.make_room_for_start(last_seq, 8 * MiB));
+  EXPECT_TRUE(store.make_room_for_start(last_seq, 0));
+  EXPECT_EQ(store.find(old), nullptr);
+  EXPECT_FALSE(store.make_room_for_start(last_seq, 0));
 }
 
-// See journal/bugs/low-disks-deleted-a-new-large-order.md.
-TEST(KnownIssue, AnOrderThatIsNamedAgainOutlastsLowDisks) {
+// See journal/bugs/low-disks-deleted-a-new-large-order.md. The controller needs room to publish.
+TEST(LowDisk, EachPublishOfTheSameBytesGivesItsReadersTheirTime) {
   Torus torus("3x3");
   const Value order(4 * MiB, 1);
   ASSERT_EQ(torus.publish(0, order), "");
   torus.run(1s);
-  for (Member& member : torus.members) squeeze(member, 3 * MiB);
-  for (int again = 0; again < 5; ++again) {
+  for (uint32_t node = 1; node < 9; ++node) squeeze(torus[node], 3 * MiB);
+  int again = 0;
+  Time owed_until = torus.now + kLeastRetention - 2s;
+  const auto has_lost = [&] { return torus.now < owed_until && !torus[4].holds(id_of(order)); };
+  for (; again < 6; ++again) {
+    auto outgoing = torus.upload(0, order);
+    torus.run(2min, [&] { return outgoing->phase >= Outgoing::kSafe || has_lost(); });
+    ASSERT_FALSE(has_lost());
+    if (outgoing->phase != Outgoing::kSafe) break;
     torus.log_message(id_of(order));
-    torus.run(kLeastRetention / 2);
+    owed_until = torus.now + kLeastRetention;
+    torus.tick();
+    outgoing.reset();
+    ASSERT_FALSE(torus.run(kLeastRetention / 2, has_lost));
   }
-  for (Member& member : torus.members) squeeze(member, 100 * MiB);
-  torus.run(1min);
-  EXPECT_TRUE(torus[4].store->pending().empty()) << "its readers must get a gap";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus.all_hold(id_of(order))), "all_hold");
+  EXPECT_GE(again, 2);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+  EXPECT_EQ(torus[4].host.log_cap_bytes, UINT64_MAX);
 }
 
 }  // namespace

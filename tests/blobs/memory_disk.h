@@ -12,6 +12,7 @@ struct Files {
   Bytes data;
   bool is_committed = false;
   Seq seq;
+  bool is_young = true;
 
   Bytes& part(Part which) { return which == Part::kTable ? table : data; }
   TableReader reader() const {
@@ -83,9 +84,11 @@ class MemoryDisk final : public BlobDisk {
     jobs.emplace_back([=, this] { files.erase(id); });
   }
   void save_floor(Source source, Seq floor) override { floors[source] = floor; }
-  void save_seq(const BlobId& id, Seq seq) override {
+  void save_seq(const BlobId& id, Seq seq, bool is_young) override {
     jobs.emplace_back([=, this] {
-      if (files.contains(id)) files.at(id).seq = seq;
+      if (!files.contains(id)) return;
+      files.at(id).seq = seq;
+      files.at(id).is_young = is_young;
     });
   }
   void measure_free(Done<uint64_t> done) override {
@@ -138,12 +141,14 @@ struct FakeHost final : BlobHost {
   bool hears_quorum(Time /*now*/) const override { return is_quorum_heard; }
   LogRoom log_room() const override { return room; }
   void shrink_log(uint64_t /*free_bytes*/) override { ++shrink_requests; }
+  void cap_log(uint64_t bytes) override { log_cap_bytes = bytes; }
 
   Seq trimmed;
   bool is_quorum_heard = true;
   std::map<std::pair<Source, Digest>, Seq> rows;
   LogRoom room;
   int shrink_requests = 0;
+  uint64_t log_cap_bytes = UINT64_MAX;
 };
 
 }  // namespace toruscast::blobs

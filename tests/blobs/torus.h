@@ -89,7 +89,8 @@ class Torus {
     Member& member = members[id];
     std::erase_if(member.disk.files, [](const auto& each) { return !each.second.is_committed; });
     BlobStore& store = member.store.emplace(limits_, member.disk, member.host);
-    for (const auto& [blob, files] : member.disk.files) store.restore({blob, files.seq, 1h});
+    for (const auto& [blob, files] : member.disk.files)
+      store.restore({blob, files.seq, 1h, files.is_young});
     for (const auto& [source, floor] : member.disk.floors) store.restore_floor(source, floor);
     for (size_t index = 0; index < member.logged; ++index) entries_[index](member);
     store.start([this](Source source) { return seqs_[source]; }, now);
@@ -182,7 +183,8 @@ class Torus {
     member.disk.run();
     for (const auto& [port, frame] : std::exchange(member.received, {}))
       member.bad_frames += !member.service->receive(port, frame);
-    while (member.logged < entries_.size()) entries_[member.logged++](member);
+    while (member.logged < entries_.size() && member.host.room.bytes <= member.host.log_cap_bytes)
+      entries_[member.logged++](member);
     Time wake = member.service->step(now);
     if (!member.outbox->is_idle())
       wake = std::min(wake, member.outbox->step({sentinel_quorum(shape), /*is_heard=*/true}, now));

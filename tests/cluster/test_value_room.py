@@ -1,39 +1,63 @@
-"""An old large order must not keep a daemon from starting on a full disk."""
+"""A start on a full disk deletes an old large order, and never one whose readers have not had their time."""
 
 import os
 import signal
 import subprocess
+import time
 import unittest
 
 from faults import configure
 from harness import BIN, PATIENCE_S, wait_until
-from test_large_values import MIB, ValueCluster
+from test_large_values import MIB, ValueCluster, sha256
+
+LEAST_RETENTION_S = 20
 
 
 class AStartBesideALargeOrder(ValueCluster):
-    def test_the_order_gives_way_to_the_log(self):
-        """See journal/bugs/old-large-order-filled-the-disk.md."""
-        node, mount = self.far, self.far.folder / "small"
+    def start_on_a_full_disk(self, node):
+        """Returns nothing if the daemon is ready, and else its last words and the files that it has left."""
+        mount, said = node.folder / "small", node.folder / "said"
         mount.mkdir()
         shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
         mounts = f"mount -t tmpfs -o size=256m none {mount}"
         if subprocess.run([*shell, mounts], capture_output=True).returncode != 0:
             self.skipTest("this user may not mount a tmpfs")
-        self.controller.publish(os.urandom(60 * MIB), "--wait", "all", "--timeout", PATIENCE_S)
-        node.stop(signal.SIGTERM)
         configure(node, data_dir=str(mount / "data"), allow_volatile_log=True,
                   log={"segment_bytes": MIB, "retain_bytes": 8 * MIB})
         fills = f"cp -a {node.data} {mount}; cat /dev/zero > {mount}/ballast 2> /dev/null || true"
-        with open(self.dir / "said", "wb") as said:
-            node.by_hand = subprocess.Popen(
-                [*shell, f'{mounts}; {fills}; exec "$@"', "sh", BIN / "toruscastd", "--config", node.config],
-                stderr=said)
+        with open(said, "wb") as errors:
+            node.by_hand = daemon = subprocess.Popen(
+                [*shell, f'{mounts}; {fills}; echo; read _; exec "$@"', "sh", BIN / "toruscastd", "--config",
+                 node.config], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+        self.addCleanup(daemon.stdout.close)
+        daemon.stdout.readline()
+        # This keeps the file system after the daemon, and with it the mount, has gone.
+        folder = os.open(f"/proc/{daemon.pid}/root{mount}/data", os.O_RDONLY)
+        self.addCleanup(os.close, folder)
+        with daemon.stdin:
+            daemon.stdin.write(b"\n")
 
         def is_ready():
             return b'"ready"' in node.try_command("status", "--json").stdout
 
-        wait_until(lambda: node.by_hand.poll() is not None or is_ready(), "the start has ended")
-        self.assertIsNone(node.by_hand.poll(), (self.dir / "said").read_text())
+        wait_until(lambda: daemon.poll() is not None or is_ready(), "the start has ended")
+        return None if daemon.poll() is None else said.read_text() + " ".join(os.listdir(folder))
+
+    def test_only_an_old_order_gives_way_to_the_log(self):
+        """See old-large-order-filled-the-disk.md and low-disks-deleted-a-new-large-order.md in journal/bugs."""
+        early, late, order = self.nodes[4], self.far, os.urandom(60 * MIB)
+        self.controller.publish(order, "--wait", "all", "--timeout", PATIENCE_S)
+        early.stop(signal.SIGTERM)
+        time.sleep(LEAST_RETENTION_S)
+        [table] = late.data.glob("blob-*.table")
+        wait_until(lambda: any(table.read_bytes()[-8:]), "the node has recorded that the order is old")
+        late.stop(signal.SIGTERM)
+
+        self.assertIsNone(self.start_on_a_full_disk(late))
+        left = self.start_on_a_full_disk(early)
+        self.assertIsNotNone(left, "the start has deleted an order that its readers had no time to read")
+        self.assertIn("free some space", left)
+        self.assertIn(sha256(order), left)
 
 
 if __name__ == "__main__":

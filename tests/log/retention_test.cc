@@ -153,6 +153,18 @@ TEST_F(RetentionTest, CommitsThatAreLargerThanASegmentDoNotFillASmallDisk) {
   EXPECT_GT(subscribe(kFar).size() * data_bytes, log->least_history_bytes() / 2);
 }
 
+TEST_F(RetentionTest, ACapHoldsEntriesBackUntilItIsLifted) {
+  fill(kFar, 3);
+  const uint64_t cap = log->disk_bytes() + 20 * KiB;
+  log->set_cap(cap);
+  for (uint64_t last = 4; last < 100 && !log->congested(kFar); ++last) fill(kFar, last);
+  EXPECT_GT(log->next(kFar), Index(5));
+  EXPECT_LE(log->disk_bytes(), cap + 3 * kBlockBytes);
+  log->set_cap(UINT64_MAX);
+  EXPECT_FALSE(log->congested(kFar));
+  EXPECT_GT(log->written(), log->durable()) << "only a commit wakes those who wait";
+}
+
 class LargeCommits : public RetentionTest {
  protected:
   uint64_t most_bytes_under(uint64_t limit) {
