@@ -355,6 +355,10 @@ void Machine::link_up(Port port) {
   wake();
 }
 
+void Machine::link_held_by_twin(Port port) {
+  process_->assembly->listener().link_held_by_twin(port);
+}
+
 void Machine::link_down(Port port) {
   process_->assembly->listener().link_down(port);
   wake();

@@ -109,6 +109,7 @@ class Machine final : public Host {
 
   void link_up(Port port) override;
   void link_down(Port port) override;
+  void link_held_by_twin(Port port) override;
   void receive(Port port, ByteSpan frame) override;
   void drained() override { wake(); }
   void readable() override { wake(); }

@@ -55,6 +55,7 @@ void Proposer::adopt() {
 }
 
 void Proposer::link_down(Port port) {
+  twins_.link_down();
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
 
@@ -370,6 +371,10 @@ std::optional<std::string> Proposer::obstacle_to_sealing() const {
 }
 
 std::optional<std::string> Proposer::obstacle() const {
+  if (twins_.has_twin()) {
+    return "this controller runs twice, and its neighbours have given its links to the other copy. "
+           "Stop the copy that is not at the address in their configs";
+  }
   if (auto reason = obstacle_to_sealing()) return reason;
   if (end_of_epoch() && !is_forked()) {
     return fmt::format(

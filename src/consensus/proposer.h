@@ -8,6 +8,7 @@
 #include "consensus/restart_check.h"
 #include "consensus/seal_job.h"
 #include "consensus/stamper.h"
+#include "consensus/twin_detector.h"
 
 namespace toruscast {
 
@@ -27,6 +28,7 @@ class Proposer {
   // The settings have a new version, or new secrets. What it has admitted stays under the old ones.
   void adopt();
   void link_down(Port port);
+  void link_held_by_twin(Port port) { twins_.note_refusal(port); }
   // Each is null outside its own phase.
   Recovery* recovery() { return recovery_ ? &*recovery_ : nullptr; }
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
@@ -71,7 +73,7 @@ class Proposer {
   }
   bool is_restarting() const { return !check_.may_publish(); }
   bool is_forked() const {
-    return replicator_ && (replicator_->is_forked() || check_.is_outvoted());
+    return twins_.has_twin() || (replicator_ && (replicator_->is_forked() || check_.is_outvoted()));
   }
   // Why it takes no publishes, if it does not.
   std::optional<std::string> obstacle() const;
@@ -109,6 +111,7 @@ class Proposer {
   std::deque<EntryPtr> proposed_;  // not yet in the log
   std::optional<Time> commit_awaited_since_;
   Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
+  TwinDetector twins_{context_};
   RestartCheck check_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;

@@ -1,7 +1,5 @@
 #include "net/hello.h"
 
-#include "wire/codec.h"
-
 namespace toruscast {
 
 Bytes encode_hello(const Hello& hello) {
@@ -9,7 +7,7 @@ Bytes encode_hello(const Hello& hello) {
   Writer{bytes}(hello.protocol_version, hello.tree_rule_version, std::string_view(hello.cluster),
                 hello.epoch, std::string_view(hello.shape), hello.trees, hello.from, hello.port,
                 hello.to, hello.run, hello.manifest, hello.levels.oldest, hello.levels.newest,
-                std::string_view(hello.release));
+                std::string_view(hello.release), hello.answered_links);
   return bytes;
 }
 
@@ -22,7 +20,8 @@ std::optional<Hello> decode_hello(ByteSpan bytes) {
 
   std::string_view cluster, shape, its_release;
   in(hello.tree_rule_version, cluster, hello.epoch, shape, hello.trees, hello.from, hello.port,
-     hello.to, hello.run, hello.manifest, hello.levels.oldest, hello.levels.newest, its_release);
+     hello.to, hello.run, hello.manifest, hello.levels.oldest, hello.levels.newest, its_release,
+     hello.answered_links);
   if (!in.done_but_for_extensions()) return std::nullopt;
   hello.cluster = cluster;
   hello.shape = shape;

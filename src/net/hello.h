@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "wire/codec.h"
 #include "wire/hash.h"
 #include "wire/release.h"
 
@@ -29,6 +30,9 @@ struct Hello {
   ManifestVersion manifest{};  // the sender's newest
   LevelRange levels = supported_levels();
   std::string release{toruscast::release()};
+  // How many links the sender has up that its neighbours have dialled. A second copy of a node, at
+  // an address that they do not know, has none.
+  Extension<1, uint8_t> answered_links;
 
   bool is_compatible() const { return protocol_version == kProtocolVersion; }
   bool operator==(const Hello&) const = default;

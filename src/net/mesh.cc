@@ -32,6 +32,8 @@ constexpr size_t kMaxReleaseShown = 32;
 
 // A verdict is this byte alone, or any other followed by the reason for refusing.
 constexpr std::string_view kWelcome = "+";
+// A daemon knows by these words that it runs twice, so every release must use the same.
+constexpr std::string_view kRunsTwice = "a duplicated id: two daemons are running";
 constexpr char kKeyIsGone[] = "the manifest no longer has a key of this connection";
 
 // One connection, from its first byte to its last.
@@ -247,6 +249,8 @@ class TlsMesh final : public Mesh {
   Bytes hello_on(Port port) const {
     Hello hello = validator_.hello(port);
     if (manifests_) hello.manifest = manifests_->newest_version();
+    hello.answered_links.value = std::ranges::count_if(
+        links_, [](const Link& link) { return link.current && !link.destination; });
     return encode_hello(hello);
   }
 
@@ -354,12 +358,19 @@ class TlsMesh final : public Mesh {
     if (link.destination && !connection.is_outgoing) {
       return fail("node {} dialled a link that it should answer", hello.from);
     }
-    // A restart ousts the old run for good. One that comes back is running beside the new one.
-    if (link.current && link.current->peer.run != hello.run && link.ousted_run == hello.run) {
-      return fail("a duplicated id: two daemons are running as node {} with its key; stop one",
-                  hello.from);
-    }
+    if (yields_to_twin(link, hello))
+      return fail("{} as node {} with its key; stop one", kRunsTwice, hello.from);
     return {};
+  }
+
+  // A restart ousts the old run for good. One that comes back is running beside the new one, and
+  // the link then goes to the copy that more neighbours reach. The holder's count grows stale, so
+  // after a while it has to call again to defend the link.
+  static bool yields_to_twin(const Link& link, const Hello& hello) {
+    const Connection* holder = link.current;
+    if (!holder || holder->peer.run == hello.run || link.ousted_run != hello.run) return false;
+    const int to_beat = holder->ticks < kSilenceTicks ? holder->peer.answered_links.value : 0;
+    return hello.answered_links.value <= to_beat;
   }
 
   void receive_verdict(Connection& connection, std::string_view verdict) {
@@ -367,6 +378,7 @@ class TlsMesh final : public Mesh {
     if (verdict != kWelcome) {
       if (!verdict.empty()) verdict.remove_prefix(1);
       link.report.refused("the other end refuses: " + printable(verdict, kMaxVerdictShown), now_);
+      if (verdict.starts_with(kRunsTwice)) listener_->link_held_by_twin(connection.port);
       return end_refused(connection);
     }
     if (Connection* old = link.current) {

@@ -389,6 +389,10 @@ void Node::link_down(Port port) {
   for (IdSync& sync : parts_->id_syncs) sync.link_down(port);
 }
 
+void Node::link_held_by_twin(Port port) {
+  if (parts_->proposer) parts_->proposer->link_held_by_twin(port);
+}
+
 void Node::receive(Port port, ByteSpan bytes) {
   parts_->context.links.note_received(bytes.size());
   const auto route = [&](const auto& frame) { return parts_->route(port, frame); };

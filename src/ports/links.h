@@ -38,6 +38,8 @@ class LinkListener {
 
   virtual void link_up(Port port) = 0;
   virtual void link_down(Port port) = 0;
+  // The neighbour has refused the link, because another process has it under this node's name.
+  virtual void link_held_by_twin(Port) {}
   // Any bytes at all: what is not a frame is counted against the link and dropped.
   virtual void receive(Port port, ByteSpan frame) = 0;
 };

@@ -1,11 +1,10 @@
-"""Two known issues: a second copy of a controller, or of a log, is not named as such."""
+"""A second copy of a controller, or of a log, must be named as such."""
 
 import os
 import shutil
 import signal
 import socket
 import subprocess
-import time
 import unittest
 
 from faults import begin_again, configure, read_config
@@ -15,8 +14,8 @@ from harness import BIN, ClusterTest, Node, known_issue, wait_until
 class CopiedNodes(ClusterTest):
     CONTROLLERS = (0,)
 
-    @known_issue("neither copy says that it is forked")
-    def test_one_of_two_copies_of_a_controller_says_forked(self):
+    def start_twin(self) -> Node:
+        """Starts a second copy of the controller, at an address that no neighbour knows."""
         controller, twin = self.nodes[0], Node(self.dir / "nodes/twin")
         controller.publish(b"")
         shutil.copytree(controller.folder, twin.folder, ignore=shutil.ignore_patterns("data", "*.sock", "pid"))
@@ -27,9 +26,20 @@ class CopiedNodes(ClusterTest):
         with socket.create_server((host, 0)) as free:
             configure(twin, listen=f"{host}:{free.getsockname()[1]}")
         twin.start()
-        time.sleep(10)  # nothing shows that a copy will never say it
-        self.assertIn("forked", [node.status()["state"] for node in (controller, twin)],
-                      "neither copy says that it is forked")
+        return twin
+
+    def test_a_second_copy_of_a_controller_says_forked_and_the_first_goes_on(self) -> None:
+        twin = self.start_twin()
+        wait_until(lambda: twin.status()["state"] == "forked", "the second copy says that it is forked")
+        self.assertIn("runs twice", twin.status()["reason"])
+        self.nodes[0].publish(b"", "--wait", "all")
+
+    def test_it_says_so_though_it_reaches_only_one_neighbour(self) -> None:
+        wait_until(lambda: all(node.status()["state"] == "ready" for node in self.nodes), "all have caught up")
+        self.nodes[1].stop(signal.SIGKILL)
+        twin = self.start_twin()
+        wait_until(lambda: twin.status()["state"] == "forked", "the second copy says that it is forked")
+        self.nodes[0].publish(b"")
 
     @known_issue("it runs on mixed copies")
     def test_a_backup_that_is_copied_over_a_log_which_has_turned_over_is_refused(self):

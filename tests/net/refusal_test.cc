@@ -193,6 +193,16 @@ TEST_F(Refusal, TwoDaemonsWithOneConfig) {
   EXPECT_THAT(six.events, ElementsAre("up 1", "down 1", "up 1"));
 }
 
+TEST_F(Refusal, OfTwoDaemonsTheOneThatItsNeighboursReachGetsItsLinkBack) {
+  TestNode &six = start(6), &first = start(five_);
+  start(4);
+  ASSERT_TRUE(eventually([&] { return six.is_up(kMinusX) && first.is_up(kMinusX); }));
+  five_.listen = reserve_address();
+  TestNode& second = start(five_);
+  EXPECT_TRUE(names(second, kPlusX, "two daemons are running as node 5"));
+  EXPECT_TRUE(first.is_up(kPlusX));
+}
+
 TEST_F(Refusal, ANeighbourPosingAsAnotherLeavesItsVictimAlone) {
   TestNode& five = start(5);
   start(1);

@@ -246,6 +246,24 @@ TEST_F(RestartedController, GoesOnBesideTwoDeadNeighboursOnlyWhenItIsToldTo) {
   EXPECT_EQ(controller().status().state, State::kRecovering);
 }
 
+TEST_F(RestartedController, SaysThatItRunsTwiceOnlyWhileMoreNeighboursSaySoThanMayLie) {
+  const auto refuse = [&](Port port) {
+    world.network().set_cut(kController, port, true);
+    world.network().reset(kController, port);
+    world.run_for(100ms);
+    static_cast<LinkListener&>(controller()).link_held_by_twin(port);
+  };
+  refuse(Port(0));
+  refuse(Port(2));
+  EXPECT_EQ(controller().status().state, State::kReady);
+  refuse(Port(4));
+  EXPECT_EQ(controller().status().state, State::kForked);
+  world.network().set_cut(kController, Port(4), false);
+  publish(1);
+  EXPECT_TRUE(
+      world.run_until([&] { return world.ledger().acknowledgements() == 2; }, kCatchUpBound));
+}
+
 class LocksOfDeadStarts : public RestartedController {
  protected:
   // Each start reaches one acceptor with an entry, and the next start does not hear from that one.
