@@ -3,7 +3,7 @@
 `make upgrade-test` runs it. TORUSCAST_BIN names the folder with the last release's programs.
 """
 
-import base64
+import hashlib
 import json
 import os
 import signal
@@ -144,10 +144,10 @@ class Roll(WithApply, KeysTest):
         self.traffic.flows()
         self.traffic.finish()
         self.assert_all_is_there()
+        sent = {seq: hashlib.sha256(data).hexdigest() for (_, seq), data in self.traffic.acknowledged.items()}
         for node in self.nodes:
             rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
-            logged = {row["seq"]: base64.b64decode(row["data"]) for row in rows if row["topic"] == "launch"}
-            self.assertEqual(logged, self.traffic.acknowledged)
+            self.assertEqual({row["seq"]: row["sha256"] for row in rows if row["topic"] == "launch"}, sent)
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
