@@ -132,6 +132,17 @@ void end_descendants() {
   } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
 }
 
+// Reaps the orphans that have ended too, since the program may be waiting for their pids to go.
+bool has_ended(pid_t program, int& status) {
+  int of_child = 0;
+  for (pid_t child; (child = ::waitpid(-1, &of_child, WNOHANG)) > 0;) {
+    if (child != program) continue;
+    status = of_child;
+    return true;
+  }
+  return false;
+}
+
 // Those that `apply` was started with. They are for the program too.
 const std::set<int>& inherited_descriptors() {
   static const std::set<int> inherited = [] {
@@ -222,7 +233,7 @@ class ErrorRelay {
   ErrorRelay relay(std::move(errors.reading));
   Report outcome;
   bool is_killed = false;
-  while (::getppid() == apply && ::waitpid(program, &outcome.status, WNOHANG) == 0) {
+  while (::getppid() == apply && !has_ended(program, outcome.status)) {
     pollfd events[] = {{signals.get(), POLLIN}, relay.wanted(), {is_killed ? -1 : report, POLLIN}};
     ::poll(events, 3, -1);
     if (char request = 0; events[2].revents != 0) {

@@ -76,6 +76,14 @@ Fd open_file(const std::string& path, int flags) {
   return Fd(::open(path.c_str(), flags | O_CLOEXEC, 0600));
 }
 
+// A program that opens /dev/stdin opens the file anew, and needs the right to read it. So where the
+// folder keeps other users out, the file's own mode need not.
+void leave_access_to_folder(const Fd& file, const std::filesystem::path& folder) {
+  struct stat about {};
+  if (::stat(folder.c_str(), &about) == 0 && (about.st_mode & S_IXOTH) == 0)
+    ::fchmod(file.get(), 0644);
+}
+
 std::string describe_errno(std::string_view action) {
   return fmt::format("the disk has failed to {} a large value: {}", action,
                      std::generic_category().message(errno));
@@ -373,6 +381,7 @@ BlobFiles::Opened BlobFiles::open_verified(const BlobId& id) const {
     state = hasher.add(chunk, /*is_last=*/offset + chunk.size() == id.ref.size);
   }
   if (!is_whole || state != id.ref.sha256) return {.is_damaged = true};
+  leave_access_to_folder(file, folder_);
   return {std::move(file)};
 }
 

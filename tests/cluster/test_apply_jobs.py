@@ -31,6 +31,11 @@ class Signals(OrdersTest):
         self.send(job("failing", b"exec setsid false"))
         self.assert_fails(self.apply("--count", "1"), "exited with 1")
 
+    def test_an_orphan_that_has_ended_is_gone_while_its_job_goes_on(self):
+        orphan = b"pid=$( (sleep 0.2; exit 3) >/dev/null & echo $!)"
+        self.send(job("waiting", orphan + b"; while kill -0 $pid 2>/dev/null; do sleep 0.02; done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+
     def test_ctrl_c_still_reaches_a_job(self):
         def take_terminal():
             signal.signal(signal.SIGINT, signal.SIG_DFL)

@@ -85,6 +85,21 @@ class Readers(OtherUserTest):
         start = fields.index(struct.pack("<Q", size) + hashlib.sha256(data).digest())
         return raw.frame(OPEN_VALUE, bytes(4) + fields[start:start + 72] + bytes(4))
 
+    def test_a_users_program_can_open_a_large_order_as_dev_stdin(self):
+        self.node.data.chmod(0o700)  # as the package has it
+        data = os.urandom(100_000)
+        self.nodes[0].publish(data)
+        apply = self.start_as_user("--topic", "launch", "--cursor", self.home / "cursor", "--from-start",
+                                   "--count", "1", "--", "cp", "/dev/stdin", self.home / "copy")
+        self.assertEqual(apply.wait(PATIENCE_S), 0)
+        self.assertEqual((self.home / "copy").read_bytes(), data)
+
+    def test_a_value_stays_private_in_a_folder_that_all_may_enter(self):
+        self.node.data.chmod(0o755)
+        self.request_to_open("secret", 100_001)
+        (file,) = [file for file in self.node.data.iterdir() if file.stat().st_size == 100_001]
+        self.assertEqual(file.stat().st_mode & 0o777, 0o600)
+
     def test_roots_read_does_not_wait_for_all_of_another_users(self):
         large, small = self.request_to_open("large", 32 << 20), self.request_to_open("small", 100_000)
         os.seteuid(USER)
