@@ -14,24 +14,36 @@ Refusal behind_on(Source other) {
                   other)};
 }
 
+// A revoked controller's successor counts as a new keeper.
 ManifestVersion kept_since(const Controller& keeper, std::string_view topic) {
   const auto changes = keeper.topic_changes.find(topic);
-  return changes == keeper.topic_changes.end() ? keeper.first_version
-                                               : changes->second.back().version;
+  if (changes == keeper.topic_changes.end()) return keeper.restarted_at;
+  return std::max(keeper.restarted_at, changes->second.back().version);
+}
+
+// The last entries before a fence need not have settled, so a node can be fresh without them.
+bool lacks_good_state(const ControllerParts& parts, const Controller& keeper, Time now) {
+  return state::good_state_until(keeper) > Seq() &&
+         parts.keeper.table(keeper.source).at() < keeper.fence() &&
+         parts.node.status(now).of(keeper.source).last_entry.index < keeper.fence();
 }
 
 // Two keepers' streams have no common order, so both could find a key absent at the same moment.
 // Only the one that has kept the topic longest may. A new keeper thus never takes that role from
-// one whose entries are under way.
+// one whose entries are under way. A revoked keeper gives it up at its fence, where those end.
 std::optional<Refusal> check_may_find_absent(const ControllerParts& parts, std::string_view topic) {
   const Controller* own = parts.settings.controller(parts.own);
   if (own == nullptr || own->right(topic) != TopicRight::kState) return std::nullopt;
   std::pair senior(kept_since(*own, topic), parts.own);
   for (const Controller& each : parts.settings.controllers) {
-    if (each.right(topic) == TopicRight::kState)
+    if (each.right(topic) == TopicRight::kState && each.state != ControllerState::kRevoked)
       senior = std::min(senior, {kept_since(each, topic), each.source});
   }
   if (senior.second == parts.own) return std::nullopt;
+  if (parts.settings.controller(senior.second)->is_being_revoked()) {
+    return Refusal{Refusal::kNotReady,
+                   fmt::format("source {} is being revoked, and has no fence yet", senior.second)};
+  }
   return Refusal{
       Refusal::kInvalid,
       fmt::format("several controllers keep this topic, and only source {} can tell that a key has "
@@ -80,7 +92,8 @@ std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const M
     if (other.source == parts.own) continue;
     const bool is_keeper = other.right(message.topic) == TopicRight::kState;
     // This comes first, since a node that is behind takes a revoked stamp for the newest.
-    if (is_keeper && parts.quorum.fresh_as_of(other.source) < asked_at)
+    if (is_keeper && (parts.quorum.fresh_as_of(other.source) < asked_at ||
+                      lacks_good_state(parts, other, asked_at)))
       return behind_on(other.source);
     if (state::has_unchecked_stamp(other, table)) continue;
     if (is_keeper && !table.is_proven()) return behind_on(other.source);

@@ -17,6 +17,32 @@ class SharedTopics(ClusterTest):
         super().setUp()
         self.first, self.second, self.third = (self.nodes[each] for each in self.CONTROLLERS)
 
+    def reinstall(self, node):
+        node.stop()
+        wipe(node)
+        keys = b""
+        for use in ("node", "signing"):
+            (node.folder / f"{use}.key").unlink()
+            keys += succeed("toruscast", "key", "make", use, node.folder / f"{use}.key")
+        (self.dir / f"site/keys/{self.nodes.index(node)}.toml").write_bytes(keys)
+
+    def test_the_next_keeper_finds_keys_absent_once_the_oldest_is_revoked_and_its_successor_does_not(self):
+        def lock(node, key):
+            return node.try_command("txn", "locks", "--put", f"{key}=-", "--if", f"{key}=0")
+
+        change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))
+        good = self.first.publish(b"held", "--wait", "all", topic="locks", key="good")["seq"]
+        push(self.second, sign(self, options=["--revoke", "0", "--good-state-until", good]))
+        self.assert_fails(lock(self.second, "good"), "under source 0")
+        self.assertEqual(lock(self.second, "a").returncode, 0)
+
+        self.reinstall(self.first)
+        push(self.second, sign(self))
+        self.first.start()
+        self.first.wait_ready()
+        self.assert_fails(lock(self.first, "b"), "only source 4")
+        self.assertEqual(lock(self.second, "b").returncode, 0)
+
     def test_one_of_two_keepers_becomes_a_standby_only_if_it_gives_its_keys_up(self):
         def try_to_sign(**values):
             inventory = edit_inventory(self.dir / "site", controller_setting(4, **values))
@@ -45,13 +71,7 @@ class SharedTopics(ClusterTest):
         begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER),
                     log={"retain_bytes": 10 << 20})
         self.second.publish(b"", "--wait", "all")
-        self.second.stop()
-        wipe(self.second)
-        keys = b""
-        for use in ("node", "signing"):
-            (self.second.folder / f"{use}.key").unlink()
-            keys += succeed("toruscast", "key", "make", use, self.second.folder / f"{use}.key")
-        (self.dir / "site/keys/4.toml").write_bytes(keys)
+        self.reinstall(self.second)
         push(self.first, sign(self, options=["--revoke", "4", "--successor"]))
         self.second.start()
         self.second.wait_ready()
