@@ -137,8 +137,8 @@ struct Delivery {
   std::optional<std::pair<uint64_t, uint64_t>> transaction{};
   // For a deletion whose seq the node has forgotten, and which has 0 there: the highest it can be.
   uint64_t seq_at_most = 0;
-  // Only from a Subscriber: it is a revoked controller's state from after the last good seq, and so
-  // may be an attacker's. Such a value or deletion must not be acted on.
+  // Only in a subscription `with_withheld`: it is a revoked controller's state from after the last
+  // good seq, and so may be an attacker's. Such a value or deletion must not be acted on.
   bool is_withheld = false;
 };
 
@@ -150,7 +150,8 @@ struct Gap {
   // The node does have this order, but it names its nodes by the ids from before a renumbering. So
   // the node cannot tell whether it is one of them.
   bool is_of_earlier_epoch = false;
-  // If it is not empty, the node has this one message, and this is why it lacks its large value.
+  // If it is not empty, the node has this one message, but lacks its large value or withholds it
+  // after a revocation. This says which.
   std::string missing_value{};
 };
 
@@ -166,6 +167,7 @@ struct Subscription {
   // A value of over 64 KiB comes as `message.file`, and is not read into `message.data`.
   bool large_in_files = false;
   bool with_deletions = false;  // otherwise they are left out, lest they be taken for empty values
+  bool with_withheld = false;   // otherwise state that a revocation withholds is a gap
 };
 
 class Subscriber {

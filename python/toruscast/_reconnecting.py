@@ -247,9 +247,9 @@ class ReconnectingSubscriber(Subscriber):
     def __init__(self, path: SocketPath = None, *, give_up_after: float = 60, from_start: bool = False,
                  after: Mapping[int, int] | None = None, topics: str | Iterable[str] = (), with_data: bool = True,
                  on_gap: Callable[[Gap], object] | None = None, all_targets: bool = False,
-                 with_deletions: bool = False) -> None:
+                 with_deletions: bool = False, with_withheld: bool = False) -> None:
         super().__init__(path, from_start=from_start, after=after, topics=topics, with_data=with_data, on_gap=on_gap,
-                         all_targets=all_targets, with_deletions=with_deletions)
+                         all_targets=all_targets, with_deletions=with_deletions, with_withheld=with_withheld)
         self._give_up_after = give_up_after
         self._give_up_at = math.inf  # until something fails
         self._is_lost = self._is_closed = False

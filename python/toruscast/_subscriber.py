@@ -12,13 +12,14 @@ from ._delivery import Delivery, LargeDelivery, read_delivery
 from ._errors import Refused, Unknown
 from ._wire import Reply, Request, extension, listed, sized
 
-_OPTIONS_TAG = 1
+_OPTIONS_TAG, _WITHHELD_TAG = 1, 2
 _WITH_ATTRIBUTES, _ALL_TARGETS, _PROGRESS, _DELETIONS, _LARGE_VALUES = 1, 2, 4, 32, 64
 
 
 class Gap(NamedTuple):
     """Messages that the node has trimmed, skipped or lost, whatever their topics were. Or an order
-    that names its nodes by the ids from before a renumbering, and so may have been for this one."""
+    that names its nodes by the ids from before a renumbering, and so may have been for this one.
+    Or state that a revocation withholds."""
     source: int
     first_seq: int
     last_seq: int
@@ -31,7 +32,7 @@ class Subscriber(Closeable):
     source's next Delivery, and a quiet source may never have one.
 
     An order that names only other nodes is left out, unless `all_targets` is set. So is a deletion,
-    unless `with_deletions` is.
+    unless `with_deletions` is. State that a revocation withholds is a gap, unless `with_withheld` is set.
 
     The attribute `after` is where it stands in every source, even one that has sent nothing yet.
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
@@ -40,7 +41,7 @@ class Subscriber(Closeable):
     def __init__(self, path: SocketPath = None, *, from_start: bool = False, after: Mapping[int, int] | None = None,
                  topics: str | Iterable[str] = (), with_data: bool = True,
                  on_gap: Callable[[Gap], object] | None = None, all_targets: bool = False,
-                 with_deletions: bool = False) -> None:
+                 with_deletions: bool = False, with_withheld: bool = False) -> None:
         self.after = dict(after or {})
         self._passed = dict(self.after)  # the last seq that has been handed over, left out, or covered by a gap
         self._missed: dict[int, int] = {}  # by source: the messages that gaps have covered since its last delivery
@@ -48,7 +49,8 @@ class Subscriber(Closeable):
         options = _WITH_ATTRIBUTES | _LARGE_VALUES | _ALL_TARGETS * all_targets | _DELETIONS * with_deletions
         options |= _PROGRESS  # It resumes after the messages that were left out, which may be trimmed by then.
         self._filter = (listed([sized(topic) for topic in ([topics] if isinstance(topics, str) else topics)])
-                        + extension(_OPTIONS_TAG, bytes([options])))
+                        + extension(_OPTIONS_TAG, bytes([options]))
+                        + (extension(_WITHHELD_TAG, bytes([True])) if with_withheld else b""))
         self._subscribe(from_start, self.after)
 
     @overload

@@ -36,6 +36,7 @@ struct SubscribeOptions {
   std::vector<std::string> topics;
   bool all_targets = false;
   bool deletions = false;
+  bool withheld = false;
   uint64_t count = UINT64_MAX;
   bool jsonl = false;
 };

@@ -165,6 +165,7 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_option("--topic", options.topics, "Only this topic. May be repeated")
       ->allow_extra_args(false);
   command->add_flag("--deletions", options.deletions, "Also the deletions of keys");
+  command->add_flag("--withheld", options.withheld, "Also a revoked controller's withheld state");
   command->add_flag("--all-targets", options.all_targets, "Also the orders for other nodes");
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");

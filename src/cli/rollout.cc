@@ -196,7 +196,11 @@ Result<> history(const HistoryOptions& options) {
   for (const Version& version :
        client::history(options.socket, options.topic, options.key, options.source))
     lines.push_back(options.json ? to_json(version) : to_row(version));
-  if (lines.empty()) return fail("this node has no value of that key, and no rollout of it");
+  if (lines.empty()) {
+    // This throws the reason if the key may yet have a value, such as a withheld one.
+    client::get_in_file(options.socket, options.topic, options.key, options.source);
+    return fail("this node has no value of that key, and no rollout of it");
+  }
   if (options.json) {
     print_line(fmt::format(R"({{"versions":[{}]}})", fmt::join(lines, ",")));
   } else {

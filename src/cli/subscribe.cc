@@ -18,7 +18,8 @@ Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
                                     .topics = options.topics,
                                     .all_targets = options.all_targets,
                                     .large_in_files = true,
-                                    .with_deletions = options.deletions};
+                                    .with_deletions = options.deletions,
+                                    .with_withheld = options.withheld};
   for (const std::string_view place : options.after) {
     const size_t colon = place.find(':');
     uint32_t source = 0;

@@ -34,7 +34,10 @@ Seq read_log(const VersionedKey& key, Seq after, Seq last,
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {key.topic},
                              .options = {kAttributes | kProgress | kLargeValues}};
-  for (const StreamDescription& stream : describe_topics(key.socket, {key.topic}).streams) {
+  const reply::Streams description = describe_topics(key.socket, {key.topic});
+  // A gap would not tell whose key was withheld. A daemon that names fences knows this extension.
+  request.wants_withheld = {description.fences.is_set()};
+  for (const StreamDescription& stream : description.streams) {
     request.after.emplace_back(stream.source, stream.source == key.source ? after : kEnd);
     if (stream.source == key.source) last = std::min(last, stream.delivered);
   }
@@ -102,10 +105,12 @@ VersionedKey open_key(const std::string& socket, const std::string& topic, const
   if (keepers.size() == 1) found = keepers;  // its log may have a key that has been deleted
   if (keepers.empty())
     throw Error("this node knows of no controller that keeps that topic as state");
-  if (found.empty())
+  if (found.empty()) {
+    get_in_file(socket, topic, key);  // This throws the reason if the key may yet have a value.
     throw Error(
         "this node has no value of that key, and no rollout of it; if it was deleted, name its "
         "source");
+  }
   if (found.size() > 1) throw Error("several controllers have published that key; name a source");
   return {socket, topic, key, found.front()};
 }

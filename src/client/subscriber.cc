@@ -110,6 +110,7 @@ struct Subscriber::Parts {
     request.options.value = kAttributes | kProgress | kLargeValues | kCompressedData |
                             (resumption.with_deletions ? kDeletions : 0) |
                             (resumption.all_targets ? kAllTargets : 0);
+    request.wants_withheld = {resumption.with_withheld};
     for (const auto& [source, seq] : passed) request.after.emplace_back(source, seq);
     request.topics.assign(resumption.topics.begin(), resumption.topics.end());
     const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);

@@ -40,15 +40,18 @@ std::set<Source> all_sources(const Core& core) {
   return sources;
 }
 
+bool is_withheld(const Controller* controller, const Entry& entry, Seq seq) {
+  return controller &&
+         (controller->is_being_revoked() || state::is_distrusted(*controller, entry.index(), seq));
+}
+
 int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
   const Controller* controller = core.settings().controller(entry.source());
   const bool is_in_force =
       controller && state::is_in_force(*controller, core.keeper().table(entry.source()), topic,
                                        entry.index(), seq);
-  const bool is_withheld = controller && (controller->is_being_revoked() ||
-                                          state::is_distrusted(*controller, entry.index(), seq));
   return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce) |
-         (is_withheld ? reply::Delivery::kWithheld : 0);
+         (is_withheld(controller, entry, seq) ? reply::Delivery::kWithheld : 0);
 }
 
 }  // namespace
@@ -57,7 +60,10 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
     : topics_(request.topics.begin(), request.topics.end()),
       with_data_(request.with_data),
       announces_gaps_(announces_gaps),
-      options_(request.options.value) {
+      options_(request.options.value),
+      // To `apply`, state without its data is only a prompt to read the table.
+      takes_withheld_(request.wants_withheld.value ||
+                      (has(kAttributes) && has(kStateWithoutData))) {
   std::ranges::sort(topics_);
   for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
 
@@ -145,6 +151,12 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
     return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
            is_state(message.topic);
   };
+  const Controller* controller = core.settings().controller(source);
+  const auto must_withhold = [&](std::string_view topic) {
+    return !takes_withheld_ && is_withheld(controller, entry, seq) &&
+           (is_state(topic) ||
+            controller->right_under(entry.header().manifest, topic) == TopicRight::kState);
+  };
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
     if (seq >= position.next && wants(message.topic) && !is_hidden(message)) {
@@ -153,7 +165,13 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
       const size_t before = socket.queued_bytes();
       const Addressee whom =
           addressee(message.targets, core.settings().epoch, core.settings().self);
-      if (whom == Addressee::kThisNode || has(kAllTargets)) {
+      if (must_withhold(message.topic)) {
+        // Only the fence tells whether the value is good.
+        waits_for_value = controller->is_being_revoked();
+        if (waits_for_value) break;
+        pass_gap(position, seq + 1, core, socket, /*is_of_earlier_epoch=*/false,
+                 state::explain_withholding(*controller, "this message"));
+      } else if (whom == Addressee::kThisNode || has(kAllTargets)) {
         const int flags = (has(kAttributes) && is_state(message.topic)
                                ? state_flags(entry, seq, message.topic, core)
                                : 0) |
@@ -174,7 +192,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   owes_progress_ = has(kProgress);
   const auto cursor = std::ranges::find(behind_, source, &Cursor::source);
   position.next = cursor->next = std::max(position.next, seq);
-  // The other sources go on meanwhile. The arrival of a value raises the log's version.
+  // The other sources go on meanwhile. A value or a fence that comes raises the log's version.
   position.is_behind = !waits_for_value && position.next <= core.log().delivered(source);
   if (!position.is_behind) behind_.erase(cursor);
   return work;

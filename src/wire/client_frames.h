@@ -77,7 +77,8 @@ struct Subscribe {
     kRolloutRecords = 128,  // also the state messages that hold a rollout's record
   };
   Extension<1, uint8_t> options;
-  auto fields() { return std::tie(from_start, with_data, after, topics, options); }
+  Extension<2, bool> wants_withheld{};  // otherwise state that a revocation withholds is a gap
+  auto fields() { return std::tie(from_start, with_data, after, topics, options, wants_withheld); }
 };
 struct Status {
   static constexpr uint8_t kType = 3;
@@ -325,7 +326,7 @@ struct Gap {
   Seq last;
   // It is one order that the node has, but whose targets are ids of an earlier epoch.
   Extension<1, bool> is_of_earlier_epoch;
-  // It is one message that the node has, and this is why it cannot give its large value.
+  // It is one message that the node has, and this is why it does not give its value.
   Extension<2, std::string_view> missing_value{};
   auto fields() { return std::tie(source, first, last, is_of_earlier_epoch, missing_value); }
 };

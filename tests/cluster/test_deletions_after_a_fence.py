@@ -91,13 +91,26 @@ class RevokedOwner(FenceTest):
         self.wait_applied(last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
 
+    def test_a_subscriber_that_has_not_asked_for_withheld_changes_gets_gaps_in_their_place(self):
+        self.put(self.revoked, "clean")
+        gaps = []
+        with toruscast.Subscriber(self.reader.socket, from_start=True, topics=TOPIC, with_deletions=True,
+                                  on_gap=gaps.append) as subscriber:
+            seqs = [subscriber.next(PATIENCE_S).seq for _ in range(4)]
+        self.assertEqual(seqs, [1, 2, 3, 100_006])
+        self.assertEqual(gaps, [(0, 4, 4), (0, 5, 5), (0, 6, 100_005)])
+        done = self.reader.try_command("subscribe", "--from-start", "--topic", TOPIC, "--jsonl", "--count", 4)
+        self.assertEqual([line["seq"] for line in json_lines(done.stdout)], seqs)
+        self.assertIn(b"gap: 0:5: source 0 was revoked", done.stderr)
+
     def test_subscribers_are_told_which_changes_are_withheld_and_cannot_replay_them(self):
         self.put(self.revoked, "clean")
         withheld = [False, False, False, True, True, False]
-        with toruscast.Subscriber(self.reader.socket, from_start=True, topics=TOPIC, with_deletions=True) as subscriber:
+        with toruscast.Subscriber(self.reader.socket, from_start=True, topics=TOPIC, with_deletions=True,
+                                  with_withheld=True) as subscriber:
             self.assertEqual([subscriber.next(PATIENCE_S).is_withheld for _ in withheld], withheld)
         lines = self.reader.command("subscribe", "--from-start", "--topic", TOPIC, "--deletions", "--jsonl",
-                                    "--count", len(withheld))
+                                    "--withheld", "--count", len(withheld))
         self.assertEqual([line.get("withheld", False) for line in json_lines(lines)], withheld)
         answers = json_lines(self.revoked.try_command("publish", "--jsonl", input=lines).stdout)
         self.assertEqual([answer.get("outcome") == "refused" for answer in answers], withheld)

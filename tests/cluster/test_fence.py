@@ -9,8 +9,9 @@ import threading
 import unittest
 
 from faults import FaultTest, links_up, read_config, send_signal, start, stop, wait_status, wipe, write_config
-from harness import run, wait_until
+from harness import PATIENCE_S, run, wait_until
 from manifests import controller_setting, manifest_version, push, sign
+from scripted_client import toruscast
 
 
 class Cable(socketserver.ThreadingTCPServer):
@@ -62,9 +63,9 @@ class PlaneIsAway(FaultTest):
     def try_to_push(self, change):
         return run("toruscast", "config", "push", change, "--socket", self.carrier.socket, "--timeout", 1)
 
-    def revoke_and_wait_in_vain(self):
+    def revoke_and_wait_in_vain(self, *options):
         self.stopping = manifest_version(self.carrier) + 1
-        self.change = sign(self, options=("--revoke", 26))
+        self.change = sign(self, options=("--revoke", 26, *options))
         wait_until(lambda: b"back nodes 20, 23, 24, 25." in self.try_to_push(self.change).stderr, "it names them")
         self.assertIn(b"its fence waits", self.carrier.try_command("check").stdout)
         self.assertEqual(manifest_version(self.carrier), self.stopping)
@@ -106,6 +107,21 @@ class PlaneIsAway(FaultTest):
         self.revoke_and_wait_in_vain()
         start(self.plane[:-1])
         self.assert_all_end_at(1)
+
+    def test_a_subscriber_gets_its_good_state_only_once_the_fence_has_come(self):
+        push(self.carrier, sign(self, controller_setting(26, topics=["routes"], state_topics=["routes"])))
+        for data in (b"good", b"evil"):
+            self.controller.publish(data, "--wait", "all", topic="routes")
+        stop(self.plane)
+        self.revoke_and_wait_in_vain("--good-state-until", 1)
+        gaps = []
+        subscriber = self.enterContext(toruscast.Subscriber(self.carrier.socket, from_start=True, topics="routes",
+                                                            on_gap=gaps.append))
+        self.assertIsNone(subscriber.next(0.5))
+        start(self.plane[:-1])
+        self.assertEqual(subscriber.next(PATIENCE_S).data, b"good")
+        wait_until(lambda: subscriber.next(0.1) or gaps, "it has read on")
+        self.assertEqual(gaps, [(26, 2, 2)])
 
     def test_its_state_is_withheld_at_once_and_an_operator_can_give_the_plane_up(self):
         push(self.carrier, sign(self, controller_setting(26, topics=["routes"], state_topics=["routes"])))

@@ -126,6 +126,12 @@ class GoodState(KeysTest):
         self.assert_fails(self.controller.try_command("rollback", "policy", "k"), "the rollback is published")
         self.assert_serves("policy", b"good")
 
+    def test_history_does_not_deny_a_key_whose_only_value_is_withheld(self):
+        self.put("policy", b"evil", key="new")
+        self.revoke()
+        self.assert_serves("policy", b"good")
+        self.assert_fails(self.node.try_command("history", "policy", "new"), "withholds its value for that key")
+
     def test_history_and_rollback_hand_over_no_withheld_value(self):
         evil = self.put("policy", b"evil")
         self.revoke()

@@ -27,7 +27,7 @@ class Subscriber:
         # Resume a little early: the end of a log is where a restart could change something.
         after = {source: max(0, seq - 50) for source, seq in self._position.items()}
         command = ["toruscast", "subscribe", "--socket", self._socket, "--from-start", "--jsonl", "--all-targets",
-                   "--deletions"]
+                   "--deletions", "--withheld"]
         for source, seq in after.items():
             command += ["--after", f"{source}:{seq}"]
         since = time.time()

@@ -108,7 +108,7 @@ def compare_subscriber(world, host):
             advance(delivery.source, delivery.seq, delivery.seq, is_gap=False)
 
     with toruscast.Subscriber(world.cluster.nodes[host].socket, from_start=True, after=position, with_deletions=True,
-                              topics=[ORDERS, *world.model.topics],
+                              topics=[ORDERS, *world.model.topics], with_withheld=True,
                               on_gap=lambda gap: advance(*gap, is_gap=True)) as subscriber:
         eventually(read_all, subscriber)
 
