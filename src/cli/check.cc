@@ -26,19 +26,21 @@ struct Judgement {
 };
 using enum Judgement::Level;
 
-void judge_sources(const NodeStatus& node, Judgement& judgement) {
+void judge_sources(const NodeStatus& node, const CheckOptions& options, Judgement& judgement) {
   for (const Json& source : node.json.at("sources")) {
     const std::string name = "source " + text(source, "source");
     if (source.at("alarm") != "") judgement.worsen(kCritical, name + ": " + text(source, "alarm"));
-    if (source.at("stall") != "" && source.at("node") == node.json.at("node")) {
+    if (source.at("stall") != "" && node.is_controller_of(source)) {
       judgement.worsen(kCritical, text(source, "stall"));
     }
-    // A stream that has stopped on every node makes none of them unfit.
-    if (source.at("stuck_ms") > 0 && !source.at("waiting_for").is_null() &&
-        source.at("state") != "ready") {
+    // A node that is ready on a stuck stream has all of it that has settled.
+    const bool is_excused = options.ignore_stalled_streams && source.at("state") == "ready";
+    if (source.at("stuck_ms") > 0 && !is_excused) {
+      const Json& awaited = source.at("waiting_for");
       judgement.worsen(kCritical, fmt::format("{} has been stuck for {}: {}", name,
                                               roughly(source.at("stuck_ms")),
-                                              text(source.at("waiting_for"), "reason")));
+                                              awaited.is_null() ? "no tree brings its next entry"
+                                                                : text(awaited, "reason")));
     }
     if (!source.at("outvoted_lately").empty()) {
       judgement.worsen(kWarning, fmt::format("forged copies of {} were outvoted; `toruscast torus` "
@@ -83,7 +85,7 @@ std::string describe_fit_node(const NodeStatus& node) {
   return fmt::format("ready, with all {} links up", node.json.at("links").size());
 }
 
-Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
+Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   const Json& status = node.json;
   Judgement judgement{kOk, describe_fit_node(node)};
   const std::string state = text(status, "state") + ": " + text(status, "reason");
@@ -99,7 +101,7 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
     judgement.worsen(kWarning, left + "; " + state);
   }
   const std::vector<std::string> down = links_down(node);
-  if (!down.empty() && (warns_of_links || status.at("budget_left_after_lies") < 0))
+  if (!down.empty() && (options.links || status.at("budget_left_after_lies") < 0))
     judgement.worsen(kWarning, down.front());
   for (const Json& link : status.at("links")) {
     if (link.at("up") == true && link.at("bad_frames_lately") == true) {
@@ -107,7 +109,7 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
                        name_of_link(node, link) + " brings frames that no healthy node sends");
     }
   }
-  judge_sources(node, judgement);
+  judge_sources(node, options, judgement);
   if (status.at("budget_left_after_lies") < 0) {
     judgement.worsen(kCritical, "more faults than the budget; " + judgement.reason);
   }
@@ -159,7 +161,8 @@ void advise_on_stalls(const NodeStatus& node, const rollcall::Findings& findings
                       std::vector<std::string>& phrases) {
   for (const Json& source : node.json.at("sources")) {
     const NodeId root(source.at("node").get<uint32_t>());
-    if (std::ranges::count(findings.stalled_streams, root) == 0) continue;
+    if (source.at("removed") == true || std::ranges::count(findings.stalled_streams, root) == 0)
+      continue;
     bool has_sound_neighbours = true;
     for (Port port; port.value < node.shape.links(); ++port) {
       has_sound_neighbours &=
@@ -267,7 +270,7 @@ Judgement judge(const CheckOptions& options) {
     const NodeStatus node(options.socket);
     warn_of_short_retention(node);
     if (node.json.at("log").at("volatile") == true) warn(kVolatileLog);
-    if (only_this_node) return judge_node(node, options.links);
+    if (only_this_node) return judge_node(node, options);
     if (options.torus) return judge_torus(node, survey(options.socket, node, options.timeout_s));
     const auto leaving = node.hosts.resolve(*options.without);
     if (!leaving) return {kUnknown, leaving.error()};

@@ -103,6 +103,7 @@ Result<> torus(const TorusOptions& options);
 struct CheckOptions {
   std::string socket;
   bool links = false;
+  bool ignore_stalled_streams = false;
   bool torus = false;
   std::optional<std::string> without;
   double timeout_s = 3;

@@ -28,7 +28,7 @@ const Json* find_source(const NodeStatus& node, uint32_t source) {
 std::optional<std::string> obstacle_to_restart(const NodeStatus& node, const Json& source) {
   if (source.at("abstains") == true) return text(source, "stall");
   const bool is_restarting =
-      source.at("node") == node.json.at("node") &&
+      node.is_controller_of(source) &&
       (node.json.at("state") == "recovering" || node.json.at("state") == "forked");
   return is_restarting ? std::optional(text(node.json, "reason")) : std::nullopt;
 }

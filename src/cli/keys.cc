@@ -50,8 +50,7 @@ std::optional<std::pair<dev_t, ino_t>> pipe_behind(const std::string& path) {
 Result<uint32_t> own_source(const std::string& socket) {
   const NodeStatus node(socket);
   for (const Json& each : node.json.at("sources")) {
-    if (each.at("node") == node.self.value && each.at("removed") == false)
-      return each.at("source").get<uint32_t>();
+    if (node.is_controller_of(each)) return each.at("source").get<uint32_t>();
   }
   return fail("node {} is not a controller; delete keys on the one that has published them",
               node.self);

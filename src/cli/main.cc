@@ -471,6 +471,10 @@ void define_monitoring(CLI::App& app, Commands& commands) {
   add_socket(command, checks.socket);
   auto* whole = command->add_flag("--torus", checks.torus, "On a controller, judge every node");
   command->add_flag("--links", checks.links, "Also warn if a link to a neighbour is down");
+  command
+      ->add_flag("--ignore-stalled-streams", checks.ignore_stalled_streams,
+                 "Pass over another controller's stream that is stuck for the whole torus")
+      ->excludes(whole);
   command->add_option("--without", checks.without, "Would others stall if these were taken down?")
       ->type_name("HOSTLIST")
       ->excludes(whole);

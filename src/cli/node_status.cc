@@ -17,6 +17,10 @@ std::string NodeStatus::name(const Json& object, const char* field) const {
   return hosts.name(NodeId(object.at(field).get<uint32_t>()));
 }
 
+bool NodeStatus::is_controller_of(const Json& source) const {
+  return source.at("node") == self.value && source.at("removed") == false;
+}
+
 std::string NodeStatus::lost_messages() const {
   std::vector<std::string> ranges;
   for (const Json& loss : json.at("log").at("lost")) {

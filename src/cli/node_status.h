@@ -16,6 +16,8 @@ struct NodeStatus {
 
   // Of the node whose id is `object[field]`.
   std::string name(const Json& object, const char* field) const;
+  // For one of `sources`. A removed one's `node` is only the root of its trees.
+  bool is_controller_of(const Json& source) const;
   // A sentence on the old messages that the log has lost for good. It is empty if there are none.
   std::string lost_messages() const;
   // The same for the current state that it has yet to fetch.

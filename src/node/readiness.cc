@@ -247,8 +247,10 @@ void Readiness::judge_controller(Status& status, Proposer& proposer) const {
     own.state = std::max(own.state, State::kCatchingUp);
     status.worsen(State::kCatchingUp,
                   "too few of this controller's neighbours have lately answered it");
-  } else if (proposer.commit_wait() >= kSettlePatience) {
-    // The neighbours answer and do not vote, as when their disks hang. No other node can tell.
+  }
+  if (proposer.commit_wait() >= kSettlePatience) {
+    // The neighbours do not vote, as when they are paused or their disks hang. No other node can
+    // tell.
     own.stall = fmt::format(
         "the neighbours of source {} have not taken its messages after seq {} in {} s; see "
         "`toruscast torus`",

@@ -1,15 +1,15 @@
-"""A known issue: `check` passes on a node whose status calls another controller's stream stuck."""
+"""What `check` says of a stream that cannot go on."""
 
+import signal
 import unittest
 
-from faults import FaultTest, start, stop, stream, wait_status
-from harness import known_issue
+import raw_client as raw
+from faults import FaultTest, send_signal, start, stop, stream, wait_status
 
 
 class StalledStream(FaultTest):
     CONTROLLERS = (0,)
 
-    @known_issue("check passes beside a stuck stream")
     def test_check_is_critical_while_a_stream_is_stuck(self):
         holders, far = self.at(0, 1, 2, 3, 6), self.nodes[26]
         stop(self.others(holders))
@@ -21,6 +21,16 @@ class StalledStream(FaultTest):
         done = far.try_command("check")
         self.assertIn(b"source 0", done.stdout)
         self.assertEqual(done.returncode, 2, "check passes beside a stuck stream")
+        self.assertIn(b"ready, though source 0", far.command("check", "--ignore-stalled-streams"))
+
+    def test_a_controller_names_its_stream_beside_three_paused_neighbours(self):
+        paused = self.at(1, 3, 9)
+        send_signal(paused, signal.SIGSTOP)
+        self.addCleanup(send_signal, paused, signal.SIGCONT)
+        with raw.RawClient(self.nodes[0]) as client:
+            client.send(raw.publish_frame(b""))
+            wait_status(self.nodes[0], lambda status: "have not taken its messages" in stream(status)["stall"],
+                        "it names its stream")
 
 
 if __name__ == "__main__":

@@ -56,7 +56,8 @@ CATALOGUE = {
     "M2": ("`publish --wait` hides no healthy node that has it", "wait_hides_nobody"),
     "M3": ("A node that is behind is neither `ready` nor OK",
            "ready_has_all_settled cut_off_nodes_say_so no_stale_answer"),
-    "M4": ("`check` reports a dead, stuck or missing node", "check_is_critical check_sees_trouble"),
+    "M4": ("`check` reports a dead, stuck or missing node",
+           "check_is_critical check_as_worded check_sees_trouble"),
     "M5": ("No healthy node is blamed, and no alarm is false", "no_false_blame no_healthy_liar"),
     "M6": ("`check --without` names the nodes that would stall", "forecast_is_true"),
     "R1": ("A daemon ends only when told to, or for a wrong config or a log that it cannot write", "stays_up"),
@@ -115,7 +116,7 @@ CATALOGUE = {
 }
 
 # These checks show open bugs. Each has its promise, and the number of its issue in docs/known-issues.md.
-EXPECTED_TO_FAIL = {"check_as_worded": ("M4", 45)}
+EXPECTED_TO_FAIL: dict[str, tuple[str, int]] = {}
 
 
 def cases(count):

@@ -210,7 +210,7 @@ class PromisesTest(unittest.TestCase):
         self.assertEqual(results["U3"], "held in 1,001 cases")
         self.assertEqual(results["B2"], "**BROKEN** in 1 of 10 cases")
         self.assertEqual(results["B3"], "not exercised")
-        self.assertRegex(results["M4"], "BROKEN.* known issue 45.* 7 of 9 cases.*BROKEN.* 1 of 2 cases")
+        self.assertEqual(results["M4"], "**BROKEN** in 8 of 11 cases")
 
     def test_only_a_controller_that_was_asked_may_log_messages_of_its_own(self):
         cases = [([0], record.OWN + "b", True), ([1], record.OWN + "b", False), ([0], "invented", False)]
