@@ -104,6 +104,9 @@ class Publisher {
   // It is called inside publish() and next_answer(), up to ten times a second, while a value of
   // over 64 KiB spreads.
   void on_progress(std::function<void(uint64_t sent_bytes, uint64_t size)> report);
+  // Set it before the first message. If that is an order, and goes out before it has its answer,
+  // this is called in the same places. It is no acknowledgement. A daemon of 0.2.0 does not tell.
+  void on_first_sent(std::function<void(uint32_t source, uint64_t seq)> report);
   // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
   void shutdown();
   // False once the daemon has hung up, even if next_answer() has yet to come to that.

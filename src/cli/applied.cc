@@ -43,10 +43,11 @@ size_t count_nodes(const client::Results& results, bool only_succeeded) {
   return count;
 }
 
-std::string to_json(const client::Results& results) {
-  return fmt::format(R"({{"source":{},"seq":{},"targets":{},"succeeded":{},"results":{}}})",
-                     results.source, results.seq, count_nodes(results, false),
-                     count_nodes(results, true), groups_to_json(results.groups));
+std::string to_json(const client::Results& results, bool is_unsettled) {
+  return fmt::format(R"({{"source":{},"seq":{},{}"targets":{},"succeeded":{},"results":{}}})",
+                     results.source, results.seq, is_unsettled ? R"("settled":false,)" : "",
+                     count_nodes(results, false), count_nodes(results, true),
+                     groups_to_json(results.groups));
 }
 
 // A node's text, with the letters that the user's locale has. All else is escaped, and that
@@ -70,7 +71,7 @@ Result<uint64_t> choose_seq(const AppliedOptions& options) {
   if (options.topic.empty()) return fail("give the message's seq, or --topic and --key");
   const NodeStatus node(options.socket);
   for (const Json& source : node.json.at("sources")) {
-    if (source.at("node") != node.self.value || source.at("removed") == true) continue;
+    if (!node.is_controller_of(source)) continue;
     const auto value = client::get(options.socket, options.topic, options.key,
                                    source.at("source").get<uint32_t>());
     if (value) return value->seq;
@@ -108,11 +109,11 @@ std::string groups_to_json(const std::vector<ResultGroup>& groups) {
   return fmt::format("[{}]", fmt::join(items, ","));
 }
 
-Result<> print_results(const client::Results& results, bool json) {
+Result<> print_results(const client::Results& results, bool json, bool is_unsettled) {
   const size_t targets = count_nodes(results, false);
   const size_t succeeded = count_nodes(results, true);
   if (json) {
-    print_line(to_json(results));
+    print_line(to_json(results, is_unsettled));
   } else {
     print_line(fmt::format("source {} seq {} has succeeded on {} of {} nodes", results.source,
                            results.seq, succeeded, targets));

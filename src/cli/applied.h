@@ -33,6 +33,6 @@ void print_group(const client::ResultGroup& group);
 std::string groups_to_json(const std::vector<client::ResultGroup>& groups);
 
 // Prints the results. Fails unless all are successes.
-Result<> print_results(const client::Results& results, bool json);
+Result<> print_results(const client::Results& results, bool json, bool is_unsettled = false);
 
 }  // namespace toruscast::cli

@@ -1,5 +1,6 @@
 #include "cli/arrival.h"
 
+#include <atomic>
 #include <charconv>
 #include <future>
 
@@ -10,8 +11,22 @@
 #include "client/connection.h"
 
 namespace toruscast::cli {
+namespace {
 
 constexpr std::string_view kApplied = "applied";
+constexpr std::string_view kTimedOut = "not acknowledged within --timeout";
+constexpr auto kPollInterval = 20ms;
+
+client::Answer answer_by(Time deadline, std::future<client::Answer>& answer,
+                         client::Publisher& publisher) {
+  if (answer.wait_until(deadline) == std::future_status::ready) return answer.get();
+  publisher.shutdown();
+  client::Answer late = answer.get();
+  if (late.outcome == client::Answer::kUnknown) late.error = kTimedOut;
+  return late;
+}
+
+}  // namespace
 
 Result<Arrival> Arrival::plan(const PublishOptions& options) {
   Arrival arrival;
@@ -45,11 +60,32 @@ Result<Arrival> Arrival::plan(const PublishOptions& options) {
 client::Answer publish_by(Time deadline, client::Publisher& publisher,
                           const client::Message& message) {
   auto answer = std::async(std::launch::async, [&] { return publisher.publish(message); });
-  if (answer.wait_until(deadline) == std::future_status::ready) return answer.get();
-  publisher.shutdown();
-  client::Answer late = answer.get();
-  if (late.outcome == client::Answer::kUnknown) late.error = "not acknowledged within --timeout";
-  return late;
+  return answer_by(deadline, answer, publisher);
+}
+
+bool Arrival::does_without_settling() const { return options_.wait == kApplied; }
+
+client::Answer Arrival::publish(client::Publisher& publisher,
+                                const client::Message& message) const {
+  if (!does_without_settling()) return publish_by(deadline_, publisher, message);
+  decltype(client::Answer::sent_as) sent_as;
+  std::atomic<Time> give_up_at = deadline_;
+  auto pending = std::async(std::launch::async, [&] {
+    publisher.on_first_sent([&](uint32_t source, uint64_t seq) {
+      sent_as = {source, seq};
+      give_up_at = deadline_ - (deadline_ - std::chrono::steady_clock::now()) / 2;
+    });
+    return publisher.publish(message);
+  });
+  while (std::chrono::steady_clock::now() + kPollInterval < give_up_at.load() &&
+         pending.wait_for(kPollInterval) != std::future_status::ready) {
+  }
+  client::Answer answer = answer_by(give_up_at, pending, publisher);
+  if (answer.error == kTimedOut && sent_as) {
+    answer.sent_as = sent_as;
+    answer.error = "the message is sent, but is not settled after half of --timeout";
+  }
+  return answer;
 }
 
 Result<> Arrival::call_roll(Seq seq, std::vector<NodeId>& missing) const try {
@@ -66,32 +102,30 @@ Result<> Arrival::call_roll(Seq seq, std::vector<NodeId>& missing) const try {
   return fail("{}", error.what());
 }
 
-Result<> Arrival::await_results(const client::Answer& acknowledged) const try {
+Result<> Arrival::await_results(const client::Answer& sent) const try {
   const auto left =
       std::chrono::ceil<std::chrono::milliseconds>(deadline_ - std::chrono::steady_clock::now());
-  return print_results(
-      client::applied(options_.socket, acknowledged.seq, client::Until::kFinished, left),
-      options_.json);
+  return print_results(client::applied(options_.socket, sent.seq, client::Until::kFinished, left),
+                       options_.json,
+                       /*is_unsettled=*/sent.outcome != client::Answer::kAcknowledged);
 } catch (const client::Error& error) {
   if (options_.json) {
-    print_line(fmt::format(R"({{"source":{},"seq":{}}})", acknowledged.source, acknowledged.seq));
+    print_line(fmt::format(R"({{"source":{},"seq":{}}})", sent.source, sent.seq));
   }
   return fail("{}; the message is published, and `toruscast applied {}` asks for its results again",
-              error.what(), acknowledged.seq);
+              error.what(), sent.seq);
 }
 
-Result<> Arrival::await(const client::Answer& acknowledged) const {
-  if (options_.wait == kApplied) return await_results(acknowledged);
+Result<> Arrival::await(const client::Answer& sent) const {
+  if (options_.wait == kApplied) return await_results(sent);
   std::vector<NodeId> missing = watched_;
-  const Result<> outcome = call_roll(Seq(acknowledged.seq), missing);
+  const Result<> outcome = call_roll(Seq(sent.seq), missing);
   const size_t arrived = watched_.size() - missing.size();
   const std::string hostlist = hosts_.fold(missing);
-  print_line(options_.json
-                 ? fmt::format(R"({{"source":{},"seq":{},"arrived":{},"missing":{}}})",
-                               acknowledged.source, acknowledged.seq, arrived,
-                               json_string(hostlist))
-                 : fmt::format("source {} seq {} is on the disks of {} of {} nodes",
-                               acknowledged.source, acknowledged.seq, arrived, watched_.size()));
+  print_line(options_.json ? fmt::format(R"({{"source":{},"seq":{},"arrived":{},"missing":{}}})",
+                                         sent.source, sent.seq, arrived, json_string(hostlist))
+                           : fmt::format("source {} seq {} is on the disks of {} of {} nodes",
+                                         sent.source, sent.seq, arrived, watched_.size()));
   if (outcome) return {};
   return fail("{}; the message is published, but not confirmed by {}", outcome.error(), hostlist);
 }

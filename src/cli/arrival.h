@@ -19,11 +19,15 @@ class Arrival {
 
   Time deadline() const { return deadline_; }
   size_t needed() const { return needed_; }
+  // Whether the command may succeed for an order that is sent and has not settled.
+  bool does_without_settling() const;
+  // If so, it gives up on the acknowledgement soon enough to leave time for await().
+  client::Answer publish(client::Publisher& publisher, const client::Message& message) const;
   // Prints the outcome. Fails if the time runs out first.
-  Result<> await(const client::Answer& acknowledged) const;
+  Result<> await(const client::Answer& sent) const;
 
  private:
-  Result<> await_results(const client::Answer& acknowledged) const;
+  Result<> await_results(const client::Answer& sent) const;
   Result<> call_roll(Seq seq, std::vector<NodeId>& missing) const;
 
   PublishOptions options_;

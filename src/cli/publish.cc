@@ -304,7 +304,8 @@ Result<> publish_message(PublishOptions options, const client::Message& message)
   } else if (publisher) {
     const bool is_watched = message.file && ::isatty(STDERR_FILENO);
     if (options.progress || is_watched) publisher->on_progress(show_progress);
-    answer = publish_by(arrival ? arrival->deadline() : deadline, *publisher, message);
+    answer =
+        arrival ? arrival->publish(*publisher, message) : publish_by(deadline, *publisher, message);
     if (is_watched || (options.progress && answer.outcome == Answer::kAcknowledged))
       show_progress(message.size(), message.size());
   }
@@ -313,11 +314,17 @@ Result<> publish_message(PublishOptions options, const client::Message& message)
 
   if (arrival && answer.sent_as) {
     // The order is delivered all the same, so the caller still learns what has become of it.
-    // The last line is the answer, since programs take a seq there for an acknowledgement.
     const auto [source, seq] = *answer.sent_as;
-    if (const Result<> arrived = arrival->await({.source = source, .seq = seq}); !arrived)
-      warn(arrived.error());
+    const Result<> arrived =
+        arrival->await({.outcome = Answer::kUnknown, .source = source, .seq = seq});
+    if (arrived && arrival->does_without_settling()) {
+      warn(fmt::format("it has succeeded, but has not settled, so other nodes may never get it: {}",
+                       printable(answer.error)));
+      return {};
+    }
+    if (!arrived) warn(arrived.error());
   }
+  // The last line is the answer, since programs take a seq there for an acknowledgement.
   if (options.json) print_line(to_json(answer));
   if (answer.outcome == Answer::kRefused) return fail("refused: {}", printable(answer.error));
   if (answer.outcome == Answer::kUnknown) {

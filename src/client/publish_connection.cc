@@ -25,14 +25,19 @@ Bytes encode_transaction(const Message& message) {
   return transaction.encode();
 }
 
+template <uint8_t kTag>
+decltype(Answer::sent_as) to_sent_as(const Extension<kTag, std::pair<Source, Seq>>& sent_as) {
+  if (!sent_as.is_set()) return std::nullopt;
+  return {{sent_as.value.first.value, sent_as.value.second.value}};
+}
+
 TryAnswer to_answer(Connection& connection, const Reply& reply) {
   if (auto* refused = std::get_if<reply::Refused>(&reply)) {
     return {{.outcome = Answer::kRefused, .error = std::string(refused->reason)}};
   }
   if (auto* unknown = std::get_if<reply::Unknown>(&reply)) {
     Answer answer{.outcome = Answer::kUnknown, .error = std::string(unknown->reason)};
-    if (const auto& [source, seq] = unknown->sent_as.value; unknown->sent_as.is_set())
-      answer.sent_as = {source.value, seq.value};
+    answer.sent_as = to_sent_as(unknown->sent_as);
     return {std::move(answer), unknown->flags.value};
   }
   const auto done = expect<reply::Acknowledged>(connection, reply);
@@ -47,17 +52,21 @@ TryAnswer to_answer(Connection& connection, const Reply& reply) {
 // A daemon of release 0.2.0 answers early unless it gets AwaitSettled, and does not know
 // AnswerEarly. The former goes out with the first message, so that it costs no round trip.
 PublishConnection::PublishConnection(const std::string& socket, Wait wait)
-    : connection_(socket), awaits_done_(wait != Wait::kEarly) {
+    : socket_(socket), connection_(socket), awaits_done_(wait != Wait::kEarly) {
   if (awaits_done_) {
     append_request(unwritten_, request::AwaitSettled{});
-    return;
+  } else {
+    try_terms(request::AnswerEarly{});
   }
-  try {
-    set_terms(request::AnswerEarly{});
-  } catch (const Error& error) {
-    if (error.what() != kNotOurProtocol) throw;
-    connection_ = Connection(socket);
-  }
+}
+
+bool PublishConnection::try_terms(const Request& request) try {
+  set_terms(request);
+  return true;
+} catch (const Error& error) {
+  if (error.what() != kNotOurProtocol) throw;
+  connection_ = Connection(socket_);
+  return false;
 }
 
 void PublishConnection::set_terms(const Request& request) {
@@ -121,7 +130,8 @@ TryAnswer PublishConnection::read_answer() try {
     expect<reply::Done>(connection_, *connection_.read(kNever));
   while (true) {
     const Reply reply = *connection_.read(kNever);
-    if (std::holds_alternative<reply::Sent>(reply)) return {.answer = {}, .is_interim = true};
+    if (const auto* sent = std::get_if<reply::Sent>(&reply))
+      return {.answer = {.sent_as = to_sent_as(sent->sent_as)}, .is_interim = true};
     const auto* progress = std::get_if<reply::ValueProgress>(&reply);
     if (!progress) return to_answer(connection_, reply);
     if (on_progress_) on_progress_(progress->sent_bytes, progress->size);

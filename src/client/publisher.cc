@@ -7,12 +7,23 @@ namespace toruscast::client {
 
 struct Publisher::Parts {
   Answer read_answer() {
-    Answer answer = connection.next_answer().answer;
+    TryAnswer next = connection.next_answer();
+    for (; next.is_interim; next = connection.next_answer()) {
+      if (next.answer.sent_as && on_first_sent) std::apply(on_first_sent, *next.answer.sent_as);
+    }
     ++answers_read;
-    return answer;
+    return std::move(next.answer);
+  }
+
+  void limit_wait() {
+    if (!max_wait) return;
+    connection.set_terms(
+        request::LimitWait{uint32_t(std::clamp<int64_t>(max_wait->count(), 0, UINT32_MAX))});
   }
 
   PublishConnection connection;
+  std::optional<std::chrono::milliseconds> max_wait;
+  std::function<void(uint32_t, uint64_t)> on_first_sent{};
   std::mutex taking{};
   uint64_t answers_read = 0;
   std::deque<Answer> set_aside{};  // what publish() has read on the way to its own answer
@@ -20,10 +31,8 @@ struct Publisher::Parts {
 
 Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait,
                      Wait wait)
-    : parts_(new Parts{PublishConnection(socket, wait)}) {
-  if (!max_wait) return;
-  parts_->connection.set_terms(
-      request::LimitWait{uint32_t(std::clamp<int64_t>(max_wait->count(), 0, UINT32_MAX))});
+    : parts_(new Parts{PublishConnection(socket, wait), max_wait}) {
+  parts_->limit_wait();
 }
 
 Publisher::~Publisher() = default;
@@ -58,6 +67,11 @@ Answer Publisher::next_answer() {
 
 void Publisher::on_progress(std::function<void(uint64_t, uint64_t)> report) {
   parts_->connection.on_progress(std::move(report));
+}
+
+void Publisher::on_first_sent(std::function<void(uint32_t, uint64_t)> report) {
+  parts_->on_first_sent = std::move(report);
+  if (!parts_->connection.try_terms(request::KeepOrder{})) parts_->limit_wait();
 }
 
 bool Publisher::is_connected() const { return parts_->connection.is_connected(); }

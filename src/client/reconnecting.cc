@@ -64,16 +64,7 @@ struct ReconnectingPublisher::Parts {
   }
 
   // A daemon that does not know KeepOrder, as during an upgrade, gets one message at a time.
-  void connect() {
-    keeps_order = true;
-    try {
-      connection.emplace(socket, wait).set_terms(request::KeepOrder{});
-    } catch (const Error& error) {
-      if (error.what() != kNotOurProtocol) throw;
-      keeps_order = false;
-      connection.emplace(socket, wait);
-    }
-  }
+  void connect() { keeps_order = connection.emplace(socket, wait).try_terms(request::KeepOrder{}); }
 
   void send(Kept& kept) {
     if (!kept.may_be_admitted) {

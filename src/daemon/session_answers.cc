@@ -18,7 +18,8 @@ constexpr std::string_view kStillSpreading =
     "the message is sent, but is not settled, because its value is still on its way to the "
     "sentinels, and later publishes cannot wait for that";
 constexpr std::string_view kTrimmed =
-    "the message was sent, but the logs have trimmed it before a quorum of the sentinels had it";
+    "the message was sent, but the logs have trimmed it before a quorum of the sentinels had "
+    "it";
 
 }  // namespace
 
@@ -133,7 +134,9 @@ void Session::acknowledge(Time now) {
     if (owes_sent_ && Seq(next->seq) <= core_.node().acknowledgeable()) {
       owes_sent_ = false;
       if (!reply || !std::holds_alternative<reply::Acknowledged>(*reply)) {
-        socket_.queue(reply::Sent{});
+        reply::Sent sent;
+        if (!next->is_state) sent.sent_as.value = {*core_.node().own_source(), Seq(next->seq)};
+        socket_.queue(sent);
         socket_.flush(now);
       }
     }

@@ -251,7 +251,8 @@ struct Unknown {
 // out, and is not settled yet. So the client need not hold back the next ones.
 struct Sent {
   static constexpr uint8_t kType = 38;
-  auto fields() { return std::tie(); }
+  Extension<1, std::pair<Source, Seq>> sent_as{};  // if it is an order
+  auto fields() { return std::tie(sent_as); }
 };
 struct Done {
   static constexpr uint8_t kType = 4;
