@@ -1,6 +1,7 @@
 #include <poll.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "cli/commands.h"
 #include "cli/node_status.h"
@@ -127,6 +128,7 @@ class Applier {
       mind_runs();
       if (failure || steady_clock::now() < slow_at) return;
       try {
+        const client::WhileWaiting inner_chore([this] { mind_runs(); });
         if (may_read()) stop_reading_at(reader_->read_orders());
         reader_->expect_same_daemon();
         start_waiting_runs(/*only_orders=*/true);
@@ -156,6 +158,9 @@ class Applier {
   }
 
   void stop_reading_at(Result<> outcome) {
+    // A failed order that has gone in a gap counts, or the next would be given up in its place.
+    for (Place& place : cursor_.places | std::views::values)
+      counted_ += std::erase_if(place.failed, [&](Seq seq) { return !place.has_failed(seq); });
     end_of_log_ = std::move(outcome);
     if (!end_of_log_ && !queue_.running().empty())
       warn("stopping once the orders in hand have run: " + end_of_log_.error());
@@ -168,7 +173,7 @@ class Applier {
       if (reconciler.owes_report() && !queue_.has_state_turn(topic))
         reconciler.report_passed_deletions();
       if (state_due_at(topic) <= steady_clock::now())
-        queue_.add({.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true);
+        queue_.add({{.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true});
     }
     start_waiting_runs(/*only_orders=*/false);
   }
@@ -185,7 +190,19 @@ class Applier {
     return due == Time::max() || !end_of_log_ || queue_.has_state_turn(topic) ? Time::max() : due;
   }
 
+  // The order stays due. The next subscription has the node mend the value, or reports a gap.
+  void expect_intact(const Run& run) try {
+    const Delivery& order = run.delivery;
+    if (order.message.file && !run.check.is_intact(*order.message.file))
+      throw client::Error(
+          fmt::format("the order {}:{} was damaged while it waited", order.source, order.seq));
+  } catch (const client::Error&) {
+    queue_.remove(run);
+    throw;
+  }
+
   void start(Run& run) {
+    expect_intact(run);
     if (!run.is_order()) {
       std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
       if (!value) return queue_.remove(run);
@@ -210,10 +227,10 @@ class Applier {
                                              trials_.is_on_trial(run.delivery));
     run.holds_up_others = run.is_serial;
     reporter_.began(run.delivery, run.holds_up_others);
-    if (!handler) return finish(run, tl::unexpected(handler.error()));
-    run.handler = std::move(*handler);
     run.delivery.message.data = std::string();  // a job may last for days
     run.delivery.message.file.reset();
+    if (!handler) return finish(run, tl::unexpected(handler.error()));
+    run.handler = std::move(*handler);
   }
 
   // Until there is something to do. It finishes the runs that have ended.
@@ -249,7 +266,7 @@ class Applier {
     std::vector<Run*> runs;
     std::vector<pollfd> events;
     for (const auto& run : queue_.running()) {
-      if (only_orders && !run->is_order()) continue;
+      if (!run->handler || (only_orders && !run->is_order())) continue;
       runs.push_back(run.get());
       events.push_back({run->handler->fd(), POLLIN});
     }

@@ -265,7 +265,11 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
   queue_.take_set_aside(order.source, order.seq, order.seq);
   if (!is_wanted) return {};
   place.unfinished[seq] = order.message.topic;
-  if (!postpones(source, seq)) enqueue(std::move(order));
+  if (postpones(source, seq)) return {};
+  const bool is_job = options_.parallel || (order.message.to && !options_.serial);
+  queue_.add({.delivery = std::move(order),
+              .is_serial = !is_job,
+              .check = {frame.blob.value.sha256, std::chrono::steady_clock::now()}});
   return {};
 }
 
@@ -273,22 +277,18 @@ bool OrderReader::postpones(Source source, Seq seq) const {
   return takes_only_failed_orders_ && !cursor_.places.at(source).failed.contains(seq);
 }
 
-void OrderReader::enqueue(client::Delivery order) {
-  const bool is_job = options_.parallel || (order.message.to && !options_.serial);
-  queue_.add(std::move(order), /*is_serial=*/!is_job);
-}
-
 // An order may wait in the queue for longer than the log keeps it.
 void OrderReader::recover_set_aside(const reply::Gap& gap) {
-  for (client::Delivery& order :
+  for (RunQueue::Run& run :
        queue_.take_set_aside(gap.source.value, gap.first.value, gap.last.value)) {
+    const client::Delivery& order = run.delivery;
     const Seq seq(order.seq);
     const bool has_old_ids = order.message.to && seq <= plan_.stream(gap.source).earlier_epoch_end;
     if (!proven_.contains(gap.source) || gap.is_of_earlier_epoch.value || has_old_ids ||
         !cursor_.places.at(gap.source).unfinished.contains(seq))
       continue;
     recovered_.emplace(gap.source, seq);
-    enqueue(std::move(order));
+    queue_.add(std::move(run));
   }
 }
 

@@ -59,7 +59,6 @@ class OrderReader {
   std::optional<Seq> first_to_run_again(Source source, Seq from) const;
   Result<> take_order(const reply::Delivery& frame);
   bool postpones(Source source, Seq seq) const;
-  void enqueue(client::Delivery order);
   void recover_set_aside(const reply::Gap& gap);
   Result<> take_gap(const reply::Gap& gap);
   std::string describe_doubt(Source source, Seq first) const;

@@ -40,21 +40,47 @@ void Reconciler::refresh(std::optional<Source> only) {
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     if (!stream.is_ready) unready_.insert(source);
-    const std::string& withheld = plan_.role(stream, topic_).withheld;
-    if (std::exchange(withheld_[source], withheld) != withheld && !withheld.empty()) warn(withheld);
+    note_revocation(stream);
     if (plan_.takes_state(stream, topic_)) {
+      if (!only && stream.is_ready) ask_again(source);
       if (only.value_or(source) == source) list_changes(source);
       if (stream.is_ready) note_keys_past_fence(source);
       all_listed &= listed_[source].has_value();
     } else if (plan_.is_undecided(stream, topic_)) {
       all_listed &= options_.source.value_or(source.value) != source.value;
     } else if (listed_.contains(source)) {
+      for (const auto& [slot, key] : keys_) stop_retrying(key, source);
       forget(source);
     }
     if (plan_.sends_orders(stream, topic_)) continue;
     for (const Digest& slot : std::exchange(overwritten_[source], {})) note_change(slot);
   }
   knows_every_source_ |= all_listed;
+  if (knows_every_source_ && !heard_) heard_.emplace();
+  for (const auto& [source, seq] : listed_) {
+    if (heard_ && seq) (*heard_)[source] = std::max((*heard_)[source], *seq);
+  }
+}
+
+// Each step of a revocation changes what the node serves under old seqs, so all is listed again.
+void Reconciler::note_revocation(const StreamDescription& stream) {
+  const std::optional<Index> fence = plan_.fence(stream.source, topic_);
+  const Revocation now{plan_.role(stream, topic_).withheld, fence,
+                       fence && stream.newest.index > *fence};
+  const Revocation before = std::exchange(revocations_[stream.source], now);
+  if (now.withheld != before.withheld && !now.withheld.empty()) warn(now.withheld);
+  if (now != before && listed_.contains(stream.source)) listed_.at(stream.source).reset();
+}
+
+// Some of those steps show only in the answers. They concern many keys at once, so one will do.
+void Reconciler::ask_again(Source source) try {
+  std::deque<Digest>& slots = unanswered_[source];
+  if (slots.empty()) return;
+  slots.push_back(slots.front());
+  slots.pop_front();
+  if (ask_for(slots.back(), source)) listed_[source].reset();
+} catch (const client::Error&) {
+  return;  // The listing reports why the node does not answer.
 }
 
 bool Reconciler::awaits_owner() {
@@ -121,6 +147,7 @@ void Reconciler::list_changes(Source source) try {
     Seq& newest = keys_[slot].newest[source];
     if (seq <= newest) continue;
     newest = seq;
+    if (heard_ && seq > (*heard_)[source]) keys_[slot].with_news.insert(source);
     note_change(slot);
     if (trials_.awaits_record(slot)) records.push_back(slot);
   }
@@ -157,6 +184,7 @@ void Reconciler::report_doubt(const Delivery& deletion) {
 // The node is asked about each in its turn, since it may also have gone with its topic.
 void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all) {
   owes_report_.insert(source);
+  unanswered_.erase(source);
   std::set<Digest> present;
   for (const auto& [seq, slot] : all) present.insert(slot);
   for (const auto& [slot, held] : held_.by_slot()) {
@@ -198,6 +226,7 @@ void Reconciler::note_record(const Delivery& record) {
 
 void Reconciler::forget(Source source) {
   dates_.erase(source);
+  unanswered_.erase(source);
   owes_report_.erase(source);
   listed_.erase(source);
   for (auto& [slot, key] : keys_) {
@@ -254,13 +283,27 @@ void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& deletion) 
 std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& fetched) {
   Key& key = keys_.at(slot);
   key.pending_deletions.clear();
+  // The program holds a value that its source neither serves nor has deleted, as after a removal.
+  const auto is_of_holder = [&](const Delivery& each) {
+    return find_held(slot, Source(each.source)) != nullptr;
+  };
+  const bool is_orphan = held_.by_slot().contains(slot) && fetched.values.empty() &&
+                         std::ranges::none_of(fetched.deletions, is_of_holder);
   std::optional<Delivery> of_held_value;
   for (Delivery& deletion : fetched.deletions) {
     hold_if_unlisted(slot, deletion);
     const Source source(deletion.source);
     // If the program has rejected a rival's value since, it still holds this source's.
     const HeldKeys::Key* accepted = held_.accepted(slot);
-    if (!find_held(slot, source) && !(accepted && accepted->source == source)) {
+    const bool is_own = find_held(slot, source) || (accepted && accepted->source == source);
+    if (!is_own && is_orphan && !key.with_news.contains(source)) {
+      // There is no order between two sources, so the value may be the later of the two.
+      warn(
+          fmt::format("the program keeps a value that is not source {}'s; to remove that, delete "
+                      "the key again: {} {}",
+                      source, topic_, printable(deletion.message.key)));
+      key.newest.erase(source);
+    } else if (!is_own && !is_orphan) {
       reporter_.finished(deletion, 0);  // the program has nothing to undo
       key.newest.erase(source);
     } else if (fetched.values.empty() && !of_held_value) {
@@ -277,7 +320,8 @@ KeyStanding Reconciler::standing_of(const Digest& slot, std::optional<Delivery> 
   KeyStanding standing{.is_deleted = key.is_deleted};
   if (!current) return standing;
   standing.kept_from = plan_.role(plan_.stream(Source(current->source)), topic_).kept_from;
-  standing.is_rejected = key.rejected == std::pair(current->source, current->seq);
+  standing.is_rejected = key.rejected && key.rejected->value.source == current->source &&
+                         key.rejected->value.seq == current->seq;
   standing.current = std::move(current);
   return standing;
 }
@@ -351,6 +395,7 @@ void Reconciler::note_success(const Delivery& value) {
   const Digest slot = state::slot_of(topic_, value.message.key);
   Key& key = keys_.at(slot);
   key.rejected.reset();
+  if (!key.queued) key.with_news.clear();
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
     reporter_.finished(deletion, 0);
@@ -378,13 +423,42 @@ void Reconciler::erase_if_idle(const Digest& slot) {
 void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::string_view reason) {
   const Digest slot = state::slot_of(topic_, value.message.key);
   held_.note_rejection(slot);
-  keys_.at(slot).rejected = {value.source, value.seq};
+  keys_.at(slot).rejected = {value, exit};
   for (const Delivery& deletion : keys_.at(slot).pending_deletions)
     reporter_.finished(deletion, exit.code, exit.error, /*will_retry=*/true);
   const std::string failure =
       fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
   // If the key has changed while the program ran, the new value must not wait.
   keys_.at(slot).queued ? warn(failure) : back_off(slot, failure);
+}
+
+// The result stands, but the node must no longer count the key as failing.
+void Reconciler::stop_retrying(const Key& key, Source source) {
+  if (key.rejected && key.rejected->value.source == source.value)
+    reporter_.finished(key.rejected->value, key.rejected->exit.code, key.rejected->exit.error);
+}
+
+std::optional<Delivery> Reconciler::ask_for(const Digest& slot, Source source) const {
+  const auto outlasted = plan_.fence(source, topic_)
+                             ? std::optional(held_.outlasted_fence(slot, source))
+                             : std::nullopt;
+  return client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source),
+                          outlasted);
+}
+
+// The source has dropped its state, or the node withholds it.
+void Reconciler::note_no_answer(const Digest& slot, Source source) {
+  keys_.at(slot).newest.erase(source);
+  unanswered_[source].push_back(slot);
+  stop_retrying(keys_.at(slot), source);
+  // An owner may be unable to tell what a revoked one had deleted from what it has only left out.
+  const HeldKeys::Key* held = find_held(slot, source);
+  if (held && plan_.owner(topic_) && plan_.fence(held->source, topic_) &&
+      (held->source != source || held->value.seq <= plan_.owner(topic_)->copied_after) &&
+      !plan_.is_inherited(topic_, held->source, held->value))
+    report_doubt({.source = held->source.value,
+                  .message = {topic_, held->name},
+                  .seq_at_most = held->value.seq.value});
 }
 
 // The value is fetched only now, so that the program never gets one that was replaced in the queue.
@@ -398,13 +472,9 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
           fmt::format("this node is not ready on source {}; see its status", source));
     }
     const HeldKeys::Key* held = find_held(slot, source);
-    const auto outlasted = plan_.fence(source, topic_)
-                               ? std::optional(held_.outlasted_fence(slot, source))
-                               : std::nullopt;
-    std::optional<Delivery> value = client::get_slot(options_.socket, topic_, source, slot,
-                                                     held_value(slot, source), outlasted);
+    std::optional<Delivery> value = ask_for(slot, source);
     if (!value) {
-      newest.erase(source);  // the source has dropped its state since it was listed
+      note_no_answer(slot, source);
       continue;
     }
     if (value->kind == Delivery::kDeleted) {

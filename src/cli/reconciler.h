@@ -1,6 +1,8 @@
 // Hands the newest value of each key of one state topic to the operator's program.
 #pragma once
 
+#include <deque>
+
 #include "base/time.h"
 #include "cli/apply_plan.h"
 #include "cli/held_keys.h"
@@ -51,13 +53,18 @@ class Reconciler {
 
  private:
   using Queue = std::multimap<Time, Digest>;
+  struct Rejection {
+    client::Delivery value;  // without its data
+    Exit exit;
+  };
   struct Key {
     std::map<Source, Seq> newest;  // of each source that has published it
     std::optional<Queue::iterator> queued;
     Duration backoff{};  // after the last failure, or zero if the key has changed since
     Index kept_from;     // of the value that was last chosen
-    // The source and seq of the last run, if it has failed.
-    std::optional<std::pair<uint32_t, uint64_t>> rejected;
+    std::optional<Rejection> rejected;  // if the last run has failed
+    // Those whose newest message has come while this process watched, and after the last success.
+    std::set<Source> with_news;
     bool is_deleted = false;  // and the program could not be told
     // These take effect only when a rival's value has taken the place of the deleted one.
     std::vector<client::Delivery> pending_deletions;
@@ -67,7 +74,20 @@ class Reconciler {
     std::vector<client::Delivery> values, expired, deletions;
   };
 
+  // What the node says of a source's revocation.
+  struct Revocation {
+    std::string withheld;
+    std::optional<Index> fence;
+    bool has_successor = false;
+    bool operator==(const Revocation&) const = default;
+  };
+
   bool awaits_owner();
+  void note_revocation(const StreamDescription& stream);
+  void ask_again(Source source);
+  std::optional<client::Delivery> ask_for(const Digest& slot, Source source) const;
+  void note_no_answer(const Digest& slot, Source source);
+  void stop_retrying(const Key& key, Source source);
   // Null unless the program has a value of the key that this source may have deleted.
   const HeldKeys::Key* find_held(const Digest& slot, Source source) const;
   HeldValue held_value(const Digest& slot, Source source) const;
@@ -110,7 +130,11 @@ class Reconciler {
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;
-  std::map<Source, std::string> withheld_;   // as last reported
+  std::map<Source, Revocation> revocations_;
+  // The slots that were listed or are held, and for which the node had neither value nor deletion.
+  std::map<Source, std::deque<Digest>> unanswered_;
+  // The highest seqs that have ever been listed. It is empty until every source has been, once.
+  std::optional<std::map<Source, Seq>> heard_;
   std::set<Source> unready_;                 // at the last refresh
   std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported
 };

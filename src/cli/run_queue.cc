@@ -11,21 +11,25 @@ namespace {
 // Beyond this the orders wait in the log, and so do all that come after them.
 constexpr size_t kMostWaitingRuns = 4096;
 constexpr size_t kMostWaitingBytes = 8 * MiB;
-
-// A large value takes no memory, but it holds a descriptor, and this bounds their number.
-size_t cost_of(const client::Message& message) {
-  return message.file ? 32 * KiB : message.data.size();
-}
+constexpr size_t kMostWaitingFiles = 256;
+// For jobs and waiting files together. The rest of the usual 1,024 are for `apply` itself.
+constexpr size_t kMostDescriptors = 960;
 
 }  // namespace
+
+// A large value takes no memory, but it holds a descriptor, and this bounds their number.
+size_t RunQueue::cost_of(const client::Message& message) const {
+  if (!message.file) return message.data.size();
+  return kMostWaitingBytes / std::min(kMostWaitingFiles, kMostDescriptors - job_slots_);
+}
 
 bool RunQueue::is_full() const {
   return waiting_.size() >= kMostWaitingRuns || waiting_bytes_ >= kMostWaitingBytes;
 }
 
-void RunQueue::add(client::Delivery delivery, bool is_serial) {
-  waiting_bytes_ += cost_of(delivery.message);
-  link(waiting_.emplace_back(std::make_shared<Run>(Run{std::move(delivery), is_serial})));
+void RunQueue::add(Run run) {
+  waiting_bytes_ += cost_of(run.delivery.message);
+  link(waiting_.emplace_back(std::make_shared<Run>(std::move(run))));
 }
 
 void RunQueue::link(const RunPtr& run) {
@@ -61,7 +65,7 @@ void RunQueue::remove(const Run& run) {
 void RunQueue::set_waiting_aside() {
   for (const RunPtr& run : waiting_) {
     const std::pair id(run->delivery.source, run->delivery.seq);
-    if (run->is_order()) set_aside_[id] = std::move(run->delivery);
+    if (run->is_order()) set_aside_[id] = {std::move(run->delivery), run->is_serial, run->check};
   }
   waiting_.clear();
   waiting_bytes_ = 0;
@@ -70,9 +74,9 @@ void RunQueue::set_waiting_aside() {
   for (const RunPtr& run : running_) link(run);
 }
 
-std::vector<client::Delivery> RunQueue::take_set_aside(uint32_t source, uint64_t first,
-                                                       uint64_t last) {
-  std::vector<client::Delivery> orders;
+std::vector<RunQueue::Run> RunQueue::take_set_aside(uint32_t source, uint64_t first,
+                                                    uint64_t last) {
+  std::vector<Run> orders;
   const auto end = set_aside_.upper_bound({source, last});
   for (auto each = set_aside_.lower_bound({source, first}); each != end;
        each = set_aside_.erase(each))

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/handler.h"
+#include "cli/value_check.h"
 
 namespace toruscast::cli {
 
@@ -17,6 +18,7 @@ class RunQueue {
     // Of a turn for a state topic, only the topic is known until it starts.
     client::Delivery delivery;
     bool is_serial = false;
+    ValueCheck check;                // of an order's large value
     std::optional<Handler> handler;  // once it has started
     std::weak_ptr<Run> serial_before, same_key_before;
     bool holds_up_others = false;  // as the node was last told
@@ -29,7 +31,7 @@ class RunQueue {
 
   // The caller should add no more orders.
   bool is_full() const;
-  void add(client::Delivery delivery, bool is_serial);
+  void add(Run run);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
   Run* take_next(bool only_orders = false);
   // Puts a value straight into running(). No serial run starts until it has ended.
@@ -40,7 +42,7 @@ class RunQueue {
   // may no longer have them.
   void set_waiting_aside();
   // Takes out the orders of this range that were set aside.
-  std::vector<client::Delivery> take_set_aside(uint32_t source, uint64_t first, uint64_t last);
+  std::vector<Run> take_set_aside(uint32_t source, uint64_t first, uint64_t last);
 
   const std::list<RunPtr>& running() const { return running_; }
   bool has_waiting() const { return !waiting_.empty(); }
@@ -50,13 +52,14 @@ class RunQueue {
   bool is_running(uint32_t source, uint64_t seq) const;
 
  private:
+  size_t cost_of(const client::Message& message) const;
   // Makes the run the last of its kinds.
   void link(const RunPtr& run);
 
   const size_t job_slots_;
   std::list<RunPtr> waiting_;
   std::list<RunPtr> running_;
-  std::map<std::pair<uint32_t, uint64_t>, client::Delivery> set_aside_;  // by source and seq
+  std::map<std::pair<uint32_t, uint64_t>, Run> set_aside_;  // by source and seq
   size_t waiting_bytes_ = 0;
   std::weak_ptr<Run> last_serial_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Run>> last_by_key_;

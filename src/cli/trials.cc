@@ -192,6 +192,8 @@ std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
     if (participant.state() != State::kMustRevert || is_running) continue;
     if (now() < participant.revert_at() + (has_to_queue ? rollout::kRevertPatience : 0s)) continue;
     participant.begin_revert();
+    // The node's own file has not been checked since the trial began, so it is the second choice.
+    if (key.undo->earlier.message.file) key.undo = load_undo(cursor_, key.name).value_or(*key.undo);
     Delivery earlier = way_back(*key.undo, options_);
     if (earlier.seq == 0) held_.note_no_value(slot);
     return earlier;

@@ -106,6 +106,10 @@ Result<> remove_undo(const fs::path& cursor, const client::Message& of_key) try 
   return fail("{}", error.what());
 }
 
+Result<Undo> load_undo(const fs::path& cursor, const client::Message& of_key) {
+  return load(file_of(cursor, of_key));
+}
+
 std::vector<Undo> load_undos(const fs::path& cursor) {
   std::vector<Undo> undos;
   std::error_code ignored;

@@ -29,6 +29,8 @@ struct Undo {
 Result<> save_undo(const std::filesystem::path& cursor, const Undo& undo);
 Result<> remove_undo(const std::filesystem::path& cursor, const client::Message& of_key);
 
+// Reads one back, and checks it.
+Result<Undo> load_undo(const std::filesystem::path& cursor, const client::Message& of_key);
 // All that have been left with this cursor. One that is damaged is reported, and removed.
 std::vector<Undo> load_undos(const std::filesystem::path& cursor);
 

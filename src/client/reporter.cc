@@ -76,7 +76,7 @@ struct Reporter::Parts {
     }
     unwritten.clear();
     unanswered = dropped = 0;
-    send(greeting);
+    send(std::exchange(is_daemon_older, false) ? plain_greeting : greeting);
     for (const Bytes& frame : unsaved) send(frame);
     for (const auto& [message, frame] : running) send(frame);
     talk(Time::min());
@@ -91,8 +91,9 @@ struct Reporter::Parts {
       while (const auto reply = connection->read(unanswered > 0 ? until : Time::min()))
         take(*reply);
     } while (unanswered > 0 && steady_clock::now() < deadline);
-  } catch (const Error&) {
+  } catch (const Error& error) {
     connection.reset();
+    is_daemon_older = error.what() == kNotOurProtocol;
   }
 
   void take(const Reply& reply) {
@@ -124,6 +125,8 @@ struct Reporter::Parts {
 
   std::string socket;
   Bytes greeting;
+  Bytes plain_greeting;  // without the instance, at which a daemon of release 0.2.0 hangs up
+  bool is_daemon_older = false;
   std::optional<Connection> connection;
   Time connect_at = Time::min();
   Time keep_alive_at = Time::min();
@@ -144,13 +147,14 @@ Reporter::Reporter(std::string socket, const std::string& name,
                    uint32_t instance)
     : parts_(new Parts{.socket = std::move(socket)}) {
   std::random_device random;
-  parts_->greeting =
-      encode(request::BeginApplying{.name = shortened(name),
-                                    .run = uint64_t{random()} << 32 | random(),
-                                    .stuck_after_s = static_cast<uint32_t>(
-                                        std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
-                                    .topics = {topics.begin(), topics.end()},
-                                    .instance = {instance}});
+  request::BeginApplying greeting{.name = shortened(name),
+                                  .run = uint64_t{random()} << 32 | random(),
+                                  .stuck_after_s = static_cast<uint32_t>(
+                                      std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
+                                  .topics = {topics.begin(), topics.end()}};
+  parts_->plain_greeting = encode(greeting);
+  greeting.instance = {instance};
+  parts_->greeting = encode(greeting);
   parts_->exchange();
 }
 

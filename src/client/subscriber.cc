@@ -241,10 +241,16 @@ reply::Streams describe_topics(const std::string& socket, const std::vector<std:
 }
 
 reply::CursorRegistered register_cursor(const std::string& socket,
-                                        const request::RegisterCursor& request) {
+                                        const request::RegisterCursor& request) try {
   Connection connection(socket);
   const Reply reply = connection.ask(request, kStateTimeout);
   return expect<reply::CursorRegistered>(connection, reply);
+} catch (const Error& error) {
+  // The node may have gone back to release 0.2.0 while `apply` runs.
+  if (error.what() != kNotOurProtocol || !request.known_as.is_set()) throw;
+  request::RegisterCursor plain = request;
+  plain.known_as = {};
+  return register_cursor(socket, plain);
 }
 
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source) {

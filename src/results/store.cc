@@ -79,15 +79,24 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
 }
 
 ApplierName ResultStore::name_of_instance(const ApplierName& name, uint32_t instance) const {
-  std::optional<ApplierName> first_free;
+  // A container that restarts with a fresh folder is a new instance. It succeeds the one that went
+  // last. If a restart of the daemon has hidden which that was, it spares those that have died.
+  std::optional<ApplierName> unused;
+  const decltype(appliers_)::value_type* last_gone = nullptr;
+  const auto went = [](const Applier& each) { return std::pair(each.heard_at, each.has_left); };
   for (size_t number = 1; instance != 0 && number <= kMaxAppliers + 1; ++number) {
     ApplierName numbered{name.topic, numbered_name(name.name, number)};
     const auto known = appliers_.find(numbered);
-    if (known != appliers_.end() && known->second.run >> 32 == instance) return numbered;
-    if (!first_free && (known == appliers_.end() || !known->second.is_connected))
-      first_free = std::move(numbered);
+    if (known == appliers_.end()) {
+      if (!unused) unused = std::move(numbered);
+    } else if (known->second.run >> 32 == instance) {
+      return numbered;
+    } else if (!known->second.is_connected &&
+               (!last_gone || went(known->second) > went(last_gone->second))) {
+      last_gone = &*known;
+    }
   }
-  return first_free.value_or(name);
+  return last_gone ? last_gone->first : unused.value_or(name);
 }
 
 Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting, Time now) {

@@ -7,6 +7,7 @@ import hashlib
 import json
 import os
 import signal
+import subprocess
 import unittest
 from pathlib import Path
 
@@ -14,6 +15,8 @@ from faults import stop, wipe
 from harness import BIN, json_lines, message_line, run, succeed, wait_until
 from manifests import edit_inventory, setting
 from rekeying import KeysTest
+from test_apply_reports import ReportsTest
+from test_orders import order
 from test_site import Traffic
 from test_standby import TOPIC, WithApply
 
@@ -151,6 +154,20 @@ class Roll(WithApply, KeysTest):
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
+
+
+class NewApply(ReportsTest):
+    def test_it_goes_on_and_is_heard_when_its_daemon_goes_back(self):
+        self.node.stop(signal.SIGTERM)
+        self.node.start([NEW / "toruscastd"])
+        command = [NEW / "toruscast", "apply", "--socket", self.node.socket, *self.arguments()]
+        self.addCleanup(self.enterContext(subprocess.Popen(command)).kill)
+        self.send(order("first"))
+        wait_until(lambda: self.cursor.exists() and json.loads(self.cursor.read_text())["witnessed_as"], "it has saved")
+        self.node.stop(signal.SIGTERM)
+        self.node.start()
+        self.send(order("second"))
+        self.wait_result(2, "succeeded on 1")
 
 
 if __name__ == "__main__":

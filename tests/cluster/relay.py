@@ -6,7 +6,7 @@ import socket
 import socketserver
 import threading
 
-LIST_KEYS, GET_SLOT, FOLLOW = 7, 8, 12
+LIST_KEYS, GET_SLOT, FOLLOW, OPEN_VALUE = 7, 8, 12, 48
 UP_TO_THE_TYPE = 9  # the greeting, a frame's length and its type
 
 

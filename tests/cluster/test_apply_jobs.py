@@ -3,15 +3,18 @@
 import fcntl
 import json
 import os
+import resource
 import signal
 import socket
 import subprocess
 import termios
+import time
 import unittest
 
 from faults import configure
 from harness import PATIENCE_S, message_line, wait_until
-from test_orders import OrdersTest, job, order, until_there_is
+from test_large_values import blob_files
+from test_orders import OrdersTest, job, order, toruscast, until_there_is
 
 
 class Signals(OrdersTest):
@@ -54,8 +57,27 @@ class Signals(OrdersTest):
 
 
 class GivingUp(OrdersTest):
-    def give_up(self):
-        self.node.try_command("apply", "--topic", "launch", "--cursor", self.cursor, "--count", 1, "--", "false")
+    def give_up(self, *options):
+        self.node.try_command("apply", "--topic", "launch", "--cursor", self.cursor, "--count", 1, *options,
+                              "--", "false")
+
+    def test_it_takes_no_other_in_place_of_one_that_the_log_has_lost(self):
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        self.send(job("bad", b"exit 3"))
+        self.assertEqual(self.apply("--stop-on-failure").returncode, 1)
+
+        def has_lost_it() -> bool:
+            self.send(*(message_line(os.urandom(60000), to="5") for _ in range(4)))
+            return min(line["seq"] for line in self.node.dump()) > 1
+
+        wait_until(has_lost_it, "the log has lost the order")
+        self.send(job("good"))
+        self.give_up("--accept-gaps")
+        self.send(job("last"))
+        self.assertEqual(self.apply("--accept-gaps", "--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["bad", "good"])
 
     def test_it_takes_the_order_that_failed_and_not_one_that_waited(self):
         self.send(order("slow", until_there_is(self.go)), order("waited"), job("bad", b"exit 3"))
@@ -109,6 +131,34 @@ class Backlog(OrdersTest):
     def bytes_read_by_the_daemon(self):
         with open(f"/proc/{self.node.pid()}/io") as counts:
             return int(counts.readline().split()[1])
+
+    def test_a_large_order_that_is_damaged_while_it_waits_runs_whole(self):
+        data = f"echo whole >>{self.notes} #".encode() + b"x" * 100_000
+        self.send(job("key", until_there_is(self.go)))
+        self.start_apply()
+        self.nodes[0].publish(data, "--to", "8", key="key")
+        self.send(job("mark"))
+        self.wait_for("mark")
+        with blob_files(self.node)[0].open("r+b") as file:
+            file.write(b"echo wrong")
+        time.sleep(0.1)  # the node's own check lasts for so long
+        self.go.touch()
+        wait_until(lambda: len(self.handed()) == 4, "it has run")
+        self.assertEqual(self.handed()[-1], "whole")
+
+    def test_waiting_large_orders_leave_a_descriptor_for_each_job(self):
+        self.send(job("key", until_there_is(self.go)))
+        with toruscast.Publisher(self.nodes[0].socket, wait="early") as publisher:
+            for _ in range(130):
+                _, seq = publisher.publish_large("launch", "key", bytes(70_000), to="8")
+        self.node.command("subscribe", "--after", "0:1", "--count", seq - 1, "--jsonl")
+        left = 1024 - 899  # as if the other jobs were running
+        apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes", "--jobs", "900"),
+                           preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (left, left)))
+        wait_until(lambda: len(os.listdir(f"/proc/{apply.pid}/fd")) > 60, "its queue fills")
+        for key in "abcde":
+            self.nodes[0].publish(b":", topic="routes", key=key)
+            self.wait_for(key)
 
     def test_the_first_large_order_does_not_wait_until_all_have_been_hashed(self):
         data = os.urandom(4 << 20)

@@ -7,6 +7,7 @@ import unittest
 
 from faults import configure
 from harness import BIN, PATIENCE_S, wait_until
+from manifests import change_manifest, without_controller
 from test_orders import OrdersTest, job, order, until_there_is
 from test_other_users import USER, OtherUserTest
 
@@ -95,10 +96,27 @@ class Results(ReportsTest):
         self.addCleanup(process.kill)
         return process
 
-    def test_two_containers_with_one_path_are_both_heard(self):
+    def need_containers(self) -> None:
         (self.dir / "state").mkdir()
         if subprocess.run(["unshare", "--mount", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
             self.skipTest("this machine gives no mount namespace")
+
+    def test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died(self):
+        self.need_containers()
+        first = self.start_in_container("first", "true")
+        self.wait_states("well")
+        second = self.start_in_container("second", "true")
+        self.wait_states("well", "well")
+        first.kill()
+        self.wait_states("dead", "well")
+        second.terminate()
+        self.wait_states("dead")
+        self.start_in_container("fresh", "true")
+        wait_until(lambda: "well" in self.states(), "it has started")
+        self.assertEqual(self.states(), ["dead", "well"])
+
+    def test_two_containers_with_one_path_are_both_heard(self):
+        self.need_containers()
         first = self.start_in_container("first", "true")
         self.wait_states("well")
         second = self.start_in_container("second", "false")
@@ -110,6 +128,35 @@ class Results(ReportsTest):
         self.wait_states("dead", "dead")
         self.start_in_container("second", "false")
         self.wait_states("dead", "well")
+
+
+class RemovedController(ReportsTest):
+    def hand_over_and_remove(self, script: bytes, state: str) -> None:
+        self.nodes[4].publish(script, topic="routes")
+        self.start_apply("--topic", "routes", "--deletions")
+        self.wait_for("k")
+        self.wait_states("well", state)
+        change_manifest(self, without_controller(4))
+
+    def test_its_failed_value_no_longer_counts_as_failing(self):
+        self.hand_over_and_remove(b"exit 3", "failing")
+        self.nodes[0].publish(b":", topic="routes", key="ends the failures in a row")
+        self.wait_states("well", "well")
+
+    def test_another_controller_deletes_its_value(self):
+        self.hand_over_and_remove(b":", "well")
+        seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+        self.wait_result(seq, "succeeded on 1")
+        self.assertEqual(self.handed(), ["k", "k"])
+
+    def test_but_not_by_an_earlier_deletion(self):
+        self.nodes[0].command("delete", "routes", "k")
+        self.hand_over_and_remove(b":", "well")
+        self.node.stop()
+        self.node.start()
+        self.nodes[0].publish(b":", topic="routes", key="mark")
+        self.wait_for("mark")
+        self.assertEqual(self.handed(), ["k", "mark"])
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can run clients as other users")

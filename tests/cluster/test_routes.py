@@ -267,6 +267,18 @@ class ScriptTest(unittest.TestCase):
             self.assertEqual(self.install([*lines, "10.6.0.0/24 dev wall"]).returncode, 0)
         self.assertEqual(self.install(lines).returncode, 1)
 
+    def test_another_table_counts_only_if_its_rule_would_lead_the_kernel_there(self):
+        self.machine.ip(*"route add 10.7.0.0/24 dev eth0 table 200".split())
+        lines = ["10.8.0.0/16 via 10.7.0.1"]
+        for rule in ("from 10.1.0.9", "fwmark 5", "not fwmark 5", "iif lo", "iif wall", "to 10.7.0.0/16",
+                     "to 10.6.0.0/16", "protocol static"):
+            self.machine.ip(*f"rule add pref 9 {rule} lookup 200".split())
+            self.install(["none"])
+            at_a_boot = self.install(lines).returncode
+            self.assertEqual(self.install(["10.7.0.0/24 dev eth0", *lines]).returncode, 0)
+            self.assertEqual(self.install(lines).returncode, at_a_boot, rule)
+            self.machine.ip(*"rule del pref 9".split())
+
     def test_a_gateways_direct_route_may_stand_on_a_later_line_also_after_a_boot(self):
         for _ in range(2):
             done = self.install(["10.8.0.0/16 via 192.168.5.1", "192.168.5.0/24 dev eth0"])

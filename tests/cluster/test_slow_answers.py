@@ -4,8 +4,8 @@ import signal
 import subprocess
 import unittest
 
-from harness import PATIENCE_S
-from relay import FOLLOW, GET_SLOT, LIST_KEYS, Relay
+from harness import PATIENCE_S, wait_until
+from relay import FOLLOW, GET_SLOT, LIST_KEYS, OPEN_VALUE, Relay
 from test_orders import OrdersTest, job, order, until_there_is
 
 
@@ -46,6 +46,17 @@ class SlowAnswers(OrdersTest):
         apply.terminate()
         self.assertEqual(apply.wait(PATIENCE_S), -signal.SIGTERM)
         self.assertNotIn("30000 ms", self.said.read_text(), "it stopped only when the request had timed out")
+
+    def test_a_job_ends_while_a_large_order_is_opened_during_such_a_wait(self):
+        self.hold_up(LIST_KEYS)
+        self.send(job("long", until_there_is(self.go) + b"; exit 3"))
+        self.wait_for("long")
+        self.relay.held_types = (OPEN_VALUE,)
+        self.relay.is_holding.clear()
+        self.nodes[0].publish(bytes(100_000))
+        self.assertTrue(self.relay.is_holding.wait(PATIENCE_S))
+        self.go.touch()
+        wait_until(lambda: "exited with 3" in self.said.read_text(), "it has finished the job")
 
     def test_a_publish_while_a_rollback_searches_the_log_wins(self):
         controller = self.nodes[0]

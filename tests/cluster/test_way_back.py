@@ -5,6 +5,7 @@ import unittest
 
 from harness import message_line, wait_until
 from manifests import change_manifest, controller_setting
+from test_large_values import blob_files
 from test_rollout import LONG, RolloutTest, Running, value
 
 CANARY = 4
@@ -64,6 +65,15 @@ class WayBack(RolloutTest):
         self.put_a_rejected_value()
         self.fail_a_rollout()
         self.assertEqual(self.runs_after_the_trial(2), ["old", "rejected"])
+
+    def test_a_large_value_whose_file_is_damaged_during_the_trial_comes_back_whole(self):
+        self.put(value("old") + bytes(100_000))
+        self.start_applies([CANARY])
+        rollout = self.soak()
+        with blob_files(self.nodes[CANARY])[0].open("r+b") as file:
+            file.write(b"rot")
+        rollout.process.terminate()
+        self.assert_ran([CANARY], "old new? old")
 
     def test_one_that_has_accepted_nothing_goes_back_to_no_value(self):
         self.start_applies([CANARY])

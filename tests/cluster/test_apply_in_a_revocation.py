@@ -1,0 +1,99 @@
+"""`apply` ends on all that its node serves, whichever steps of a revocation it has run through."""
+
+import unittest
+
+from faults import wait_status, wipe
+from harness import PATIENCE_S, message_line, succeed, wait_until
+from rekeying import KeysTest
+from test_orders import until_there_is
+from test_site import INVENTORY
+
+
+class RevocationTest(KeysTest):
+    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\n'
+
+    def setUp(self):
+        super().setUp()
+        self.controller, *self.rest = self.nodes
+        self.other, self.node = self.nodes[5], self.nodes[8]
+        self.notes = self.dir / "notes"
+        self.notes.touch()
+        self.boot()
+        for node in self.nodes:
+            node.wait_ready()
+
+    def put(self, key: str, script: bytes = b":") -> int:
+        return self.controller.publish(script, "--wait", "all", topic="policy", key=key)["seq"]
+
+    def start_apply(self):
+        return self.spawn("apply", "--socket", self.node.socket, "--topic", "policy", "--cursor", self.dir / "cursor",
+                          "--deletions", "--", "sh", "-c", f'echo "$TORUSCAST_KIND $TORUSCAST_KEY" >>{self.notes}; sh')
+
+    def wait_for(self, run: str) -> None:
+        wait_until(lambda: run in self.notes.read_text().splitlines(), f"it has run {run}")
+
+    def revoke(self, good: int) -> None:
+        self.controller.stop()
+        wipe(self.controller)
+        self.make_successor()
+        self.sign_and_push(self.other, "--revoke", "cn0", "--successor", "--good-state-until", good, nodes=self.rest)
+
+    def start_successor(self) -> None:
+        self.push(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.put("later")
+
+
+class Steps(RevocationTest):
+    def test_a_deletion_that_came_before_the_good_seq(self):
+        self.put("gone")
+        apply = self.start_apply()
+        self.wait_for("state gone")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.controller.command("delete", "policy", "gone")
+        self.revoke(self.put("mark"))
+        self.start_apply()
+        self.wait_for("state mark")
+        self.start_successor()
+        self.wait_for("deleted gone")
+
+    def raise_the_good_seq_to(self, seq: int, fence: str) -> None:
+        receipt = self.node.command("good-state", "--source", 0, "--until", seq, fence).decode().strip()
+        succeed("toruscast", "config", "show", "--save", self.dir / "base", "--socket", self.node.socket)
+        self.sign_and_push(self.other, "--state-of", "cn0", "--good-state-until", receipt, "--base", self.dir / "base")
+
+    def test_a_key_that_was_withheld_at_its_turn(self):
+        low, high = self.put("slow", until_there_is(self.dir / "go")), self.put("waiting")
+        self.start_apply()
+        self.wait_for("state slow")
+        self.revoke(low)
+        fence = self.node.command("last-entry", "--source", 0).decode().strip()
+        self.start_successor()
+        (self.dir / "go").touch()
+        self.wait_for("state later")
+        self.raise_the_good_seq_to(high, fence)
+        self.wait_for("state waiting")
+
+
+class Takeover(RevocationTest):
+    INVENTORY = "max_state_keys = 5000" + RevocationTest.INVENTORY + 'standby_topics = ["policy"]\n'
+
+    def test_a_key_for_which_the_new_owner_cannot_account_is_reported(self):
+        self.put("gone")
+        apply = self.start_apply()
+        self.wait_for("state gone")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        good = self.put("mark")
+        # These are more than a takeover can list as left out.
+        self.controller.publish_lines(message_line(b":", "policy", str(key)) for key in ("gone", *range(4096)))
+        self.revoke(good)
+        self.other.command("take-over", "policy")
+        self.start_apply()
+        wait_status(self.node, lambda status: "a key has gone" in str(status["appliers"]), "it has told of its doubt")
+
+
+if __name__ == "__main__":
+    unittest.main()
