@@ -204,9 +204,12 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   standby::StandbyService* standby = core_.assembly().standby();
   const auto& [names_source, source] = request.if_source.value;
   const auto if_source = names_source ? std::optional(source) : std::nullopt;
-  if (publish_asked_at_ == Time::max()) publish_asked_at_ = core_.time_for_answer();
+  const bool is_first_look = publish_asked_at_ == Time::max();
+  if (is_first_look) publish_asked_at_ = core_.time_for_answer();
   std::optional<Refusal> not_owner =
       standby ? standby->check_publish(message, if_source, publish_asked_at_) : std::nullopt;
+  // Only a step sends the challenge that a condition waits for.
+  needs_step_ |= is_first_look && not_owner && not_owner->kind == Refusal::kNotReady;
   // The conditions of a retry were judged at its first try, whatever other keepers have done since.
   if (not_owner && !if_source && !standby->takeover(message.topic)) {
     if (const auto id = core_.node().pin_id(message); id && id->first_try) not_owner.reset();

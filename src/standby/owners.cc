@@ -152,14 +152,29 @@ Result<bool> Owners::is_last_to_have_begun(std::string_view topic, Source member
 }
 
 // Whether a member has left since the last term that is known to have begun, and before this
-// one's claim.
+// one's claim. It may have come back since.
 bool Owners::may_have_renewed(std::string_view topic, Source member, const Ownership& sum) const {
   const ManifestVersion known = sum.holder ? sum.holder->held.version : ManifestVersion();
+  const auto is_between = [&](ManifestVersion left) {
+    return known < left && left <= highest_claim(topic, member).version;
+  };
   return std::ranges::any_of(group_of(topic).members, [&](const auto& each) {
     const Controller* controller = settings_.controller(each.first);
-    const ManifestVersion left = controller ? left_at(*controller, topic) : each.second.dropped_for;
-    return known < left && left <= highest_claim(topic, member).version;
+    if (!controller) return is_between(each.second.dropped_for);
+    const auto changes = controller->topic_changes.find(topic);
+    return changes != controller->topic_changes.end() &&
+           std::ranges::any_of(changes->second, [&](const TopicChange& change) {
+             return change.after == TopicRight::kFrozen && is_between(change.version);
+           });
   });
+}
+
+// Its record is withheld, so it cannot show that its keys are the newest. It can still disown them.
+bool Owners::admits_older_keys(std::string_view topic, Source member, const Term& held) {
+  const state::Rows& rows = keeper_.table(member).rows();
+  const auto row = rows.find(cache_of(topic).slot);
+  const auto record = row == rows.end() ? std::nullopt : read_record(topic, member, row->second);
+  return record && record->keys != TermRecord::kNone && record->held <= held;
 }
 
 Result<std::optional<LoggedRecord>> Owners::written_record(std::string_view topic, Source member) {
@@ -242,7 +257,8 @@ Result<Ownership> Owners::ownership(std::string_view topic) {
   }
   const std::optional<Term> held = sum.holder ? std::optional(sum.holder->held) : std::nullopt;
   sum.is_holder_unrivalled = held && sum.holder->claimed == sum.newest && runner_up <= held;
-  if (sum.revoked > held && may_have_renewed(topic, sum.revoked->source, sum))
+  if (sum.revoked > held && may_have_renewed(topic, sum.revoked->source, sum) &&
+      !(held && admits_older_keys(topic, sum.revoked->source, *held)))
     sum.likely_holder = presumed_record(topic, sum.revoked->source);
   return sum;
 }

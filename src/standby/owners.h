@@ -13,7 +13,8 @@ namespace toruscast::standby {
 struct LoggedRecord : TermRecord {
   Index index;
   Seq seq;
-  // It is a revoked member's, and nodes of release 0.2.0 take it for worthless.
+  // It is a revoked member's. It may count only while that member has keys in force, and nodes of
+  // release 0.2.0 take it for worthless. So a successor renews its term before it takes a publish.
   bool is_presumed = false;
 
   Source source() const { return claimed.source; }
@@ -95,6 +96,8 @@ class Owners {
   // The record that a revoked member would have as the holder. Nothing if it has no key in force.
   std::optional<LoggedRecord> presumed_record(std::string_view topic, Source member);
   bool may_have_renewed(std::string_view topic, Source member, const Ownership& sum) const;
+  // Whether a revoked member says that it has begun no term after that one, as during a takeover.
+  bool admits_older_keys(std::string_view topic, Source member, const Term& held);
   std::optional<LoggedRecord> read_record(std::string_view topic, Source member,
                                           const state::Row& row);
 

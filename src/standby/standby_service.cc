@@ -68,7 +68,12 @@ void StandbyService::adopt() {
 }
 
 Time StandbyService::step(Time now) {
-  Time wake = Time::max();
+  // A challenge is dated by its step, and the step in which a publish is read has begun before it.
+  Time wake = std::max(challenge_at_, now);
+  if (now >= challenge_at_) {
+    parts_.quorum.challenge();
+    challenge_at_ = now >= challenged_for_ ? Time::max() : challenged_for_;
+  }
   for (const Membership& each : memberships_) {
     if (each.takeover) wake = std::min(wake, each.takeover->step(now));
   }
@@ -93,7 +98,7 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     auto refusal = if_source ? std::nullopt : check_other_keepers(parts_, message, asked_at);
     if (refusal && refusal->kind == Refusal::kNotReady && asked_at > challenged_for_) {
       challenged_for_ = asked_at;
-      parts_.quorum.challenge();
+      challenge_at_ = std::min(challenge_at_, asked_at);
     }
     return refusal;
   }
@@ -106,7 +111,7 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     const bool is_coming = ownership->is_claimed_by(parts_.own);
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
-  if (newest.source == parts_.own && needs_new_record(*ownership->owner(), parts_.settings))
+  if (newest.source == parts_.own && ownership->owner()->is_presumed)
     return Refusal{Refusal::kNotReady, "this controller is renewing its term; see its status"};
   if (newest.source == parts_.own)
     return if_source ? std::nullopt : check_earlier_owners(parts_, message);

@@ -54,7 +54,8 @@ class StandbyService {
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;
-  Time challenged_for_;  // the latest publish for which the sentinels have been asked
+  Time challenged_for_;              // the latest publish that needs a challenge of the sentinels
+  Time challenge_at_ = Time::max();  // the earliest that has not had one
   // These two only grow, so tickets stay good.
   std::vector<Membership> memberships_;
   std::vector<std::string> kept_topics_;

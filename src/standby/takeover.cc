@@ -200,7 +200,7 @@ bool Takeover::must_renew(const Ownership& ownership, Time now) const {
     return controller && left_at(*controller, topic_) > ownership.newest.version;
   };
   return ownership.owner() && ownership.newest.source == parts_.own &&
-         (needs_new_record(*ownership.owner(), parts_.settings) ||
+         (ownership.owner()->is_presumed ||
           std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since)) &&
          check_fences() && parts_.owners.age(topic_, now) <= kFreshFor;
 }

@@ -20,12 +20,6 @@ struct ControllerParts {
   BlobParts blobs;
 };
 
-// At the first level a standby may be of a release that sees no owner here, and would take the
-// topic over without its keys. So this owner renews its term before it takes a publish.
-inline bool needs_new_record(const LoggedRecord& owner, const Settings& settings) {
-  return owner.is_presumed && settings.level == kFirstLevel;
-}
-
 // A takeover is three records in the controller's own table:
 //
 //   1. It claims a term above all that it knows of, and waits until that entry is uncontested.

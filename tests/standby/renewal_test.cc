@@ -46,6 +46,32 @@ TEST_F(Renewal, AfterSeveralTakeoversTheOperatorChoosesThem) {
   EXPECT_EQ(read(), good_keys);
 }
 
+TEST_F(Renewal, AlsoIfTheMemberThatLeftHasComeBack) {
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_TRUE(world.put(b, "key", "old"));
+  ASSERT_EQ(world.take_over(a), "");
+  revoke_at_a_seq_before_the_renewal(a, c);
+  ASSERT_TRUE(world.add_standby(c));
+  ASSERT_EQ(world.take_over(b, /*accepts_risk=*/true), "");
+  EXPECT_EQ(read(), good_keys);
+}
+
+TEST_F(Renewal, HalfATakeoverByADeposedOwnerDoesNotPassForOne) {
+  ASSERT_TRUE(world.put(a, "key", "old"));
+  const Seq good = at(a).keeper().table(a).last_seq();
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_TRUE(world.put(b, "key", "new"));
+  take_topic_from(b);
+  const standby::TermRecord copying{
+      {world.version(), 2, a}, standby::TermRecord::kCopying, at(a).owners().owner(kShared)->held};
+  force(a, {.topic = kShared, .key = kTermKey, .data = copying.encode()});
+  ASSERT_TRUE(world.run_until([&] { return has_row(a, kTermKey, good); }, 5s));
+  world.kill(world.host(a));
+  revoke(a, good);
+  ASSERT_EQ(world.take_over(c, /*accepts_risk=*/true), "");
+  EXPECT_EQ(read()["key"], "new");
+}
+
 TEST_F(Renewal, NorDoesTheSuccessorDeleteThemThen) {
   ASSERT_EQ(world.take_over(b), "");
   ASSERT_EQ(world.take_over(a), "");
