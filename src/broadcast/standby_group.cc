@@ -29,6 +29,13 @@ void join(StandbyGroup& group, Source source, ManifestVersion version, const Sta
 
 void follow_standby_groups(StandbyGroups& groups, const Manifest* parent,
                            const Manifest& manifest) {
+  // A group that ends frees its claim slots for those that begin. Release 0.2.0 frees them only
+  // afterwards, and all nodes must agree on the slots.
+  if (manifest.site.level > kFirstLevel) {
+    std::erase_if(groups, [&](const auto& each) {
+      return manifest.keepers_of(each.first).empty() && manifest.standbys_of(each.first).empty();
+    });
+  }
   for (const auto& record : manifest.controllers) {
     for (const std::string& topic : record->policy.standby_topics) {
       if (groups.contains(topic)) continue;

@@ -43,6 +43,15 @@ class SharedTopics(ClusterTest):
         self.assert_fails(lock(self.first, "b"), "only source 4")
         self.assertEqual(lock(self.second, "b").returncode, 0)
 
+    def test_a_twelfth_topic_that_replaces_another_can_be_taken_over(self):
+        for last in ("old", "new"):
+            topics = [*"abcdefghijk", last]
+            change_manifest(self, controller_setting(0, topics=topics, state_topics=topics,
+                                                     drop_state_topics=["old" if last == "new" else "routes"]),
+                            controller_setting(4, topics=["launch"], state_topics=[], standby_topics=topics,
+                                               drop_state_topics=["old" if last == "new" else "routes"]))
+        self.second.command("take-over", "new")
+
     def test_one_of_two_keepers_becomes_a_standby_only_if_it_gives_its_keys_up(self):
         def try_to_sign(**values):
             inventory = edit_inventory(self.dir / "site", controller_setting(4, **values))
