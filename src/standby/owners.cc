@@ -257,7 +257,10 @@ Result<Ownership> Owners::ownership(std::string_view topic) {
   }
   const std::optional<Term> held = sum.holder ? std::optional(sum.holder->held) : std::nullopt;
   sum.is_holder_unrivalled = held && sum.holder->claimed == sum.newest && runner_up <= held;
-  if (sum.revoked > held && may_have_renewed(topic, sum.revoked->source, sum) &&
+  // An owner also claims a new term, with the keys that it has, after another's unfinished
+  // takeover.
+  if (sum.revoked > held &&
+      (runner_up > held.value_or(Term()) || may_have_renewed(topic, sum.revoked->source, sum)) &&
       !(held && admits_older_keys(topic, sum.revoked->source, *held)))
     sum.likely_holder = presumed_record(topic, sum.revoked->source);
   return sum;

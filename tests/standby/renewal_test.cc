@@ -7,11 +7,12 @@ namespace {
 
 class Renewal : public StandbyWithShortLogs {
  protected:
-  void revoke_at_a_seq_before_the_renewal(Source owner, Source leaving) {
+  void revoke_at_a_seq_before_the_renewal(Source owner, Source leaving, bool returns = false) {
     ASSERT_TRUE(world.put(owner, "key", "good"));
     const Seq good = at(owner).keeper().table(owner).last_seq();
     take_topic_from(leaving);
     ASSERT_TRUE(world.run_until([&] { return has_row(owner, kTermKey, good + 1); }, 10s));
+    ASSERT_TRUE(!returns || world.add_standby(leaving));
     ASSERT_TRUE(world.put(owner, "invented", "evil"));
     revoke(owner, good);
   }
@@ -50,9 +51,26 @@ TEST_F(Renewal, AlsoIfTheMemberThatLeftHasComeBack) {
   ASSERT_EQ(world.take_over(b), "");
   ASSERT_TRUE(world.put(b, "key", "old"));
   ASSERT_EQ(world.take_over(a), "");
-  revoke_at_a_seq_before_the_renewal(a, c);
-  ASSERT_TRUE(world.add_standby(c));
+  revoke_at_a_seq_before_the_renewal(a, c, /*returns=*/true);
   ASSERT_EQ(world.take_over(b, /*accepts_risk=*/true), "");
+  EXPECT_EQ(read(), good_keys);
+}
+
+TEST_F(Renewal, AlsoIfTheOwnerHasOutbidAnUnfinishedTakeover) {
+  ASSERT_TRUE(world.put(a, "key", "old"));
+  ASSERT_EQ(world.take_over(c), "");
+  ASSERT_EQ(world.take_over(a), "");
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_TRUE(world.put(b, "key", "good"));
+  const Seq good = at(b).keeper().table(b).last_seq();
+  const standby::TermRecord copying{
+      {world.version(), 8, c}, standby::TermRecord::kCopying, at(c).owners().owner(kShared)->held};
+  force(c, {.topic = kShared, .key = kTermKey, .data = copying.encode()});
+  ASSERT_TRUE(world.run_until([&] { return !at(b).owners().owner(kShared); }, 5s));
+  world.kill(world.host(c));
+  ASSERT_EQ(world.take_over(b), "");
+  revoke(b, good);
+  ASSERT_EQ(world.take_over(a, /*accepts_risk=*/true), "");
   EXPECT_EQ(read(), good_keys);
 }
 
