@@ -246,3 +246,7 @@ Four models read these changes, and none read its own. They read the diffs, and 
 ## Withheld state is a gap unless a subscriber asks for it
 
 The subscribers of `tests/independent` and `tests/procedures`, and that of `test_subscribers_are_told_which_changes_are_withheld_and_cannot_replay_them`, now [ask for withheld state](bugs/withheld-state-came-by-default.md). They get what they got before, and no assertion has changed.
+
+## The fence records its findings
+
+Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no deletions, and now run unchanged at level 1. So does the expected failure of `test_false_stamp.py`. At level 2, new tests ask for the deletions and the publish themselves.

@@ -10,9 +10,19 @@ The same followed any takeover by a standby that had once been revoked.
 **Fix.** After a fence, `apply` lists the table's rows once, and records in `CURSOR.fences` which of its keys are still there. The attacker has deleted none of those, so the node infers their deletions.
 It also does if it remembers all deletions since the good seq, or if the owner has taken its keys over since its own fence. Any other key that has gone is reported as a failure, until it is published or deleted again.
 
-**What is left.** An `apply` that was away from before the fence until after the deletion, on a node that has forgotten it, still cannot be told. Take one history in which the attacker deleted the key, and one in which the successor did. Once the logs have turned over, every table and every file beside the cursor is the same in both.
-To hand over both would run an attacker's deletion. To tell them apart, the fence would have to certify the attacker's deletions, and nodes would have to keep and repair that list like state. That takes new ballots and a level, and was not built.
+That left an `apply` that was away from before the fence until after the deletion. Once the logs have turned over, every table is the same whether the attacker or the successor has deleted the key.
+A standby that had forgotten the deletions had the same doubt. It marked all older values as not inherited, and an independent test of standbys found that `apply` then missed deletions in silence.
+
+So from level 2 on, the fence lists the keys that were deleted after the good seq. Each sentinel reports its list, and the fence takes one that more than half agree on. The manifest's history is kept and repaired already, so every node has the list for good. Any key that has gone and is not in it was deleted by a clean controller.
+
+| rejected | why |
+|---|---|
+| Each daemon saves its table's keys at the fence | A node that is away then, or is reimaged, lacks the file. |
+| The successor publishes the keys that it has inherited | That takes seqs and rows for the whole table, where the attacker's deletions are usually few. |
+
+**What is left.** A fence has no list at level 1, if it is set in a stop, after `--state-of`, if most sentinels have forgotten deletions since the good seq, or if there are over 504. `apply` then reports its doubt, as above.
 
 **Cost.** One listing at each start, and one line for each key, on a topic that has outlasted a revocation. Three extensions of the client protocol. A key that an attacker did delete makes `check` warn once the node has forgotten that.
+Ballots and fence steps have a new field, of up to 4 KiB in a step.
 
 **Test.** `tests/cluster/test_deletions_after_a_fence.py`. `KnownIssueOfADeletionAfterAFence` in `tests/state/deletion_test.cc` shows what is left.

@@ -8,10 +8,12 @@
 
 **Fix.** Once the successor has begun, a node is ready without that table. All of it is withheld, so no answer rests on it.
 
-**Cost.** While a failed good seq stands and the successor lacks the table, a reimaged node can be ready before it has the withheld keys.
+The successor still refused the stamp's topics. It cannot tell a false stamp from a true one whose table has not reached it yet, and beginning empty after a timeout would delete good keys.
+A sentinel that has built its table from the entries can tell. So from level 2 on, the fence records that more than half of them have found the stamp false. The successor then begins empty, and `config push` says so. No seq could have put those keys back into force, since `good-state` gives no receipt for a false stamp.
 
-**What is left.** The successor refuses the stamp's topics until the operator withdraws the seq with `--state-of`. Those may include its ordered topics.
-It cannot tell a false stamp from a true one whose table has not reached it yet, and beginning empty after a timeout would delete good keys. The sentinels could tell, but their certificate says only that the seq has not held.
-A second bit there would close this, and takes a new level. That has not been tried.
+**Cost.** While a failed good seq stands and the successor lacks the table, a reimaged node can be ready before it has the withheld keys. Ballots and fence steps have a new field.
 
-**Test.** `tests/cluster/test_false_stamp.py`. Its second test shows what is left, and is expected to fail.
+**What is left.** The operator must still withdraw the seq with `--state-of` at level 1, or if most sentinels have had a gap since the good seq or have restarted since the false stamp.
+After a restart a sentinel cannot tell a false stamp from lost files, and a wrong guess would delete the last copy of good keys.
+
+**Test.** `tests/cluster/test_false_stamp.py`. Its last test shows what is left, and is expected to fail.

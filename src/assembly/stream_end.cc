@@ -1,6 +1,23 @@
 #include "assembly/stream_end.h"
 
+#include "state/revocation.h"
+
 namespace toruscast {
+namespace {
+
+// For a table that has been built from the entries since before the good seq.
+StateFindings examine(const state::Table& table, Seq good) {
+  if (!table.is_proven()) return {.has_false_stamp = true};
+  if (table.tombstones().forgotten_seq() >= good) return {};
+  StateFindings findings{.knows_deletions = true};
+  const auto& tombstones = table.tombstones().by_seq();
+  for (auto each = tombstones.upper_bound(good); each != tombstones.end(); ++each)
+    findings.deleted.push_back(state::short_slot(each->second.slot));
+  std::ranges::sort(findings.deleted);
+  return findings;
+}
+
+}  // namespace
 
 StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settings,
                             const Store& store, const state::Keeper& keeper) {
@@ -16,9 +33,13 @@ StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settin
   // This is the test of `toruscast good-state`.
   const state::Table& table = keeper.table(source);
   const std::optional<Seq> checkpoint = keeper.checkpoint(source);
-  const bool has_good_state = last == logged && table.at() == last.index && table.is_proven() &&
-                              checkpoint && *checkpoint <= revocation.good_state_until;
-  return {source, last, has_good_state};
+  const bool can_judge = last == logged && table.at() == last.index && checkpoint &&
+                         *checkpoint <= revocation.good_state_until;
+  StreamEnd end{source, last, can_judge && table.is_proven()};
+  // A table that was not whole at the start may have lost files, and then proves no stamp false.
+  if (can_judge && settings.level >= kLevelOfFindings && !keeper.is_unproven_since_start(source))
+    end.findings = examine(table, revocation.good_state_until);
+  return end;
 }
 
 Index last_good_staged(const Revocation& revocation, const Settings& settings, const Store& store,

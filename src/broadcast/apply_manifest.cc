@@ -36,8 +36,8 @@ void follow_fences(Controller& controller, const ControllerRecord& record, Manif
   }
 }
 
-void follow_unconfirmed_good_seq(Controller& controller, const Manifest& parent,
-                                 const ManifestChange& change) {
+void follow_verdict_on_state(Controller& controller, const Manifest& parent,
+                             const ManifestChange& change) {
   auto fences = controller.keys | std::views::reverse |
                 std::views::filter([](const auto& key) { return key.starts_after.has_value(); });
   const ControllerRecord* before = parent.controller(controller.source);
@@ -45,8 +45,13 @@ void follow_unconfirmed_good_seq(Controller& controller, const Manifest& parent,
   ControllerKey& fence = fences.front();
   if (before->revocation && fence.good_state_until == Seq())
     fence.unconfirmed_good_seq = before->revocation->good_state_until;
-  if (std::ranges::count(change.good_state, controller.source, &GoodState::source) > 0)
+  for (const StreamEnd& end : change.ends) {
+    if (end.source == controller.source) fence.findings = end.findings;
+  }
+  if (std::ranges::count(change.good_state, controller.source, &GoodState::source) > 0) {
     fence.unconfirmed_good_seq = Seq();
+    fence.findings = {};
+  }
 }
 
 // A controller that is not running has no key, so no entry can name such a version.
@@ -217,7 +222,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
     follow_policy(controller, *record, settings.epoch);
     follow_topics(controller, *record, version, settings.standby_groups);
     follow_fences(controller, *record, version, make_verifier);
-    if (parent) follow_unconfirmed_good_seq(controller, *parent, *history.change_to(version));
+    if (parent) follow_verdict_on_state(controller, *parent, *history.change_to(version));
     follow_signing_key(controller, *record, version, make_verifier);
     follow_node_key(controller, *record, parent, manifest, make_verifier);
   }

@@ -32,6 +32,7 @@ struct ControllerKey {
   // With a fence: a good seq that the operator has named and the sentinels could not vouch for. It
   // puts no value in force, and keeps any from being deleted until a change sets or withdraws it.
   Seq unconfirmed_good_seq{};
+  StateFindings findings{};  // with a fence, until a change sets another good seq
 };
 
 // With kFrozen it may not publish the topic, but keeps the keys for a standby to take over.

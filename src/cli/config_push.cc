@@ -115,6 +115,12 @@ Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& no
     if (!kept.contains("unconfirmed_good_seq") ||
         std::ranges::count(change.revoked, source, &Revocation::source) == 0)
       continue;
+    if (kept.contains("has_false_stamp")) {
+      return fail(
+          "source {} is revoked, but the sentinels could not vouch for its state, since its last "
+          "stamp is false. Its successor begins without keys, so publish them again",
+          source);
+    }
     return fail(
         "source {} is revoked, but the sentinels could not vouch for its state up to seq {}, so "
         "all of it is withheld. "

@@ -170,6 +170,7 @@ Json describe_state(const Core& core) {
     if (const Seq named = state::named_good_seq(*controller);
         named > state::good_state_until(*controller))
       kept.back()["unconfirmed_good_seq"] = named.value;
+    if (state::has_false_stamp(*controller)) kept.back()["has_false_stamp"] = true;
     add_withheld(kept.back(), core, *controller);
     for (const auto& [topic, reason] : disguised_topics(*controller, core))
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};

@@ -69,6 +69,8 @@ Result<> set_fences(Manifest& next, const ManifestChange& step) {
         return fail("the fence step leaves out source {}", record.policy.source);
       }
       const StreamEnd& end = step.ends[named++];
+      if (end.has_findings() && next.site.level < kLevelOfFindings)
+        return fail("a fence step has findings only from level {} on", kLevelOfFindings);
       fence.last = end.last;
       if (end.has_good_state) fence.good_state_until = record.revocation->good_state_until;
     }

@@ -8,6 +8,8 @@ namespace toruscast {
 
 // From this level on, a renumbering keeps the controllers that have been removed.
 constexpr Level kLevelOfKeptStreams{2};
+// From this level on, a fence step may have StateFindings.
+constexpr Level kLevelOfFindings{2};
 
 struct SiteSignature {
   NodeKeyBytes site_key{};
@@ -27,6 +29,10 @@ struct StreamEnd {
   Source source;
   EntryId last;
   bool has_good_state = false;  // whether Revocation::good_state_until holds
+  // It is no part of fields(). A format that has any findings lists those of all its ends at last.
+  StateFindings findings{};
+
+  bool has_findings() const { return findings != StateFindings(); }
   bool operator==(const StreamEnd&) const = default;
   auto fields() { return std::tie(source, last.index, last.digest, has_good_state); }
 };

@@ -46,6 +46,18 @@ struct GenerationFence {
   bool operator==(const GenerationFence&) const = default;
 };
 
+// What a revoked controller has done to its state, as more than half of the sentinels found it at
+// the fence. Logs forget that, and the manifest does not. By default nothing is known.
+struct StateFindings {
+  bool has_false_stamp = false;  // so no node can ever have the table that it names
+  bool knows_deletions = false;
+  // If so, these are all the keys that it left deleted after the good seq, by rising short slot.
+  std::vector<uint64_t> deleted{};
+
+  bool operator==(const StateFindings&) const = default;
+  auto fields() { return std::tie(has_false_stamp, knows_deletions, deleted); }
+};
+
 // For this long after they learn of a revocation, the controller's neighbours still finish the
 // entries that were under way. Then they cast no more votes, and say where they stopped. No
 // promise rests on this time. It lets the sentinels reach the end, where they can judge the state.

@@ -92,6 +92,21 @@ static void tagged_fields(auto& io, SiteSignature& signature) {
   io(2, signature.signature);
 }
 
+static void findings_field(TaggedWriter& out, uint8_t tag, const std::vector<StreamEnd>& ends) {
+  if (std::ranges::none_of(ends, &StreamEnd::has_findings)) return;
+  std::vector<StateFindings> findings(ends.size());
+  std::ranges::transform(ends, findings.begin(), &StreamEnd::findings);
+  out(tag, findings);
+}
+
+// A list of another length does not encode to the same bytes again, and so is refused.
+static void findings_field(TaggedReader& in, uint8_t tag, std::vector<StreamEnd>& ends) {
+  std::vector<StateFindings> findings;
+  in(tag, findings);
+  findings.resize(ends.size());
+  for (size_t i = 0; i < ends.size(); ++i) ends[i].findings = std::move(findings[i]);
+}
+
 static void tagged_fields(auto& io, ManifestChange& change) {
   io(1, change.cluster);
   io(2, change.version);
@@ -107,6 +122,7 @@ static void tagged_fields(auto& io, ManifestChange& change) {
   io(12, change.fence_round);
   io(13, change.ends);
   io(14, change.root_of_removed);
+  findings_field(io, 15, change.ends);
 }
 
 namespace {

@@ -76,8 +76,13 @@ std::optional<StreamReport> FenceAgreement::report(size_t stream) {
   };
   const bool stays_good = *end == logged.last || size_t(std::ranges::count_if(positions, vouches)) >
                                                      settings_.fault_budget;
-  return StreamReport{logged.last.index,
+  StreamReport report{logged.last.index,
                       {logged.source, *end, logged.has_good_state && stays_good}};
+  if (*end == logged.last && logged.findings.deleted.size() <=
+                                 FenceBallot::most_deletions(pending_->stops.sources().size())) {
+    report.end.findings = logged.findings;
+  }
+  return report;
 }
 
 std::string FenceAgreement::obstacle() const {

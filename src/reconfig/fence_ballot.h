@@ -36,6 +36,10 @@ struct FenceBallot {
   static constexpr std::string_view kLabel = "toruscast fence ballot";
   // It has at most 26 signatures, and names each stream three times.
   static constexpr size_t kMaxBytes = 4 * KiB + kMaxRevocationsPerChange * 3 * 64;
+  // The room that a change of so many revocations leaves for the deleted keys of each.
+  static constexpr size_t most_deletions(size_t streams) {
+    return (kMaxRevocationsPerChange / streams - 1) * 64 / sizeof(uint64_t);
+  }
 
   ManifestVersion version;  // the one in which the streams are stopping
   uint64_t serial = 0;
@@ -45,6 +49,14 @@ struct FenceBallot {
   std::string vote;                   // for the lock's step, or empty
 
   auto fields() { return std::tie(version, serial, reports, proposal, lock, vote); }
+  std::vector<StreamEnd*> ends() {
+    std::vector<StreamEnd*> all;
+    all.reserve(reports.size() + proposal.ends.size() + lock.ends.size());
+    for (StreamReport& report : reports) all.push_back(&report.end);
+    for (StreamEnd& end : proposal.ends) all.push_back(&end);
+    for (StreamEnd& end : lock.ends) all.push_back(&end);
+    return all;
+  }
 };
 
 // What a neighbour of a revoked controller says once it has stopped voting.
@@ -58,20 +70,27 @@ struct StopStatement {
   StopPosition position{};
 
   auto fields() { return std::tie(version, serial, position); }
+  static std::vector<StreamEnd*> ends() { return {}; }
 };
 
-Bytes encode_ballot(const auto& ballot) {
+Bytes encode_ballot(auto ballot) {
   Bytes bytes;
   Writer{bytes}(ballot);
+  if (std::ranges::any_of(ballot.ends(), &StreamEnd::has_findings)) {
+    for (const StreamEnd* end : ballot.ends()) Writer{bytes}(end->findings);
+  }
   return bytes;
 }
 
 // Any bytes at all are safe.
 template <class Ballot>
-std::optional<Ballot> decode_ballot(ByteSpan bytes) {
+std::optional<Ballot> decode_ballot(ByteSpan bytes, Level level = kLevelOfFindings) {
   Ballot ballot;
   Reader in(bytes);
   in(ballot);
+  if (level >= kLevelOfFindings && !in.done()) {
+    for (StreamEnd* end : ballot.ends()) in(end->findings);
+  }
   return in.done() ? std::optional(std::move(ballot)) : std::nullopt;
 }
 

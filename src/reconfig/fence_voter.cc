@@ -164,7 +164,15 @@ std::optional<StreamEnd> FenceVoter::choose_end(size_t stream) const {
   const auto vouches = [&](const StreamReport& report) {
     return report.end.last == best->last && report.end.has_good_state;
   };
-  best->has_good_state = count(vouches) > std::max(heard_.size() / 2, settings_.fault_budget);
+  const size_t half = std::max(heard_.size() / 2, settings_.fault_budget);
+  best->has_good_state = count(vouches) > half;
+  best->findings = {};
+  for (const StreamReport& report : reports) {
+    const auto finds_the_same = [&](const StreamReport& other) {
+      return other.end.last == best->last && other.end.findings == report.end.findings;
+    };
+    if (count(finds_the_same) > half) best->findings = report.end.findings;
+  }
   return best;
 }
 

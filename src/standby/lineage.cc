@@ -10,11 +10,7 @@ namespace {
 // The record must fit into one message.
 constexpr size_t kMostLeftOut = 4096;
 
-uint64_t short_slot(const state::Slot& slot) {
-  uint64_t start = 0;
-  Reader{slot}(start);
-  return start;
-}
+using state::short_slot;
 
 }  // namespace
 
@@ -42,6 +38,15 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
   }
   for (const state::Slot& slot : state::withheld_slots(donor, table, topic))
     left_out.insert(short_slot(slot));
+  if (state::may_have_forgotten_attackers_deletion(donor, table, topic)) {
+    if (auto deleted = state::attackers_deletions(donor, table.topics().find(topic)->second)) {
+      for (const auto& [seq, slot] : table.changed_after(topic, Seq(), SIZE_MAX))
+        deleted->erase(short_slot(slot));
+      left_out.merge(*deleted);
+    } else {
+      inherit_only(lineage, donor.source, state::good_state_until(donor));
+    }
+  }
   for (const auto& [seq, gone] : table.tombstones().by_seq()) {
     if (gone.topic != topic || seq <= term_after) continue;
     if (state::is_distrusted(donor, gone.index, seq)) {
@@ -50,8 +55,6 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
       left_out.erase(short_slot(gone.slot));
     }
   }
-  if (state::may_have_forgotten_attackers_deletion(donor, table, topic))
-    inherit_only(lineage, donor.source, state::good_state_until(donor));
   if (left_out.size() > kMostLeftOut) {
     lineage = {};
   } else {

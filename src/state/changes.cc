@@ -6,7 +6,11 @@ namespace toruscast::state {
 namespace {
 
 // For a value that has gone at a place that the node no longer knows.
-bool may_have_gone_in_attack(const Controller& controller, const Table& table, HeldValue held) {
+bool may_have_gone_in_attack(const Controller& controller, const Table& table, const Slot& slot,
+                             HeldValue held) {
+  const auto deleted = attackers_deletions(controller, held.kept_from);
+  if (deleted && !deleted->contains(short_slot(slot))) return false;
+  if (table.at() == controller.fence()) return true;
   const Seq good = good_state_until(controller);
   return (good == Seq() || held.seq <= good) &&
          is_distrusted(controller, held.kept_from, table.tombstones().forgotten_seq());
@@ -32,16 +36,15 @@ std::optional<Tombstone> find_deletion(const Controller& controller, const Table
                                        std::string_view topic, const Slot& slot, HeldValue held,
                                        Index outlasted) {
   const auto kept = table.topics().find(topic);
-  const bool may_be_attackers =
-      kept != table.topics().end() && kept->second <= controller.fence() &&
-      (table.at() <= controller.fence() || has_unchecked_stamp(controller, table));
-  if (kept == table.topics().end() || may_be_attackers || table.rows().contains(slot))
+  if (kept == table.topics().end() || table.rows().contains(slot)) return std::nullopt;
+  if (kept->second <= controller.fence() &&
+      (table.at() < controller.fence() || has_unchecked_stamp(controller, table)))
     return std::nullopt;
   if (const Tombstone* known = table.tombstones().find(slot); known && known->index >= kept->second)
     return is_distrusted(controller, known->index, known->seq) ? std::nullopt
                                                                : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
-  if (outlasted != controller.fence() && may_have_gone_in_attack(controller, table, held))
+  if (outlasted != controller.fence() && may_have_gone_in_attack(controller, table, slot, held))
     return std::nullopt;
   return Tombstone{.slot = slot, .topic = std::string(topic)};
 }

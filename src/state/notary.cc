@@ -89,7 +89,8 @@ Stamp Notary::as_successor(Stamp revoked, const Header& last) const {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  if (named_good_seq(controller_) == Seq()) return {.dropped = std::move(revoked.dropped)};
+  if (named_good_seq(controller_) == Seq() || has_false_stamp(controller_))
+    return {.dropped = std::move(revoked.dropped)};
   // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
   std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });
   revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());

@@ -13,7 +13,8 @@ namespace toruscast::state {
 // The successor of a revoked controller begins with an empty table. The stamps before the fence may
 // vouch for rows that were never sent, or for a table that nobody has. But if the operator has
 // named a last good seq, it takes the table over, even if that seq has not held. The attacker's
-// rows are then in it, but every node withholds them: revocation.h.
+// rows are then in it, but every node withholds them: revocation.h. Only a stamp that the sentinels
+// have found to be false leaves it nothing to take over.
 //
 // A topic loses its keys when a version of the manifest takes it out of `state_topics` or `topics`,
 // even if the controller is down until a later version has put it back. One that was kept before

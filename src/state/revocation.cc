@@ -1,5 +1,7 @@
 #include "state/revocation.h"
 
+#include "wire/codec.h"
+
 namespace toruscast::state {
 namespace {
 
@@ -83,6 +85,22 @@ std::vector<Slot> withheld_slots(const Controller& controller, const Table& tabl
   return slots;
 }
 
+uint64_t short_slot(const Slot& slot) {
+  uint64_t start = 0;
+  Reader{slot}(start);
+  return start;
+}
+
+std::optional<std::set<uint64_t>> attackers_deletions(const Controller& controller, Index from) {
+  std::set<uint64_t> deleted;
+  for (const ControllerKey& key : controller.keys) {
+    if (!key.starts_after || key.starts_after->index < from) continue;
+    if (!key.findings.knows_deletions) return std::nullopt;
+    deleted.insert(key.findings.deleted.begin(), key.findings.deleted.end());
+  }
+  return deleted;
+}
+
 bool may_have_forgotten_attackers_deletion(const Controller& controller, const Table& table,
                                            std::string_view topic) {
   return table.topics().find(topic)->second <= controller.fence() &&
@@ -108,6 +126,11 @@ Seq good_state_until(const Controller& controller) {
 Seq named_good_seq(const Controller& controller) {
   const ControllerKey* fence = latest_fence(controller);
   return fence ? std::max(fence->good_state_until, fence->unconfirmed_good_seq) : Seq();
+}
+
+bool has_false_stamp(const Controller& controller) {
+  const ControllerKey* fence = latest_fence(controller);
+  return fence && fence->findings.has_false_stamp;
 }
 
 bool is_revoked_stamp(const Controller& controller, ManifestVersion chosen_under) {

@@ -28,6 +28,12 @@ std::optional<std::pair<Seq, Slot>> first_in_force(const Controller& controller,
 std::vector<Slot> withheld_slots(const Controller& controller, const Table& table,
                                  std::string_view topic);
 
+// The first eight bytes of a slot.
+uint64_t short_slot(const Slot& slot);
+// The short slots of the keys that attackers left deleted at the fences from this entry on,
+// whatever their topics. Nothing unless the sentinels have listed them at each of those fences.
+std::optional<std::set<uint64_t>> attackers_deletions(const Controller& controller, Index from);
+
 bool may_have_forgotten_attackers_deletion(const Controller& controller, const Table& table,
                                            std::string_view topic);
 // Whether a topic of the table has a withheld row, or may have lost a key to an attacker's
@@ -39,6 +45,8 @@ bool has_distrusted_changes(const Controller& controller, const Table& table,
 Seq good_state_until(const Controller& controller);
 // The same, but also one that the operator has named and the sentinels could not vouch for.
 Seq named_good_seq(const Controller& controller);
+// Whether the sentinels have found the stamp at the latest fence to be false. No seq can then hold.
+bool has_false_stamp(const Controller& controller);
 
 // Whether a stamp whose topics were chosen under that version is the revoked controller's. Its
 // successor repeats it until it has the table.

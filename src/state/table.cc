@@ -67,18 +67,29 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
       last_missed_ = entry.index() - 1;
     }
     at_ = entry.index();
-    last_seq_ = entry.header().last_seq();
+    const Seq before = std::exchange(last_seq_, entry.header().last_seq());
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
     stamp_.dropped = std::move(stamp.dropped);
     manifest_ = stamp.chosen_under(entry.header().manifest);
     keep_only(std::move(stamp.topics), on_change);
+    note_restored_topics(last_seq_ > before);
   }
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {
     put({entry.index(), seq, message}, true, on_change);
     ++seq;
   }
+}
+
+// An attacker can leave a topic out of one stamp, and then keep it from the old entry again. Its
+// keys have then gone without a deletion. That takes no seq, so the next one must stand for it.
+void Table::note_restored_topics(bool has_new_seqs) {
+  has_loss_without_seq_ |= std::erase_if(last_cut_, [this](const auto& cut) {
+                             return keeps(cut.first, cut.second);
+                           }) > 0;
+  if (has_loss_without_seq_) tombstones_.note_missed(at_, last_seq_);
+  if (has_new_seqs) has_loss_without_seq_ = false;
 }
 
 void Table::put(const Value& value, bool logged, const OnChange& on_change) {
@@ -178,6 +189,7 @@ void Table::keep_only(Topics topics, const OnChange& on_change) {
     while (!keys.empty()) {
       const auto oldest = rows_.find(keys.begin()->second);
       if (keeps(topic, oldest->second.index)) break;
+      last_cut_[topic] = oldest->second.index;
       erase(oldest, on_change);
     }
   }

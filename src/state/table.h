@@ -102,6 +102,7 @@ class Table {
   using Children = std::array<std::optional<Digest>, 16>;
 
   bool keeps(std::string_view topic, Index index) const;
+  void note_restored_topics(bool has_new_seqs);
   void erase(Rows::iterator row, const OnChange& on_change);
   void unlist(const Slot& slot, const Row& row);
   void forget_digests(const Slot& slot);
@@ -116,6 +117,8 @@ class Table {
   Stamp stamp_;
   Rows rows_;
   Tombstones tombstones_;
+  Topics last_cut_;  // For each topic, the index of the last row that a stamp has taken from it.
+  bool has_loss_without_seq_ = false;  // See note_restored_topics().
   // The same rows again, for each topic in the order of their seqs.
   std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
   // The inner nodes of the fingerprint's Merkle tree, by depth and prefix.

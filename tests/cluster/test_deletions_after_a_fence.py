@@ -54,7 +54,7 @@ class FenceTest(WithApply, KeysTest):
         apply.wait(PATIENCE_S)
 
 
-class RevokedOwner(FenceTest):
+class RevokedOwnerTest(FenceTest):
     INVENTORY = (INVENTORY.replace('"policy"]', f'"{TOPIC}"]') + f'state_topics = ["{TOPIC}"]\n'
                  '[[controller]]\nhost = "cn5"\ntopics = ["other"]\n')
 
@@ -71,6 +71,12 @@ class RevokedOwner(FenceTest):
     def delete_and_forget(self):
         self.revoked.command("delete", TOPIC, "untouched", "replaced")
         self.forget_up_to(self.put(self.revoked, "last"))
+
+
+class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
+    """Here the fence does not list the attacker's deletions."""
+
+    INVENTORY = "level = 1" + RevokedOwnerTest.INVENTORY
 
     def test_an_apply_that_has_run_since_the_fence_tells_them_apart(self):
         self.put(self.revoked, "first")
@@ -90,6 +96,13 @@ class RevokedOwner(FenceTest):
         self.revoked.command("delete", TOPIC, "untouched", "replaced", "removed")
         self.wait_applied(last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
+
+
+class RevokedOwner(RevokedOwnerTest):
+    def test_an_apply_that_was_away_throughout_tells_them_apart_by_the_fence(self):
+        self.delete_and_forget()
+        self.start_apply()
+        self.wait_applied(removed="1", last="1")
 
     def test_a_subscriber_that_has_not_asked_for_withheld_changes_gets_gaps_in_their_place(self):
         self.put(self.revoked, "clean")
@@ -114,6 +127,24 @@ class RevokedOwner(FenceTest):
         self.assertEqual([line.get("withheld", False) for line in json_lines(lines)], withheld)
         answers = json_lines(self.revoked.try_command("publish", "--jsonl", input=lines).stdout)
         self.assertEqual([answer.get("outcome") == "refused" for answer in answers], withheld)
+
+
+class TakeoverFromARevokedOwner(FenceTest):
+    INVENTORY = RevokedOwnerTest.INVENTORY + f'[[controller]]\nhost = "cn8"\nstandby_topics = ["{TOPIC}"]\n'
+
+    def test_a_standby_that_has_forgotten_the_deletions_leaves_out_only_the_attackers(self):
+        good = [self.put(self.revoked, key) for key in ("untouched", "removed")][-1]
+        apply = self.start_apply()
+        self.wait_applied(untouched="1", removed="1")
+        self.end(apply)
+        self.revoked.command("delete", TOPIC, "removed")
+        self.revoke(good)
+        self.revoked.command("delete", TOPIC, "untouched")
+        self.forget_up_to(self.put(self.revoked, "last"))
+        self.reader.wait_ready()
+        self.reader.command("take-over", TOPIC)
+        self.start_apply()
+        self.wait_applied(removed="1", last="1")
 
 
 class RevokedStandby(FenceTest):

@@ -48,6 +48,14 @@ class FalseStamp(KeysTest):
             node.wait_ready()
             self.assert_fails(node.try_command("get", "policy", "k"), "source 0 was revoked")
 
+    def test_the_successor_publishes_state(self):
+        self.controller.publish(b"clean", "--wait", "all", topic="policy")
+        self.assertEqual(self.nodes[8].command("get", "policy", "k"), b"clean")
+
+
+class FalseStampAtTheFirstLevel(FalseStamp):
+    INVENTORY = "level = 1" + FalseStamp.INVENTORY
+
     @known_issue("this controller lacks part of its state")
     def test_the_successor_publishes_state(self):
         self.controller.publish(b"clean", topic="policy")

@@ -222,6 +222,30 @@ class Adversary {
   std::optional<Index> fence_;
 };
 
+TEST(FenceAgreement, ABallotWithFindingsIsMalformedAtTheFirstLevel) {
+  FenceBallot ballot{.reports = {{Index(1), end_at(Index(1))}}, .proposal = {1, {kInvented}}};
+  EXPECT_TRUE(decode_ballot<FenceBallot>(encode_ballot(ballot), kFirstLevel));
+  ballot.proposal.ends[0].findings = {.knows_deletions = true, .deleted = {7}};
+  EXPECT_FALSE(decode_ballot<FenceBallot>(encode_ballot(ballot), kFirstLevel));
+  EXPECT_TRUE(decode_ballot<FenceBallot>(encode_ballot(ballot))
+                  .value()
+                  .proposal.is_same_step(ballot.proposal));
+}
+
+TEST(FenceAgreement, TheLongestListsOfDeletionsFitABallot) {
+  const std::string signature(64, 's');
+  for (size_t streams = 1; streams <= kMaxRevocationsPerChange; ++streams) {
+    StreamEnd end = kInvented;
+    end.findings = {false, true, std::vector<uint64_t>(FenceBallot::most_deletions(streams))};
+    const std::vector<StreamEnd> ends(streams, end);
+    const FenceBallot ballot{.reports = std::vector<StreamReport>(streams, {Index(1), end}),
+                             .proposal = {1, ends, {{0, signature}}},
+                             .lock = {1, ends, std::vector<Vote>(24, {0, signature})},
+                             .vote = signature};
+    EXPECT_LE(encode_ballot(ballot).size(), FenceBallot::kMaxBytes) << streams;
+  }
+}
+
 TEST(FenceAgreement, CertifiesOneTrueFenceThatIsNotBelowASettledEntry) {
   size_t contested = 0;
   for (uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {

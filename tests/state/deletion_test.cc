@@ -192,9 +192,40 @@ TEST_F(Deletion, ByAnAttackerIsNotInferredOnceTheNodeHasForgottenIt) {
   EXPECT_FALSE(deletion_of("a", 1));
 }
 
+TEST_F(Deletion, UpToTheGoodSeqIsKnownBeforeASuccessorRuns) {
+  for (const EntryPtr& entry : {put("a"), put("b"), remove("a"), remove("b")})
+    ASSERT_TRUE(node_.deliver(entry));
+  author_.controller.keys.push_back(
+      {.starts_after = author_.last->id(), .good_state_until = Seq(3)});
+  EXPECT_TRUE(deletion_of("a", 1));
+  EXPECT_FALSE(deletion_of("b", 2));
+}
+
+TEST_F(Deletion, IsNotInferredOfKeysThatAnAttackersStampHasTakenAway) {
+  ASSERT_TRUE(node_.deliver(put("a")));
+  Table table = node_.table();
+  EntryPtr last = author_.last;
+  const auto stamp = [&](const Topics& topics, uint64_t unused_seqs) {
+    Header header = header_after(last->source(), last.get(), last->header().incarnation);
+    header.first_seq = header.first_seq + unused_seqs;
+    Bytes body;
+    append_stamp(body, encode_stamp({.topics = topics}));
+    last = Entry::seal(header, body, {}, Unsigned());
+    table.apply(*last);
+  };
+  stamp({}, 0);
+  stamp({{"routes", Index(1)}}, 0);
+  author_.controller.keys.push_back({.starts_after = last->id(), .good_state_until = Seq(1)});
+  stamp({{"routes", Index(1)}}, kSafeUnusedSeqs);
+  ASSERT_TRUE(table.is_proven());
+  EXPECT_FALSE(find_deletion(author_.controller, table, "routes", slot_of("routes", "a"),
+                             {Seq(1), Index(1)}));
+}
+
 using KnownIssueOfADeletionAfterAFence = Deletion;
 
-// See journal/bugs/one-deletion-voided-the-good-seq.md.
+// This fence has no list of the attacker's deletions. See
+// journal/bugs/deletion-missed-after-a-fence.md.
 TEST_F(KnownIssueOfADeletionAfterAFence, ItIsInferredOnceTheNodeHasForgottenIt) {
   for (const EntryPtr& entry : {put("a"), put("b")}) ASSERT_TRUE(node_.deliver(entry));
   author_.controller.keys.push_back(
