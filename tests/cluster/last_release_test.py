@@ -108,6 +108,12 @@ class Roll(WithApply, KeysTest):
                 self.assertEqual(node.command("get", TOPIC, key), value.encode())
             keys = [row["key"] for row in json_lines(node.command("list", TOPIC, "--jsonl"))]
             self.assertCountEqual(keys, self.state)
+            self.note_log(node)
+
+    def note_log(self, node):
+        """The logs turn over during the test, so they are read as it goes."""
+        rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
+        self.logged[node] |= {(row["seq"], row["sha256"]) for row in rows if row["topic"] == "launch"}
 
     def roll(self, folder):
         def find_batches():
@@ -120,6 +126,7 @@ class Roll(WithApply, KeysTest):
             self.assertEqual([link for node in nodes for link in node.status()["links"] if link["bad_frames"]], [])
             stop(nodes, signal.SIGTERM)
             for node in nodes:
+                self.note_log(node)
                 node.start([folder / "toruscastd"])
             for node in nodes:
                 node.wait_ready()
@@ -139,6 +146,7 @@ class Roll(WithApply, KeysTest):
     def test_forward_back_and_forward_and_then_the_level_rises(self):
         self.assertNotEqual(BIN, NEW)
         self.make_a_past()
+        self.logged = {node: set() for node in self.nodes}
         self.traffic = Traffic(self.owner)
         self.addCleanup(self.traffic.finish)
         for folder in (NEW, BIN, NEW):
@@ -147,10 +155,9 @@ class Roll(WithApply, KeysTest):
         self.traffic.flows()
         self.traffic.finish()
         self.assert_all_is_there()
-        sent = {seq: hashlib.sha256(data).hexdigest() for (_, seq), data in self.traffic.acknowledged.items()}
+        sent = {(seq, hashlib.sha256(data).hexdigest()) for (_, seq), data in self.traffic.acknowledged.items()}
         for node in self.nodes:
-            rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
-            self.assertEqual({row["seq"]: row["sha256"] for row in rows if row["topic"] == "launch"}, sent)
+            self.assertEqual(self.logged[node], sent)
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
