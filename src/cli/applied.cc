@@ -9,6 +9,7 @@
 #include "cli/json.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "client/ask_results.h"
 
 namespace toruscast::cli {
 namespace {
@@ -66,15 +67,20 @@ std::string readable(std::string_view text) {
   return safe;
 }
 
-Result<uint64_t> choose_seq(const AppliedOptions& options) {
-  if (options.seq) return *options.seq;
+struct ChosenMessage {
+  uint64_t seq = 0;
+  bool is_alone = false;  // the rest of its transaction is not meant
+};
+
+Result<ChosenMessage> choose_message(const AppliedOptions& options) {
+  if (options.seq) return ChosenMessage{*options.seq};
   if (options.topic.empty()) return fail("give the message's seq, or --topic and --key");
   const NodeStatus node(options.socket);
   for (const Json& source : node.json.at("sources")) {
     if (!node.is_controller_of(source)) continue;
     const auto value = client::get(options.socket, options.topic, options.key,
                                    source.at("source").get<uint32_t>());
-    if (value) return value->seq;
+    if (value) return ChosenMessage{value->seq, /*is_alone=*/node.json.at("highest_level") >= 2};
     return fail("this controller has not published {} on {}", printable(options.key),
                 printable(options.topic));
   }
@@ -125,12 +131,13 @@ Result<> print_results(const client::Results& results, bool json, bool is_unsett
 }
 
 Result<> applied(const AppliedOptions& options) {
-  const Result<uint64_t> seq = choose_seq(options);
-  TRY(seq);
+  const Result<ChosenMessage> message = choose_message(options);
+  TRY(message);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       options.timeout_s.value_or(options.wait ? 30 : 3) * 1.0s);
   const client::Until until = options.wait ? client::Until::kFinished : client::Until::kAnswered;
-  return print_results(client::applied(options.socket, *seq, until, timeout, options.nodes),
+  return print_results(client::ask_results(options.socket, message->seq, message->is_alone, until,
+                                           timeout, options.nodes),
                        options.json);
 }
 

@@ -3,17 +3,24 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "client/ask_results.h"
 #include "client/connection.h"
 
 namespace toruscast::client {
 
 Results applied(const std::string& socket, uint64_t seq, Until until,
                 std::chrono::milliseconds timeout, const std::string& hostlist) {
+  return ask_results(socket, seq, /*is_alone=*/false, until, timeout, hostlist);
+}
+
+Results ask_results(const std::string& socket, uint64_t seq, bool is_alone, Until until,
+                    std::chrono::milliseconds timeout, const std::string& hostlist) {
   const auto timeout_ms =
       static_cast<uint32_t>(std::clamp<int64_t>(timeout.count(), 0, UINT32_MAX));
   if (hostlist.size() > kMaxDataBytes) throw Error("the hostlist is too long; use ranges");
   Connection connection(socket);
-  const request::AskResults question{Seq(seq), static_cast<uint8_t>(until), timeout_ms, hostlist};
+  const request::AskResults question{
+      Seq(seq), static_cast<uint8_t>(until), timeout_ms, hostlist, {is_alone}};
   const auto reply =
       expect<reply::Results>(connection, connection.ask(question, timeout_ms * 1ms + 5s));
 

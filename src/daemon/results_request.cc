@@ -135,6 +135,10 @@ Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, T
   Result<std::optional<FoundOrder>> found = find_order(*source, request.seq, core);
   TRY(found);
   if (!*found) return {};
+  if (request.is_alone.value) {
+    (*found)->order.earlier_keys.clear();
+    (*found)->order.deletions &= 1;
+  }
   const auto nodes = nodes_to_ask((*found)->targets, request.hostlist, core);
   TRY(nodes);
   const Incarnation incarnation = core.log().newest(*source)->header().incarnation;

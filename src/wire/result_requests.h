@@ -67,7 +67,9 @@ struct AskResults {
   uint8_t until = kFinished;
   uint32_t timeout_ms = 0;
   std::string_view hostlist;  // empty: all of its targets
-  auto fields() { return std::tie(seq, until, timeout_ms, hostlist); }
+  // Without it, the last message of a transaction stands for the whole.
+  Extension<1, bool> is_alone{};
+  auto fields() { return std::tie(seq, until, timeout_ms, hostlist, is_alone); }
 };
 
 }  // namespace request

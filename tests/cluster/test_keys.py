@@ -115,6 +115,15 @@ class Commands(Small):
         self.controller.command("delete", "routes", "--prefix", "old/")
         self.assertEqual(self.table(self.node), {"other": b"1", "old/rival": b"2"})
 
+    def test_applied_for_a_key_leaves_out_the_other_keys_of_its_transaction(self):
+        self.apply(self.node)
+        seq = self.transact({"a": b"bad", "b": b"good"})
+        self.wait_applied({"a": b"bad", "b": b"good"})
+        self.wait_outcome(seq, 4, "failed")
+        question = ("applied", "--nodes", 4, "--wait", "--timeout", 60, "--topic", "routes", "--key")
+        self.controller.command(*question, "b")
+        self.assert_fails(self.controller.try_command(*question, "a"), "not known to have succeeded")
+
     def test_a_refused_transaction_changes_nothing(self):
         self.transact({"a": b"1"})
         half = base64.b64encode(bytes(33_000)).decode()
