@@ -28,6 +28,7 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now, bool may_de
 
   carried_ = trim(now, may_defer_trim);
   add_summary(header);
+  record_age_of_copies();
   // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
   for (const EntryPtr& entry : carried_) {
     streams_[entry->source()].hold(EntryLabel::of(*entry), place(decided_record(entry)));
@@ -161,6 +162,7 @@ void SegmentedLog::note_wait_for_state(WallTime now) {
 
 // Forgets the surplus segments, and returns the newest entries that were in them.
 std::vector<EntryPtr> SegmentedLog::trim(WallTime now, bool may_defer) {
+  trim_expired_copies(now);
   const size_t surplus = segments_to_trim(now);
   const size_t going = may_defer ? plan_rewrites(surplus, now) : surplus;
   has_deferred_trim_ = going < surplus;

@@ -190,4 +190,27 @@ std::optional<Checkpoint> parse_checkpoint(ByteSpan payload) {
   return checkpoint;
 }
 
+Record first_written_record(const FirstWritten& times) {
+  Record record{RecordType::kSeal};
+  for (const auto& [source, of_source] : times) {
+    for (const auto& [index, time] : of_source)
+      Writer{record.fields}(source, index, static_cast<uint64_t>(time.time_since_epoch() / 1ms));
+  }
+  return record;
+}
+
+FirstWritten parse_first_written(ByteSpan payload) {
+  constexpr uint64_t kLatestMs = WallTime::duration::max() / 2ms;
+  FirstWritten times;
+  for (Reader in(payload); in.ok() && !in.rest().empty();) {
+    Source source;
+    Index index;
+    uint64_t time_ms = 0;
+    in(source, index, time_ms);
+    if (in.ok() && time_ms < kLatestMs)
+      times[source][index] = WallTime(std::chrono::milliseconds(time_ms));
+  }
+  return times;
+}
+
 }  // namespace toruscast

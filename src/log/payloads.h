@@ -1,6 +1,7 @@
 // What each type of record says. The parsers give nothing for bytes that no writer would produce.
 #pragma once
 
+#include <map>
 #include "log/record.h"
 #include "ports/store.h"
 
@@ -90,6 +91,10 @@ struct StreamCheckpoint {
 };
 using Checkpoint = std::vector<StreamCheckpoint>;
 
+// An entry that retention has written again is older than its segment. A source's entries up to
+// each of these indexes were first written by that time.
+using FirstWritten = std::map<Source, std::map<Index, WallTime>>;
+
 Record decided_record(EntryPtr entry);
 Record staged_record(const StagedEntry& staged);
 Record reference_record(StagedReference reference);
@@ -99,6 +104,8 @@ Record acceptor_state_record(Source source, const AcceptorState& acceptor);
 Record certified_record(Source source, EntryId entry);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
+// It is a seal, because earlier releases pass over the payload of those.
+Record first_written_record(const FirstWritten& times);
 
 std::optional<Decided> parse_decided(ByteSpan payload);
 std::optional<StagedEntry> parse_staged(ByteSpan payload);
@@ -109,5 +116,6 @@ std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan pa
 std::optional<std::pair<Source, EntryId>> parse_certified(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);
+FirstWritten parse_first_written(ByteSpan payload);
 
 }  // namespace toruscast

@@ -49,6 +49,7 @@ class Recovery {
       return std::move(out_);
     }
     TRY(read_headers());
+    TRY(check_leftovers());
     find_trim_mark();
     TRY(replay_segments());
     for (const auto& [source, last] : newest_at_trim_mark_) out_.streams[source].finish_trim(last);
@@ -89,6 +90,23 @@ class Recovery {
     if (headers_.empty()) first_ = files.begin()->first;
     // An unbegun segment is never the first.
     if (last_unbegun_) first_ = std::min(first_, files.rbegin()->first - 1);
+    return {};
+  }
+
+  // A segment is closed durably before the one after its successor begins. So an open one among
+  // those that were trimmed earlier is the end of another copy of the log. An inspection may have
+  // listed it just before a running writer closed it.
+  Result<> check_leftovers() const {
+    if (!options_ || headers_.empty()) return {};
+    for (const auto& [number, name] : out_.listing.segments) {
+      if (number >= first_ || number + 1 >= headers_.rbegin()->first) break;
+      if (name != open_name(number)) continue;
+      return fail(
+          "{} is here though the log has trimmed it, so two copies of a log have been mixed. "
+          "Nothing has been changed: keep only the files of the newer copy, or empty the data "
+          "directory",
+          name);
+    }
     return {};
   }
 
@@ -297,6 +315,8 @@ class Recovery {
         return apply_checkpoint(record, header,
                                 header.number == trim_mark_ && offset < header.opening_bytes);
       case RecordType::kSeal:
+        if (!record.payload.empty()) out_.first_written = parse_first_written(record.payload);
+        return true;
       case RecordType::kSummary:
         return true;
     }

@@ -24,6 +24,7 @@ struct Recovered {
   // The header of the last segment, if more groups may be added to that.
   std::optional<SegmentHeader> resumable;
   Streams streams;
+  FirstWritten first_written;
   std::vector<std::string> findings;
   bool damaged = false;
   bool is_foreign = false;  // it was written by another node, or in another epoch

@@ -232,8 +232,8 @@ Retention::Usage Retention::usage(const Segments& segments) const {
   return total;
 }
 
-bool Retention::expired(const Segment& segment, WallTime now) const {
-  return limits_.retain_age > 0s && (now - segment.written) / 1s >= limits_.retain_age.count();
+bool Retention::expired(WallTime written, WallTime now) const {
+  return limits_.retain_age > 0s && (now - written) / 1s >= limits_.retain_age.count();
 }
 
 RetentionClock::RetentionClock(const SegmentHeader& newest, const LogLimits& limits,

@@ -73,7 +73,8 @@ class Retention {
   uint64_t unsettled_share_bytes(size_t sources) const;
   // The same for entries that a neighbour lacks.
   uint64_t lacked_share_bytes(size_t sources) const;
-  bool expired(const Segment& segment, WallTime now) const;
+  bool expired(const Segment& segment, WallTime now) const { return expired(segment.written, now); }
+  bool expired(WallTime written, WallTime now) const;
 
  private:
   struct Usage {

@@ -5,6 +5,8 @@
 // them to the others' traffic nor hold up the trimming of all. For the same reason, so are entries
 // that a connected neighbour still lacks. See "Retention" in
 // docs/reference/log-format.md.
+#include <ranges>
+
 #include "log/segmented_log.h"
 
 namespace toruscast {
@@ -15,6 +17,8 @@ constexpr uint64_t kMostPieceBytes = 512 * KiB;
 constexpr uint64_t kPiecesInSegment = 16;
 // The index gives a record's size in whole sectors, and the record has a header.
 constexpr double kIndexOverheadBytes = 1024;
+// Each opening repeats the ages of the copies, so a source has at most about this many.
+constexpr int kAgesInLimit = 16;
 
 }  // namespace
 
@@ -56,12 +60,44 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
         const Index first = std::max(run.first, std::min(promised, lacked));
         if (first >= run.end()) continue;
         rewrites_.push_back({source, segment.number, first, run.end(), std::min(young, lacked)});
+        first_written_[source].try_emplace(run.end() - 1, segment.written);
         has_urgent_rewrites_ |= promised < run.end() || i < surplus;
         going = std::min(going, i);
       }
     }
   }
   return going;
+}
+
+// Of times that are close together the latest counts, so that no entry goes early.
+void SegmentedLog::record_age_of_copies() {
+  const auto step = std::chrono::milliseconds(options_.limits.retain_age) / kAgesInLimit;
+  if (step == 0ms) first_written_.clear();
+  const auto step_of = [step](WallTime time) { return time.time_since_epoch() / step; };
+  for (const auto& [source, times] : std::exchange(first_written_, {})) {
+    for (const auto& [index, written] : times | std::views::reverse) {
+      auto& kept = first_written_[source];
+      if (kept.empty() || step_of(written) < step_of(kept.begin()->second)) kept[index] = written;
+    }
+  }
+  if (!first_written_.empty()) pending_.add(first_written_record(first_written_));
+}
+
+// The next checkpoint records this. As in any trim, a source keeps its newest entry.
+void SegmentedLog::trim_expired_copies(WallTime now) {
+  for (auto& [source, times] : first_written_) {
+    LoggedStream& from = streams_[source];
+    times.erase(times.begin(), times.lower_bound(from.facts().first));
+    Index last;
+    for (const auto& [index, written] : times) {
+      if (retention_.expired(written, now)) last = std::min(index, from.held().highest() - 1);
+    }
+    if (!from.held().holds(last)) continue;
+    // An entry that has since filled a hole below may have the only copy of some state.
+    if (options_.keep_from && last >= options_.keep_from(source)) continue;
+    const std::optional<Location> page = from.held().missing_page(last);
+    if (!page || reader_.load_page(segments_, *page, from.held())) from.trim_through(last);
+  }
 }
 
 // An entry does not say when it was published. But it is older than `time` if more has followed it

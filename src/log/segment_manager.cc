@@ -80,6 +80,14 @@ Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
 // Nothing older is touched until the new name is durable. At a start, that name may be taken over
 // from a segment that was prepared and never begun.
 Result<> SegmentManager::install(SegmentNumber number) {
+  // A crash may have undone the closing of earlier ones. If a second crash left such a name behind
+  // a trim, recovery would take it for part of another copy of the log.
+  if (std::ranges::any_of(names_, [=](const auto& older) {
+        return older.first + 1 < number && older.second.ends_with(".open");
+      })) {
+    TRY(close_before(number - 1));
+    TRY(disk_.sync_directory());
+  }
   if (const auto replaced = names_.extract(number)) {
     TRY(size_of(replaced.mapped()).map([this](uint64_t bytes) { bytes_ -= bytes; }));
   }

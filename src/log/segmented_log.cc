@@ -18,7 +18,8 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
       scrubber_(options_.limits),
       segments_(std::move(recovered.segments)),
       last_number_(recovered.last_number),
-      scan_from_(recovered.scan_from) {
+      scan_from_(recovered.scan_from),
+      first_written_(std::move(recovered.first_written)) {
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) newest_bytes_ += EntryCache::cost(*stream.newest());
   }

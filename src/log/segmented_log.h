@@ -161,6 +161,8 @@ class SegmentedLog final : public Log {
   Index first_within(Source source, double bytes, Index lowest);
   bool has_unsettled_in_oldest(size_t count) const;
   void rewrite_piece();
+  void record_age_of_copies();
+  void trim_expired_copies(WallTime now);
   bool waits_for_rewrites() const {
     return !rewrites_.empty() && (has_urgent_rewrites_ || appended_in_rewrite_ > rewritten_bytes_);
   }
@@ -287,6 +289,7 @@ class SegmentedLog final : public Log {
   bool has_deferred_trim_ = false;  // a surplus segment has stayed, and has the spare's room
   SourceMap<Index> old_before_;     // those entries are known to be past the least retention time
   SourceMap<Index> over_share_before_;  // and those to be outside their source's share
+  FirstWritten first_written_;
 
   std::shared_ptr<SegmentWriter> writer_;   // shared with the commit, which may outlive the log
   std::optional<BlockBuffer> huge_buffer_;  // from a chore, on its way to the writer

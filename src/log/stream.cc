@@ -161,7 +161,10 @@ bool LoggedStream::has_open_hole_between(Seq seq, Index index) const {
 
 bool LoggedStream::trim(SegmentNumber first_kept) {
   const Index last = held_.highest_in_segments_before(first_kept);
-  if (last == Index()) return false;
+  return last > Index() && trim_through(last);
+}
+
+bool LoggedStream::trim_through(Index last) {
   const bool takes_newest = last == held_.highest();
   facts_.first = takes_newest ? last : last + 1;
   facts_.trimmed_seq =

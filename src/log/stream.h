@@ -49,6 +49,8 @@ class LoggedStream {
   // Gives up all up to the last entry in the segments before `first_kept`. True if that is the
   // newest entry, which is not given up: the caller must write it again, and hold() it there.
   bool trim(SegmentNumber first_kept);
+  // The same up to an entry that is held. If it does not end a run, its page must be loaded.
+  bool trim_through(Index last);
   // Entries up to `last` may have been deleted ahead of the checkpoint that was to trim them. Gives
   // up those that are missing, and all before them. Call it before find_holes().
   void finish_trim(Index last);

@@ -8,7 +8,7 @@ import subprocess
 import unittest
 
 from faults import begin_again, configure, read_config
-from harness import BIN, ClusterTest, Node, known_issue, wait_until
+from harness import BIN, ClusterTest, Node, wait_until
 
 
 class CopiedNodes(ClusterTest):
@@ -41,7 +41,6 @@ class CopiedNodes(ClusterTest):
         wait_until(lambda: twin.status()["state"] == "forked", "the second copy says that it is forked")
         self.nodes[0].publish(b"")
 
-    @known_issue("it runs on mixed copies")
     def test_a_backup_that_is_copied_over_a_log_which_has_turned_over_is_refused(self):
         # The logs are small, so that they turn over soon.
         begin_again(self, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})

@@ -415,6 +415,45 @@ TEST_P(DamageAroundARestart, AFlippedBitAnywhereCostsOneRecordAtMost) {
   }
 }
 
+TEST_F(DamageTest, ABackupIsRefusedOnTopOfALogThatHasTrimmedAllItsSegments) {
+  options.limits.retain_bytes = 512 * KiB;
+  reopen();
+  fill(kFar, 2);
+  const std::string stale = segments().back();
+  SimDisk::Snapshot mixed = disk.snapshot();
+  fill(kFar, 300);
+  log.reset();
+  for (const auto& [name, content] : disk.snapshot()) mixed[name] = content;
+  disk.restore(mixed);
+
+  const uint64_t changes = disk.changes();
+  const auto opened = Log::open(disk, options, now);
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error(), HasSubstr(stale));
+  EXPECT_EQ(disk.changes(), changes);
+}
+
+// Each start may trim all the segments before its own, and a cut undoes any unsynced names.
+TEST_F(DamageTest, PowerCutsNeverLeaveWhatLooksLikeSuchAMixture) {
+  options.limits.retain_age = 8s;
+  std::mt19937 random(1);
+  for (int start = 0; start < 3000; ++start) {
+    log.reset();
+    disk.crash();
+    disk.fail_after(random() % (start % 16 == 0 ? 60 : 12));
+    ++options.salt;
+    auto opened = Log::open(disk, options, now += 10s);
+    if (!opened) {
+      ASSERT_THAT(opened.error(), testing::Not(HasSubstr("mixed")));
+      continue;
+    }
+    log = std::move(*opened);
+    do {
+      log->append(entry(kFar, log->next(kFar).value));
+    } while (commit_all(*log, now += 10s));
+  }
+}
+
 // One copy is made while the node runs, and a second on top of it, which deletes nothing.
 TEST_F(DamageTest, TwoCopiesOfALogInOneFolderAreRefusedAndLeftAlone) {
   fill(kFar, 2);

@@ -87,6 +87,53 @@ TEST_F(UnsettledTest, SettledEntriesStayWhileANeighbourLacksThemAndTheyFitTheirS
   EXPECT_EQ(log->floor(kNear), Index(160));
 }
 
+// See journal/bugs/lacked-entries-outlive-their-age.md.
+class AgeOfCopies : public UnsettledTest {
+ protected:
+  AgeOfCopies() {
+    options.limits.retain_age = 16s;
+    options.limits.scanned_bytes = 2 * MiB;
+    reopen();
+  }
+
+  // The log turns over about every four seconds.
+  void flood(std::chrono::seconds time) {
+    for (const WallTime end = now + time; now < end; now += 100ms) append(kFar, kEntriesInLog / 40);
+  }
+
+  void expect_them_to_go_with_their_age() {
+    append(kNear, 10);
+    flood(8s);
+    append(kNear, 10);
+    flood(7s);
+    EXPECT_TRUE(holds_all(kNear, 1, 20));
+    flood(3s);
+    for (int start = 0; start < 2; ++start, reopen()) {
+      EXPECT_EQ(log->floor(kNear), Index(11));
+      EXPECT_EQ(subscribe(kNear).size(), 10);
+      EXPECT_TRUE(holds_all(kNear, 11, 20));
+      EXPECT_FALSE(log->has_holes());
+    }
+  }
+};
+
+TEST_F(AgeOfCopies, IsThatOfTheEntriesWhichANeighbourLacks) {
+  settled[kNear] = Index(kEntriesInLog);
+  log->keep_for_neighbours(kNear, Index(1));
+  expect_them_to_go_with_their_age();
+}
+
+TEST_F(AgeOfCopies, IsThatOfTheUnsettledEntries) { expect_them_to_go_with_their_age(); }
+
+TEST_F(AgeOfCopies, OutlastsAStartAndCountsInAQuietLog) {
+  append(kNear, 10);
+  flood(14s);
+  reopen();
+  for (int second = 0; second < 6; ++second, now += 1s) commit();
+  EXPECT_EQ(log->floor(kNear), Index(10));
+  EXPECT_TRUE(holds(kNear, 10));
+}
+
 TEST_F(UnsettledTest, TheLogKeepsToItsLimitWhileNothingSettles) {
   settled.clear();
   for (int round = 0; round < 3; ++round) {
