@@ -33,5 +33,4 @@ We considered keeping unsettled orders in a reconnecting publisher, and asking a
 ## What is left
 
 - When the quorum is lost, one connection can be held up once, for at most 2.5 s and a heartbeat: if it fills a window in that time, or sends a publish that is refused, since answers keep their order. If the sentinels are heard and the stream stalls, that takes up to 15 s.
-- The note of trimmed seqs is on the controller's disk alone, and for one epoch. Once that is lost or rolled back, the retry is acknowledged. The nodes that were away have reported the gap. This is known issue 40, and `test_it_is_still_unknown_after_the_controller_has_lost_its_disk` shows it.
-  Such a controller cannot tell these seqs from old ones that had settled, and to doubt them all would make every late retry *unknown*. The sentinels' word on what they have trimmed does not help, since one that restarts names all that it has ever trimmed. A full fix puts the note into the stream, which changes its format.
+- The note of trimmed seqs was on the controller's disk alone. It is now [in the stream too](trimmed-order-acknowledged-after-a-reimage.md).

@@ -49,6 +49,13 @@ class UnsettledTrims final : public results::RecordStore {
     return found != streams_.end() && std::ranges::any_of(found->second.ranges, has_it);
   }
 
+  // The first and the last of them all, or zeros.
+  std::pair<Seq, Seq> extent(Source source) const {
+    const auto found = streams_.find(source);
+    if (found == streams_.end() || found->second.ranges.empty()) return {};
+    return {found->second.ranges.front().first, found->second.ranges.back().second};
+  }
+
   uint64_t version() const override { return version_; }
   std::optional<Bytes> take_records() override { return std::nullopt; }
   Bytes snapshot() const override {

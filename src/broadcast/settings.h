@@ -79,6 +79,12 @@ struct Settings {
   // Nothing may be sent or written in the format of a higher level. By the time that it rises, the
   // data folder is marked with it, and no link leads to a release that lacks it.
   Level level = kFirstLevel;
+  // The first version at level 2, if there is one. Entries of earlier versions have no SettleNote.
+  std::optional<ManifestVersion> notes_since{};
+
+  bool may_have_note(const Header& header) const {
+    return notes_since && header.manifest >= *notes_since;
+  }
 
   // Becomes `next`, whose controllers begin with these. Each of those keeps its address.
   void adopt(Settings next);

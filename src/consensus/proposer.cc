@@ -219,10 +219,17 @@ void Proposer::close_batch(const BlobOffers* offers) {
     append_stamp(batch_.body, stamp);
   }
   const size_t stamp_bytes = batch_.body.size() - message_bytes;
-  stream_.charge_entry(std::exchange(batch_counted_size_, 0) + stamp_bytes);
+  const size_t counted_size = std::exchange(batch_counted_size_, 0);
+  stream_.charge_entry(counted_size + stamp_bytes);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   owes_entry_ = false;
+  if (notes_ && context_.settings.may_have_note(batch_.header)) {
+    // If the very largest entry has no room for the note, an empty one follows with it.
+    owes_entry_ =
+        counted_size + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;
+    if (!owes_entry_) batch_.header.note = notes_->note_for(batch_.header);
+  }
   is_last_awaited_ =
       batch_.header.count == 0 ? !offers : (batch_.header.marks & Header::kAwaited) != 0;
   const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
@@ -325,6 +332,8 @@ void Proposer::lead(Recovery::Outcome outcome) {
     batch_.header.first_seq = batch_.header.first_seq + std::min(unused, kMostUnusedSeqs);
     forget_ids_from_next_entry();
   }
+  const bool may_be_retried = last && earlier >= generation_of(outcome.incarnation);
+  if (notes_) notes_->resume(may_be_retried ? &last->header() : nullptr);
   close_batch();
 
   // The replicator announces this entry in its first step, so it is sealed here and now.

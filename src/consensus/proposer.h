@@ -7,6 +7,7 @@
 #include "consensus/replicator.h"
 #include "consensus/restart_check.h"
 #include "consensus/seal_job.h"
+#include "consensus/settle_note_writer.h"
 #include "consensus/stamper.h"
 #include "consensus/twin_detector.h"
 
@@ -50,6 +51,7 @@ class Proposer {
   // False unless that would help.
   bool force();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
+  void set_note_writer(SettleNoteWriter& writer) { notes_ = &writer; }
   void set_admission_control(AdmissionControl& control) { admission_ = &control; }
 
   // Null if there is nothing to seal, or if the last job has not come back.
@@ -121,6 +123,7 @@ class Proposer {
   std::optional<Seq> end_of_epoch_;
   DedupCache ids_;
   Stamper* stamper_ = nullptr;
+  SettleNoteWriter* notes_ = nullptr;
   AdmissionControl* admission_ = nullptr;
 };
 

@@ -18,7 +18,7 @@ constexpr std::string_view kStillSpreading =
     "the message is sent, but is not settled, because its value is still on its way to the "
     "sentinels, and later publishes cannot wait for that";
 constexpr std::string_view kTrimmed =
-    "the message was sent, but the logs have trimmed it before a quorum of the sentinels had "
+    "the message was sent, but the logs may have trimmed it before a quorum of the sentinels had "
     "it";
 
 }  // namespace
@@ -82,6 +82,7 @@ standby::Verdict Session::is_done(Unanswered publish, Time now) const {
   if (must_settle(publish)) {
     if (!publish.is_state && core_.settle_watch().was_trimmed_unsettled(seq))
       return tl::unexpected(kTrimmed);
+    if (!publish.is_state && core_.settle_watch().is_looking_for_trim(seq)) return false;
     // A settled entry says nothing of the bytes that it names.
     if (const blobs::Outgoing* value = spreading_value(publish)) {
       if (value->phase == blobs::Outgoing::kFailed)

@@ -21,10 +21,11 @@ constexpr std::string_view kStalled =
 }  // namespace
 
 void SettleWatch::step(Time now) {
-  const Node& node = assembly_.node();
+  Node& node = assembly_.node();
   if (now > std::exchange(stepped_at_, now) + kAwayAfter) away_at_ = now;
   if (run_.source != node.own_source()) run_ = {node.own_source()};
   if (!run_.source) return;
+  node.set_note_writer(*this);  // A change of the manifest may have begun the stream anew.
 
   const Seq before = std::exchange(run_.committed, node.acknowledgeable());
   if (run_.committed > before || run_.committed >= run_.admitted) run_.committed_at = now;
@@ -35,39 +36,65 @@ void SettleWatch::step(Time now) {
   for (; now >= recent.front().first + kLongestLag; recent.pop_front())
     run_.overdue = recent.front().second;
 
-  if (!run_.began_after && !node.is_recovering()) run_.began_after = run_.committed;
-  watch_trims(*run_.source, now);
+  if (run_.has_resumed) watch_trims(*run_.source, now);
+}
+
+// The last entry's own messages need no watch, since every log keeps a stream's newest entry. The
+// note is bounded by that entry's seqs, in case an attacker has written it.
+void SettleWatch::resume(const Header* last) {
+  const Source source = *run_.source;
+  UnsettledTrims& trims = assembly_.unsettled_trims();
+  run_.has_resumed = true;
+  if (!last) {
+    run_.accounted = run_.watched = assembly_.log().delivered(source);
+    return;
+  }
+  const SettleNote& note = last->note;
+  run_.accounted = run_.watched = last->first_seq - 1;
+  if (note.first_unsettled > Seq())
+    run_.accounted = std::min(run_.accounted, note.first_unsettled - 1);
+  if (const Seq end = std::min(note.last_trimmed, run_.watched); end > Seq())
+    trims.add(source, std::min(note.first_trimmed, end), end);
+  if (const std::optional<Seq> before = trims.outage_after(source)) {
+    run_.accounted = std::min(run_.accounted, *before);
+    run_.watched = last->last_seq();
+  }
+}
+
+SettleNote SettleWatch::note_for(const Header& next) const {
+  const Seq unsettled = run_.accounted + 1;
+  const auto [first, last] = assembly_.unsettled_trims().extent(next.source);
+  return {unsettled < next.first_seq ? unsettled : Seq(), first, last};
 }
 
 void SettleWatch::watch_trims(Source source, Time now) {
   UnsettledTrims& trims = assembly_.unsettled_trims();
-  const Seq settled = assembly_.quorum().settled_seq(source);
-  std::optional<Seq> before = trims.outage_after(source);
-  if (run_.began_after && std::max(settled, *run_.began_after) < run_.committed &&
-      obstacle(kFreshFor, now)) {
-    run_.outage_until = run_.committed;
-    if (!before) {
-      before = std::max(settled, *run_.began_after);
-      trims.set_outage_after(source, before);
-    }
+  const Seq settled = std::max(run_.accounted, assembly_.quorum().settled_seq(source));
+  if (settled < run_.committed && obstacle(kFreshFor, now)) {
+    run_.watched = std::max(run_.watched, run_.committed);
+    if (!trims.outage_after(source)) trims.set_outage_after(source, run_.accounted);
   }
-  if (!before) return;
-
-  if (!run_.outage_until) run_.outage_until = assembly_.log().delivered(source);
   // What has settled in this very step may have done so by being skipped.
-  const Seq safe = std::max(*before, std::exchange(run_.settled, settled));
-  if (const Seq gone = last_trimmed(source, safe); gone > safe) trims.add(source, safe + 1, gone);
-  if (settled >= *run_.outage_until) trims.set_outage_after(source, std::nullopt);
+  if (run_.accounted < run_.watched) {
+    std::optional<Seq> gone = last_trimmed(source, run_.accounted);
+    run_.is_looking = !gone;
+    if (!gone) return;
+    if (!trims.outage_after(source)) gone = std::min(*gone, run_.watched);
+    if (*gone > run_.accounted) trims.add(source, run_.accounted + 1, *gone);
+  }
+  run_.accounted = settled;
+  if (settled >= run_.watched && trims.outage_after(source))
+    trims.set_outage_after(source, std::nullopt);
 }
 
-// The other nodes' logs may be shorter than this one's.
-Seq SettleWatch::last_trimmed(Source source, Seq after) {
+// The other nodes' logs may be shorter than this one's. Nothing while it waits for the disk.
+std::optional<Seq> SettleWatch::last_trimmed(Source source, Seq after) {
   Log& log = assembly_.log();
   const SeqRange held = log.held_around(source, after + 1);
-  Seq gone = held.last - held.count;
+  Seq gone = held.last > after ? held.last - held.count : log.delivered(source);
   const Index elsewhere = assembly_.quorum().trimmed_elsewhere(source);
-  if (elsewhere > run_.trimmed_elsewhere && elsewhere < log.next(source) &&
-      log.is_at_hand(source, elsewhere)) {
+  if (elsewhere > run_.trimmed_elsewhere && elsewhere < log.next(source)) {
+    if (!log.is_at_hand(source, elsewhere)) return std::nullopt;
     run_.trimmed_elsewhere = elsewhere;
     if (const EntryPtr entry = log.read(source, elsewhere))
       gone = std::max(gone, entry->header().last_seq());

@@ -4,10 +4,11 @@
 #include <deque>
 
 #include "assembly/assembly.h"
+#include "consensus/settle_note_writer.h"
 
 namespace toruscast {
 
-class SettleWatch {
+class SettleWatch final : public SettleNoteWriter {
  public:
   // The assembly must outlive it.
   explicit SettleWatch(Assembly& assembly) : assembly_(assembly) {}
@@ -23,6 +24,11 @@ class SettleWatch {
   // Whether the logs have trimmed the message while nothing settled. The sentinels then skip it, so
   // that the stream settles past a message which they have never had.
   bool was_trimmed_unsettled(Seq seq) const;
+  // While this holds, a read from the disk may yet turn that answer to true.
+  bool is_looking_for_trim(Seq seq) const { return run_.is_looking && seq > run_.accounted; }
+
+  void resume(const Header* last) override;
+  SettleNote note_for(const Header& next) const override;
 
  private:
   // What is known since this node began to run as its present source.
@@ -32,17 +38,20 @@ class SettleWatch {
     Seq committed{};
     std::deque<std::pair<Time, Seq>> recently_committed{};  // a sample a second, oldest first
     Seq overdue{};        // what was committed before the oldest of those
-    Seq settled{};        // at the last step of an outage
     Time committed_at{};  // when that last rose, or nothing was left to commit
-    // The quorum's word is not saved, so older messages may have settled without this run's
-    // knowing.
-    std::optional<Seq> began_after{};
-    std::optional<Seq> outage_until{};  // an outage ends once this has settled
-    Index trimmed_elsewhere{};          // the last such entry whose seq has been looked up
+    bool has_resumed = false;
+    // Each message up to here has been seen to settle, in this run or an earlier one, or is among
+    // the UnsettledTrims.
+    Seq accounted{};
+    // A later message up to here joins those if it is trimmed. It was sent in an outage, or an
+    // earlier run did not see it settle.
+    Seq watched{};
+    bool is_looking = false;
+    Index trimmed_elsewhere{};  // the last such entry whose seq has been looked up
   };
 
   void watch_trims(Source source, Time now);
-  Seq last_trimmed(Source source, Seq after);
+  std::optional<Seq> last_trimmed(Source source, Seq after);
 
   Assembly& assembly_;
   Run run_;

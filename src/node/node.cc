@@ -473,6 +473,8 @@ void Node::set_quorum(const Quorum& quorum) { parts_->context.quorum = &quorum; 
 
 void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
+void Node::set_note_writer(SettleNoteWriter& writer) { parts_->proposer->set_note_writer(writer); }
+
 void Node::set_admission_control(AdmissionControl& control) {
   parts_->proposer->set_admission_control(control);
 }

@@ -16,6 +16,7 @@ namespace toruscast {
 class AdmissionControl;
 struct PinnedId;
 class Quorum;
+class SettleNoteWriter;
 class Stamper;
 class StoppedAcceptor;
 
@@ -71,6 +72,8 @@ class Node final : public LinkListener {
   void set_quorum(const Quorum& quorum);
   // Before the first step(), on a controller that keeps state.
   void set_stamper(Stamper& stamper);
+  // On a controller, before its recovery ends.
+  void set_note_writer(SettleNoteWriter& writer);
   // Before the first publish(), on a controller.
   void set_admission_control(AdmissionControl& control);
   std::optional<Source> own_source() const;

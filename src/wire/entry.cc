@@ -11,7 +11,7 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kHeaderBytes = 137 + sizeof(ManifestVersion);  // at most
+constexpr size_t kHeaderBytes = 137 + sizeof(ManifestVersion) + sizeof(SettleNote);  // at most
 
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
 constexpr size_t kMaxSealBytes =
@@ -82,7 +82,7 @@ bool is_well_formed_stretch(ByteSpan stretch) {
 }
 
 // Adds what compression has saved to `size`, and what small messages lack to `padding`.
-bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding,
+bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, uint32_t& padding,
                     bool& names_blobs) {
   if (count == 0 && (read_closing_body(body, stamp) || read_offers_body(body, stamp))) return true;
   Reader in(body);
@@ -238,7 +238,7 @@ Seq seq_after(const Entry* previous) { return previous ? previous->header().next
 
 const size_t Entry::kMaxOverheadBytes = kHeaderBytes + kMaxSealBytes;
 const size_t Entry::kMaxBodyBytes =
-    kMaxEntryBytes - kMaxOverheadBytes - sizeof(uint32_t) - kMaxStampBytes;
+    kMaxEntryBytes - (kMaxOverheadBytes - sizeof(SettleNote)) - sizeof(uint32_t) - kMaxStampBytes;
 
 std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const ClusterId& cluster,
                                           const Signer& signer) {
@@ -249,7 +249,8 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
   for (const Draft& draft : drafts) {
     Header& header = headers.emplace_back(draft.header);
     header.body = sha256(draft.body);
-    header.marks &= ~Header::kNamesManifest;
+    header.marks &= ~(Header::kNamesManifest | Header::kHasNote);
+    if (header.note != SettleNote()) header.marks |= Header::kHasNote;
     if (header.manifest > kFirstManifest) header.marks |= Header::kNamesManifest;
     Writer{digests}(content_hash(header));
   }
@@ -297,11 +298,13 @@ EntryPtr Entry::decode(Bytes bytes) {
   // No counter may come near wrapping around.
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
-  constexpr uint8_t kAllMarks = Header::kBacklogged | Header::kAwaited | Header::kNamesManifest;
+  constexpr uint8_t kAllMarks =
+      Header::kBacklogged | Header::kAwaited | Header::kNamesManifest | Header::kHasNote;
   const bool names_manifest = header.marks & Header::kNamesManifest;
   // planted: an-entry-expands-without-a-bound
   if (!in.ok() || header.marks > kAllMarks ||
       (names_manifest && header.manifest <= kFirstManifest) ||
+      ((header.marks & Header::kHasNote) && header.note == SettleNote()) ||
       header.index.value - 1 >= kMaxCounter || header.first_seq.value - 1 >= kMaxCounter ||
       entry->signature_.size() > kMaxSignatureBytes ||
       entry->countersignature_.size() > kMaxCountersignatureBytes ||

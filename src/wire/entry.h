@@ -100,6 +100,17 @@ class MessageIterator {
   StoredMessage message_;
 };
 
+// What a controller knows of its earlier messages that a quorum of the sentinels may never have
+// had. It is in the stream so that it outlasts that controller's disk. A zero stands for none.
+struct SettleNote {
+  Seq first_unsettled{};  // It has not seen this message settle, nor any later one.
+  // These and some between them were trimmed before it had seen them settle.
+  Seq first_trimmed{};
+  Seq last_trimmed{};
+
+  bool operator==(const SettleNote&) const = default;
+};
+
 struct Header {
   Source source;
   Index index;
@@ -109,9 +120,10 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;        // the publish ids of the entries before this one
-  uint8_t marks = 0;  // any of the three below
+  uint8_t marks = 0;  // any of the four below
   // The version under which the entry was sealed, and by which it is judged for ever.
   ManifestVersion manifest = kFirstManifest;
+  SettleNote note{};  // only from level 2 on
 
   // A publisher has had to wait for the cluster since the entry before. See
   // docs/design/flow-control.md.
@@ -121,6 +133,8 @@ struct Header {
   // Sealing sets this unless `manifest` is the first version, which then takes no bytes. So the
   // entries from before there was a manifest belong to the first version.
   static constexpr uint8_t kNamesManifest = 4;
+  // Sealing sets this unless `note` is empty, which then takes no bytes.
+  static constexpr uint8_t kHasNote = 8;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -132,6 +146,8 @@ void header_fields(auto& io, auto& header) {
      header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after,
      header.marks);
   if (header.marks & Header::kNamesManifest) io(header.manifest);
+  if (header.marks & Header::kHasNote)
+    io(header.note.first_unsettled, header.note.first_trimmed, header.note.last_trimmed);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.
@@ -176,7 +192,8 @@ class Entry {
  public:
   explicit Entry(Key) {}  // for decode() alone
 
-  // The most that a body may hold, besides a stamp, if its messages were not compressed.
+  // The most that a body may hold, besides a stamp, if its messages were not compressed. With the
+  // largest stamp as well, it leaves no room for a note.
   static const size_t kMaxBodyBytes;
   // The most that sealing adds to a body.
   static const size_t kMaxOverheadBytes;
@@ -247,7 +264,8 @@ class Entry {
 
   Bytes bytes_;
   size_t uncompressed_size_ = 0;
-  size_t padding_ = 0;  // what the small messages lack of kLeastMessageBytes
+  uint32_t padding_ = 0;  // what the small messages lack of kLeastMessageBytes
+  bool names_blobs_ = false;
   Header header_;
   Digest digest_{};
   Digest seal_digest_{};
@@ -257,7 +275,6 @@ class Entry {
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;
-  bool names_blobs_ = false;
   mutable std::optional<IdChain>
       ids_after_;  // hashed on first use, so that decoding a forgery is cheap
 };

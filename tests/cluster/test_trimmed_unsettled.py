@@ -5,6 +5,7 @@ import unittest
 
 from faults import begin_again, configure, start, stop, wipe
 from harness import ClusterTest, known_issue, message_line, wait_until
+from manifests import setting
 
 
 class TrimmedUnsettled(ClusterTest):
@@ -17,15 +18,21 @@ class TrimmedUnsettled(ClusterTest):
         begin_again(self, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
         self.controller = self.nodes[0]
 
-    def trim_an_order_without_a_quorum(self):
+    def trim_an_order_without_a_quorum(self, meanwhile=lambda: None):
         far = self.nodes[9:]  # the controller's plane is enough to deliver
         stop(far)
         self.assert_fails(self.try_order("--id", "first"), "is not settled")
         while any(line["seq"] == 1 for node in self.nodes[1:9] for line in node.dump()):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
+        meanwhile()
         start(far)
         self.await_settling()
+
+    def reimage_the_controller(self) -> None:
+        self.controller.stop()
+        wipe(self.controller)
+        self.controller.start()
 
     def try_order(self, *options):
         return self.controller.try_command("publish", "--topic", "launch", *options)
@@ -50,14 +57,26 @@ class TrimmedUnsettled(ClusterTest):
         self.await_settling()
         self.assert_retry_is_unknown()
 
-    @known_issue("acknowledged an order that no quorum has had")
     def test_it_is_still_unknown_after_the_controller_has_lost_its_disk(self):
         self.trim_an_order_without_a_quorum()
         self.assert_fails(self.try_order("--id", "first"), "trimmed it before a quorum")
-        self.controller.stop()
-        wipe(self.controller)
-        self.controller.start()
+        self.reimage_the_controller()
         self.await_settling()
+        self.assert_retry_is_unknown()
+
+    def test_and_if_it_loses_that_during_the_outage(self) -> None:
+        self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
+        self.assert_retry_is_unknown()
+        later = self.controller.publish(b"", "--id", "later")
+        self.reimage_the_controller()
+        self.await_settling()
+        self.assert_retry_is_unknown()
+        self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
+
+    @known_issue("acknowledged an order that no quorum has had")
+    def test_so_it_is_at_level_1(self) -> None:
+        begin_again(self, setting(level=1))
+        self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
         self.assert_retry_is_unknown()
 
 

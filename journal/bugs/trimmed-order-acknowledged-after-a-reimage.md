@@ -1,0 +1,26 @@
+# A reimaged controller acknowledged an order that most nodes had skipped
+
+**Found by** the design of [settled acknowledgements](acknowledged-before-it-settled.md).
+
+**How it showed.** A stream went on without a quorum until the logs had trimmed an order. The sentinels came back, skipped it, and settled what followed. The controller then lost its disk, and acknowledged the order's retry. That breaks Q1 and U3.
+
+**Cause.** Only a file on the controller's disk said which seqs had been trimmed before they settled. A reimage, a restore or a renumbering lost it.
+
+**Fix.** From level 2 on, an entry's header has a note: the first earlier seq that the controller has not seen settle, and the extent of the seqs that were trimmed before that. Every recovery has the stream's last entry, and goes on from its note.
+So a controller that dies during the outage, even before it has noticed one, also doubts whatever has been trimmed since.
+
+The same change closes a race. The controller could acknowledge while it still read from disk the entry that the sentinels had trimmed last.
+
+| considered | why not |
+|---|---|
+| Each sentinel states what it has skipped | A reimaged sentinel has skipped all old history. After six of those, every late retry would be *unknown*. |
+| A list in the stamp, which 0.2.0 would pass over | The largest stamp has no byte to spare, and a stamp makes nodes keep a table for that source. |
+
+**Cost.**
+
+- An entry has 24 more bytes if it is sealed while an earlier one is unsettled, or after such a trim. A rise to level 2 adds an empty entry to each stream.
+- A few retries are *unknown* although their orders had settled. Those orders have left the logs, and were sent just before the controller stopped, or between two such outages before a reimage.
+
+**What is left.** At level 1 an entry must keep the format of 0.2.0, so the file is all there is. That remains known issue 40.
+
+**Test.** `tests/cluster/test_trimmed_unsettled.py`, whose case at level 1 is expected to fail, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.
