@@ -20,7 +20,7 @@ We expected the third row to reach 75 when busy. It did no better than the secon
 No option reached 75 on a busy cluster. On 48 nodes beside 3,000 orders a second, [the early answer of 0.2.0 gave only 57](cost-of-the-fixes.md).
 The second row doubles the serial rate. But it triples the statements that every waiting controller takes, also where nobody publishes serially, and [slow links can ill afford those](bugs/statements-starved-slow-links.md).
 
-A publisher that needs more pipelines its orders, or asks for the early answer.
+A publisher that needs more pipelines its orders, or asks for the early answer. This is known issue 47. `KnownIssueOfSerialPublishers` gets 16 answers a second in simulated time, and is expected to fail.
 
 ## Not built
 

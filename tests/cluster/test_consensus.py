@@ -11,7 +11,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe)
-from harness import BIN, PATIENCE_S, Node, succeed, wait_until
+from harness import BIN, PATIENCE_S, Node, known_issue, succeed, wait_until
 from manifests import give_manifest
 
 
@@ -286,6 +286,12 @@ class RestoredBlock(FaultTest):
         self.assertEqual(self.controller.publish(b"new")["seq"], 8)
         self.sent[0].append(b"new")
         self.assert_delivered()
+
+    @known_issue("has reused a settled seq")
+    def test_nor_does_it_use_one_if_it_is_forced(self):
+        self.controller.command("force-recovery", "--accept-risk")
+        self.assertGreater(self.controller.publish(b"rival", "--wait", "early")["seq"], 7,
+                           "it has reused a settled seq")
 
     def test_if_it_is_forced_it_stops_once_the_rest_is_back(self):
         self.assert_fails(self.controller.try_command("force-recovery"), "come back from a backup")

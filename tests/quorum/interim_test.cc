@@ -1,5 +1,7 @@
 // An order's publisher learns at once that it has settled, and the other nodes pay nothing for
 // that.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/scripted_world.h"
 #include "torus/sentinels.h"
 
@@ -71,6 +73,27 @@ TEST_F(SettlingOrders, WithoutAQuorumOnlyTheEarlyAnswerComes) {
   world.ask_for_early_answers(false);
   EXPECT_GT(ms_until_answer(), 5000);
   EXPECT_EQ(acceptor(0).delivered(kSource), Seq(3));
+}
+
+// See journal/pace-of-settling.md. Another controller sends 500 orders a second meanwhile.
+TEST(KnownIssueOfSerialPublishers, TheyGetFewerAnswersThanAControllersMeanLoad) {
+  World world({.shape = *Shape::parse("4x4x3"), .controllers = {NodeId(0), NodeId(21)}});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const auto publish = [&](uint32_t source) {
+    return world.publish(Source(source), 64, /*with_publish_id=*/false);
+  };
+  int answers_per_s = 0;
+  MessageId awaited = publish(0);
+  for (Duration time{}; time < 2s; time += 2ms) {
+    publish(21);
+    world.run_for(2ms);
+    if (!world.ledger().acknowledged_at(awaited)) continue;
+    answers_per_s += time >= 1s;  // The first second uses up the sentinels' burst.
+    awaited = publish(0);
+  }
+  RecordProperty("answers_per_s", answers_per_s);
+  EXPECT_GE(answers_per_s, 15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(answers_per_s, 75), "answers_per_s");
 }
 
 }  // namespace
