@@ -6,8 +6,8 @@
 
 **Cause.** The queue held up to 256 files open beside one descriptor for each job, and the usual limit is 1,024.
 
-**Fix.** Jobs and waiting files share 960.
+**Fix.** `apply` raises its own limit, and not its programs'. If the hard limit forbids that, only 60 files wait.
 
-**Cost.** Above `--jobs 704` the queue is full sooner, and later orders then wait in the log.
+**Cost.** Under such a limit the queue is full sooner, and later orders then wait in the log.
 
 **Test.** `Backlog` in `tests/cluster/test_apply_jobs.py`.

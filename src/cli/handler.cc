@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -42,6 +43,9 @@ struct Pipe {
 
 // A guard reports on it. `apply` sends a byte to have the run interrupted, and shuts its own end
 // down to have it killed.
+// As it was before raise_file_limit(). A program that uses select() breaks under a higher one.
+std::optional<rlimit> programs_file_limit;
+
 struct SocketPair {
   SocketPair() {
     if (int ends[2]; ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0) {
@@ -115,6 +119,7 @@ pid_t spawn(std::vector<std::string>& command, pid_t group, int input, int error
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
   ::dup2(errors, STDERR_FILENO);
+  if (programs_file_limit) ::setrlimit(RLIMIT_NOFILE, &*programs_file_limit);
   ::execvp(arguments[0], arguments.data());
   give_up_starting(report);
   // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
@@ -258,6 +263,15 @@ class ErrorRelay {
 }
 
 }  // namespace
+
+bool raise_file_limit(size_t files) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_max < files) return false;
+  if (limit.rlim_cur >= files) return true;
+  if (!programs_file_limit) programs_file_limit = limit;
+  limit.rlim_cur = files;
+  return ::setrlimit(RLIMIT_NOFILE, &limit) == 0;
+}
 
 bool has_expired(const client::Delivery& delivery) {
   const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;

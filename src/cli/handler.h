@@ -7,6 +7,9 @@
 
 namespace toruscast::cli {
 
+// For this process, and not for its programs. False if the hard limit is lower.
+bool raise_file_limit(size_t files);
+
 // By this host's clock.
 bool has_expired(const client::Delivery& delivery);
 // True if the message has expired, which it then says on standard error and reports.

@@ -12,15 +12,20 @@ namespace {
 constexpr size_t kMostWaitingRuns = 4096;
 constexpr size_t kMostWaitingBytes = 8 * MiB;
 constexpr size_t kMostWaitingFiles = 256;
-// For jobs and waiting files together. The rest of the usual 1,024 are for `apply` itself.
-constexpr size_t kMostDescriptors = 960;
+// So many fit beside the most jobs, if `apply` may not have more than the usual 1,024 open.
+constexpr size_t kFewWaitingFiles = 60;
+constexpr size_t kOwnFiles = 64;
 
 }  // namespace
 
+RunQueue::RunQueue(size_t job_slots)
+    : job_slots_(job_slots),
+      most_files_(raise_file_limit(job_slots + kMostWaitingFiles + kOwnFiles) ? kMostWaitingFiles
+                                                                              : kFewWaitingFiles) {}
+
 // A large value takes no memory, but it holds a descriptor, and this bounds their number.
 size_t RunQueue::cost_of(const client::Message& message) const {
-  if (!message.file) return message.data.size();
-  return kMostWaitingBytes / std::min(kMostWaitingFiles, kMostDescriptors - job_slots_);
+  return message.file ? kMostWaitingBytes / most_files_ : message.data.size();
 }
 
 bool RunQueue::is_full() const {

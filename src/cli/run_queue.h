@@ -27,7 +27,7 @@ class RunQueue {
   };
   using RunPtr = std::shared_ptr<Run>;
 
-  explicit RunQueue(size_t job_slots) : job_slots_(job_slots) {}
+  explicit RunQueue(size_t job_slots);
 
   // The caller should add no more orders.
   bool is_full() const;
@@ -57,6 +57,7 @@ class RunQueue {
   void link(const RunPtr& run);
 
   const size_t job_slots_;
+  const size_t most_files_;  // of orders that wait
   std::list<RunPtr> waiting_;
   std::list<RunPtr> running_;
   std::map<std::pair<uint32_t, uint64_t>, Run> set_aside_;  // by source and seq
