@@ -237,6 +237,7 @@ Four models read these changes, and none read its own. They read the diffs, and 
 | test | why it was wrong | now |
 |---|---|---|
 | `WayBack.test_even_if_that_has_expired_since` | It asked that [an expired value be handed over](bugs/went-back-to-an-expired-value.md). | With the same steps, the program must still end on that value, and must not be run at all. Two more cases have the expiry during the trial. |
+| `Paths.test_a_copy_does_not_make_its_original_old`, and the expected failure before it | The original has the same file and records in both, yet one asked it to run the copy's order, and the other to pass it over. | In both it [stops in doubt](bugs/cursor-copied-out-of-sight.md), and neither skips nor repeats. The first then runs every order, with both files. |
 
 ## When no lack of room deletes a young value
 

@@ -24,6 +24,6 @@ Every disk is then the same in both. The orders must run in the first and must n
 
 None was built. Each breaks a promise in plain use or under an ordinary fault, to mend a case that needs a backup from after the last order that anybody heard of.
 
-What could be fixed is a backup of any age that passed for current [because the cursor had moved](moved-cursor-vouched-for-its-backup.md).
+What could be fixed is a backup of any age that passed for current [because the cursor had moved](moved-cursor-vouched-for-its-backup.md), or [had been copied](cursor-copied-out-of-sight.md).
 
 **Test.** `tests/cluster/test_unwitnessed_restore.py`, which is expected to fail.

@@ -187,6 +187,10 @@ Result<> CursorFile::load() try {
   json.at("exclusive").get_to(exclusive);
   with_unlisted_keys = json.value("with_unlisted_keys", with_unlisted_keys);
   names_ = saved_names_ = CursorNames::decode(json.value("names", ""));
+  if (json.contains("parting_mark")) {
+    const std::string bytes = bytes_of(json.at("parting_mark"));
+    Reader{as_bytes(bytes)}(parting_mark_.emplace());
+  }
   load_outcomes(json, *this);
   return {};
 } catch (const Json::exception&) {
@@ -208,6 +212,11 @@ Result<> CursorFile::save() {
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =
       Json::array();
   if (!with_unlisted_keys.empty()) json["with_unlisted_keys"] = with_unlisted_keys;
+  if (parting_mark_) {
+    Bytes bytes;
+    Writer{bytes}(*parting_mark_);
+    json["parting_mark"] = to_base64(as_text(bytes));
+  }
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
     const auto add = [&json, id = source.value](const char* list, Json item) {
@@ -256,7 +265,7 @@ request::RegisterCursor CursorFile::registration() const {
           is_witnessed,
           /*is_trusted=*/false,
           /*is_last=*/false,
-          {saved_names_.to_report(file_, secret_, saved_version_)}};
+          {saved_names_.to_report(saved_version_)}};
 }
 
 // The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.
@@ -268,6 +277,19 @@ std::string CursorFile::witnessed_as() const {
 void CursorFile::make_secret() {
   std::random_device entropy;
   while (secret_.size() < 32) secret_ += fmt::format("{:08x}", entropy());
+}
+
+void CursorFile::part_from_any_original(uint64_t last_version) {
+  // An earlier mark is not given up before the sentinels have it, or they would vouch for a backup.
+  if (!names_.has_changed_folder(file_) || (parting_mark_ && !is_witnessed)) return;
+  request::RegisterCursor last = registration();
+  last.version = last_version;
+  last.known_as = {names_.to_report(0)};
+  parting_mark_ = to_fork_mark(std::move(last));
+  names_ = {};
+  is_witnessed = false;
+  secret_.clear();
+  make_secret();
 }
 
 void CursorFile::discard_restored() {

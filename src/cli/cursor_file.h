@@ -121,6 +121,13 @@ class CursorFile {
   void note_name(const Digest& name) { names_.add(file_, secret_, name, loaded_version_); }
   // What the node is told of the file, as it was last saved.
   request::RegisterCursor registration() const;
+  // For the start: it has been copied here from a file that is still in its place.
+  bool is_new_copy() const { return names_.has_left_its_original(file_, secret_); }
+  // For the start. A copy in another container may have the very name of its original, which its
+  // reports would turn into a backup. So it takes a new secret, and marks the old at that version.
+  void part_from_any_original(uint64_t last_version);
+  // That mark. It is reported before each registration().
+  const std::optional<request::RegisterCursor>& parting_mark() const { return parting_mark_; }
   // Forgets all places of a file that has come back from a backup: each source begins at the
   // present.
   void discard_restored();
@@ -155,6 +162,7 @@ class CursorFile {
   bool is_of_earlier_release_ = false;
   CursorNames names_;
   CursorNames saved_names_;
+  std::optional<request::RegisterCursor> parting_mark_;
   uint64_t loaded_version_ = 0;
   uint64_t saved_version_ = 0;
   uint64_t saved_generation_ = 0;

@@ -5,14 +5,13 @@
 #include "cli/json.h"
 #include "cli/message_line.h"
 #include "config/files.h"
-#include "wire/apply_frames.h"
 
 namespace toruscast::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-// This is far more than a cursor's orders, and far less than the leap of one that may be old.
+// This is far more than a cursor's orders, so only a mark has this bit.
 constexpr uint64_t kForkMark = uint64_t{1} << 31;
 
 // Zeros if this user cannot look into it.
@@ -34,6 +33,17 @@ bool may_be_original(const fs::path& other, const fs::path& file, const std::str
 bool is_fork_mark(uint64_t witnessed, uint64_t own_version) {
   return witnessed > own_version && witnessed - own_version > kForkMark / 2 &&
          witnessed - own_version <= kForkMark;
+}
+
+uint64_t leap_past(uint64_t version) { return (version & ~kForkMark) + 2 * kForkMark; }
+
+request::RegisterCursor to_fork_mark(request::RegisterCursor report) {
+  report.version |= kForkMark;  // it may be a mark already
+  report.is_trusted = true;
+  for (auto& [name, version] : report.known_as.value) {
+    if (version == 0) version = report.version;
+  }
+  return report;
 }
 
 CursorNames CursorNames::decode(std::string_view text) {
@@ -68,12 +78,17 @@ void CursorNames::add(const fs::path& file, const std::string& secret, const Dig
   if (names_.size() > request::RegisterCursor::kMaxKnownAs) names_.erase(names_.begin());
 }
 
-std::vector<std::pair<Digest, uint64_t>> CursorNames::to_report(const fs::path& file,
-                                                                const std::string& secret,
-                                                                uint64_t version) const {
+bool CursorNames::has_left_its_original(const fs::path& file, const std::string& secret) const {
+  return !names_.empty() && may_be_original(names_.back().path, file, secret);
+}
+
+bool CursorNames::has_changed_folder(const fs::path& file) const {
+  return !names_.empty() && names_.back().path == file && names_.back().folder != folder_of(file);
+}
+
+std::vector<std::pair<Digest, uint64_t>> CursorNames::to_report(uint64_t version) const {
   std::vector<std::pair<Digest, uint64_t>> versions;
   for (const Name& name : names_) {
-    if (may_be_original(name.path, file, secret)) continue;
     const uint64_t mark = name.left_at > 0 ? name.left_at + kForkMark : 0;
     versions.emplace_back(name.digest, name.has_moved ? version : mark);
   }

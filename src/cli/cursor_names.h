@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "wire/hash.h"
+#include "wire/apply_frames.h"
 
 namespace toruscast::cli {
 
@@ -12,6 +12,12 @@ namespace toruscast::cli {
 // The file may then be a backup from before a move, or an original that has run none of the copy's
 // orders, and nobody can tell which.
 bool is_fork_mark(uint64_t witnessed, uint64_t own_version);
+
+// A cursor that may be an old copy goes on so far ahead, that no witness has a later version.
+uint64_t leap_past(uint64_t version);
+
+// Turns a cursor's report into one that stores a fork mark for its version under all its names.
+request::RegisterCursor to_fork_mark(request::RegisterCursor report);
 
 // A cursor gets a new name when it is moved or copied, or is used by another user.
 class CursorNames {
@@ -23,12 +29,15 @@ class CursorNames {
   // Notes the present name. The file had `loaded_version` when it came to this process.
   void add(const std::filesystem::path& file, const std::string& secret, const Digest& name,
            uint64_t loaded_version);
-  // Each name with the version to store under it. After a move that is the cursor's own, and if the
-  // old place is out of sight it is a fork mark. A name whose file still has this secret is left
-  // out: the cursor was copied from there, and must not disturb its original.
-  std::vector<std::pair<Digest, uint64_t>> to_report(const std::filesystem::path& file,
-                                                     const std::string& secret,
-                                                     uint64_t version) const;
+  // Each name with the version to store under it. After a move that is the cursor's own. If the
+  // original may still be in use, it is a fork mark.
+  std::vector<std::pair<Digest, uint64_t>> to_report(uint64_t version) const;
+
+  // These two are for the start, before add().
+  // The file was last used at another path, where there still is one with its secret.
+  bool has_left_its_original(const std::filesystem::path& file, const std::string& secret) const;
+  // It was last used at this path in another folder, as before a restore or in another container.
+  bool has_changed_folder(const std::filesystem::path& file) const;
 
  private:
   struct Name {

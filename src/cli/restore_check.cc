@@ -12,8 +12,6 @@ using enum reply::CursorRegistered::Evidence;
 
 constexpr Duration kOverdueAfter = 3s;
 constexpr Duration kReportEvery = 100ms;
-// A cursor that may be an old copy goes on so far ahead, that no witness has a later version.
-constexpr uint64_t kVersionLeap = uint64_t{1} << 32;
 
 }  // namespace
 
@@ -54,7 +52,10 @@ Result<> RestoreCheck::advance() {
     return {};
   }
   is_confirmed_ = !is_chosen && confirm(known);
-  if (!is_confirmed_) cursor_.version = std::max(cursor_.version, known.version) + kVersionLeap;
+  const bool is_behind =
+      known.version > cursor_.version && !is_fork_mark(known.version, cursor_.version);
+  cursor_.part_from_any_original(is_behind ? known.version : cursor_.version);
+  if (!is_confirmed_) cursor_.version = leap_past(std::max(cursor_.version, known.version));
   if (!cursor_.has_secret() || known.generation > cursor_.generation) {
     // The clock stands in for witnesses that have not been waited for.
     const uint64_t clock = std::chrono::system_clock::now().time_since_epoch() / 1ms;
@@ -74,7 +75,8 @@ bool RestoreCheck::confirm(const reply::CursorRegistered& known) {
   const bool is_replaced = known.generation > cursor_.generation;
   const bool has_begun = std::ranges::any_of(
       cursor_.places, [](const auto& each) { return each.second.begin == Place::Begin::kBegun; });
-  const bool has_forked = is_fork_mark(known.version, cursor_.version);
+  const bool has_forked = is_fork_mark(known.version, cursor_.version) ||
+                          (known.version > cursor_.version && cursor_.is_new_copy());
   if ((known.version > cursor_.version && !has_forked) || (is_replaced && !has_begun)) {
     cursor_.discard_restored();
     return false;
@@ -86,6 +88,7 @@ bool RestoreCheck::confirm(const reply::CursorRegistered& known) {
 
 void RestoreCheck::report(bool is_last) {
   if (!is_done_) return;
+  if (cursor_.parting_mark()) client::register_cursor(options_.socket, *cursor_.parting_mark());
   request::RegisterCursor request = cursor_.registration();
   request.is_trusted = true;
   request.is_last = is_last;
@@ -102,7 +105,7 @@ void RestoreCheck::report(bool is_last) {
   if (!is_fork_mark(known.version, cursor_.version) && std::exchange(is_confirmed_, false))
     warn(fmt::format("{} has turned out to be an old copy, so orders may have run again",
                      options_.cursor));
-  cursor_.version = known.version + kVersionLeap;
+  cursor_.version = leap_past(known.version);
 }
 
 Time RestoreCheck::report_due_at() const {

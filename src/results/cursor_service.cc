@@ -15,6 +15,9 @@ constexpr Duration kSlowestRetry = 32s;
 constexpr Duration kLookEvery = 50ms;
 // Beyond this a sentinel drops a reply, and the node asks again.
 constexpr size_t kMaxHeldBytes = 1 * MiB;
+// This row of the store names the node's own cursors. At the first level the witnesses know no
+// owners, and drop what was mentioned longest ago, so the node must not forget any in a restart.
+constexpr NodeId kOwnPlaces{UINT32_MAX};
 
 // No tree is as high as this. It ends a loop, which the way of the statements can briefly have.
 size_t longest_path(const Shape& shape) { return 4 * shape.diameter() + 8; }
@@ -50,7 +53,10 @@ CursorService::CursorService(const Settings& settings, Links& links, WitnessStor
       environment_(environment),
       tracker_(settings),
       outbox_(settings.shape, links),
-      rounds_(round_interval(settings.shape), kRoundBurst) {}
+      rounds_(round_interval(settings.shape), kRoundBurst) {
+  for (const CursorRecord& place : store_.records_of(kOwnPlaces))
+    tracker_.keep_place(place.name, owner_of(place));
+}
 
 reply::CursorRegistered CursorService::report(const request::RegisterCursor& request, Time now,
                                               CursorOwner owner) {
@@ -80,6 +86,7 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
       reply.version = std::max(reply.version, tracker_.known_version(name, request.secret));
   }
   tracker_.evict_excess();
+  if (news == News::kUrgent) store_.merge(kOwnPlaces, tracker_.places());
   return reply;
 }
 

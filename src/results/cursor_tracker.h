@@ -29,6 +29,10 @@ class CursorTracker {
   // its version is the generation.
   News report(const Digest& path, const Digest& secret, uint64_t version, Time now,
               CursorOwner owner = {});
+  // For a cursor of an earlier run. It is asked about in each round, so that it keeps its place.
+  void keep_place(const ShortDigest& name, CursorOwner owner);
+  // Each cursor that has a version, with nothing but its name and its owner.
+  CursorRecords places() const;
   // Call it once the records of one request have been reported and judged.
   void evict_excess();
   // For a cursor that has just been reported. `heard` are the sentinels within reach, and `quorum`
@@ -53,8 +57,8 @@ class CursorTracker {
   struct Cursor {
     ShortDigest name{};
     Digest secret{};
-    uint64_t reported = 0;  // by `apply`
-    uint64_t first_round = 0;
+    uint64_t reported = 0;     // by `apply`
+    uint64_t first_round = 0;  // 0 if it only keeps its place
     Time last_answered_at;
     CursorOwner owner;
     Sentinels answered{};

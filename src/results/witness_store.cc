@@ -8,7 +8,10 @@ namespace toruscast::results {
 
 void WitnessStore::merge(NodeId node, const CursorRecords& records) {
   for (CursorRecord record : records) {
-    if (record.version == 0) continue;
+    // A question adds no record, but counts as a use of one that is there.
+    if (record.version == 0 &&
+        std::ranges::count(records_of(node), record.name, &CursorRecord::name) == 0)
+      continue;
     Row& row = rows_[node];
     const auto kept = std::ranges::find(row.records, record.name, &CursorRecord::name);
     if (kept == row.records.end() || kept->version < record.version ||

@@ -4,7 +4,7 @@ import os
 import shutil
 import unittest
 
-from harness import PATIENCE_S, known_issue, wait_until
+from harness import PATIENCE_S, wait_until
 from test_moved_cursor import MovedCursorTest
 from test_orders import order
 from test_other_users import USER, OtherUserTest
@@ -28,7 +28,6 @@ class OutOfSight(MovedCursorTest):
         self.run_order("last")
         self.assertEqual(self.handed(), ["before", "both", "both", "last"])
 
-    @known_issue("it has skipped an order")
     def test_nor_if_the_copy_has_the_same_path_there(self):
         hidden = self.first.rename(self.dir / "hidden")
         shutil.copytree(hidden, self.first)
@@ -39,6 +38,32 @@ class OutOfSight(MovedCursorTest):
         wait_until(lambda: "old copy" in self.said.read_text() or apply.poll() or len(self.handed()) > 2,
                    "it has decided")
         self.assertNotIn("old copy", self.said.read_text(), "it has skipped an order")
+        self.assertIn("in doubt", self.said.read_text())
+
+    def restore_into_a_new_folder(self, backup: bytes) -> None:
+        self.first.rename(self.dir / os.urandom(4).hex())
+        self.first.mkdir()
+        self.cursor.write_bytes(backup)
+
+    def test_a_backup_is_old_each_time_that_it_is_restored_into_a_new_folder(self):
+        backup = self.cursor.read_bytes()
+        self.run_order("since")
+        for _ in range(3):
+            self.restore_into_a_new_folder(backup)
+            self.assertIn(b"old copy", self.apply("--count", "0").stderr)
+        self.restore_into_a_new_folder(backup)
+        self.assert_nothing_runs_again()
+
+    def test_and_makes_the_newest_file_neither_old_nor_current(self):
+        backup = self.cursor.read_bytes()
+        self.run_order("since")
+        newest = self.cursor.read_bytes()
+        for _ in range(2):
+            self.restore_into_a_new_folder(backup)
+            self.apply("--count", "0")
+        self.run_order("last")
+        self.restore_into_a_new_folder(newest)
+        self.assert_fails(self.apply("--count", "1"), "in doubt")
 
     def test_a_folder_that_is_moved_is_a_move(self):
         backup = self.cursor.read_bytes()

@@ -4,7 +4,7 @@ import os
 import shutil
 import unittest
 
-from harness import PATIENCE_S, known_issue, wait_until
+from harness import PATIENCE_S, wait_until
 from test_orders import OrdersTest, order
 from test_other_users import USER, OtherUserTest
 
@@ -42,20 +42,31 @@ class Paths(MovedCursorTest):
         self.cursor.write_bytes(self.backup)
         self.assert_nothing_runs_again()
 
-    @known_issue("an order ran again")
     def test_a_backup_from_before_a_move_that_left_the_original_behind(self):
         self.cursor = shutil.copy(self.cursor, self.dir / "copy")
         self.run_order("since")
         self.cursor.unlink()
         self.cursor = self.first_path
-        self.assert_nothing_runs_again()
+        self.assert_fails(self.apply("--count", "1"), "in doubt")
+        self.assertEqual(self.handed(), ["before", "since"])
+
+    def test_a_copy_whose_original_has_gone_on(self):
+        copy = shutil.copy(self.cursor, self.dir / "copy")
+        self.run_order("since")
+        self.cursor = copy
+        self.assert_fails(self.apply("--count", "1"), "in doubt")
+        self.assertEqual(self.handed(), ["before", "since"])
 
     def test_a_copy_does_not_make_its_original_old(self):
         self.cursor = shutil.copy(self.cursor, self.dir / "copy")
         self.run_order("both")
         self.cursor = self.first_path
+        self.assert_fails(self.apply("--count", "1"), "in doubt")
+        self.assertEqual(self.apply("--count", "1", "--from-start").returncode, 0)
         self.run_order("last")
-        self.assertEqual(self.handed(), ["before", "both", "both"])
+        self.cursor = self.dir / "copy"
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["before", "both", "both", "last", "last"])
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can run clients as other users")

@@ -1,6 +1,5 @@
 #include "results/cursor_service.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -294,10 +293,7 @@ TEST_F(Cursors, OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser) {
   expect_complete(5);
 }
 
-using KnownIssueOfCursorsAtTheFirstLevel = Cursors;
-
-// See journal/bugs/cursor-copied-out-of-sight.md.
-TEST_F(KnownIssueOfCursorsAtTheFirstLevel, OtherUsersCursorsDisplaceNoneOfRoots) {
+TEST_F(Cursors, NorDoTheyAtTheFirstLevel) {
   build("5x5x5");
   store_and_restart(5);
   for (uint8_t i = 0; i < 100; ++i) {
@@ -306,8 +302,7 @@ TEST_F(KnownIssueOfCursorsAtTheFirstLevel, OtherUsersCursorsDisplaceNoneOfRoots)
         {CursorOwner::kReader, 1});
     if (i % 50 == 49) run(2s);
   }
-  const auto evidence = ask().evidence;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evidence, kComplete), "kComplete");
+  expect_complete(5);
 }
 
 TEST(CursorTracker, AtTheFirstLevelARecordIsTheSameWhoeverOwnsIt) {
