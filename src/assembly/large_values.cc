@@ -255,9 +255,9 @@ Seq LargeValues::newest_seq(Source source, const Digest& slot) const {
   return row == rows.end() ? Seq() : row->second.seq;
 }
 
-bool LargeValues::has_whole_table(Source source) const {
+bool LargeValues::has_whole_table(Source source, Seq seq) const {
   const state::Table& table = keeper_.table(source);
-  return table.at() > Index() && table.is_proven();
+  return table.at() > Index() && table.is_proven() && log_->delivered(source) >= seq;
 }
 
 // A young log has yet to grow to its least size, and the room for that must stay free too.

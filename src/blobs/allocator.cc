@@ -71,8 +71,13 @@ bool Allocator::would_displace_young(const BlobId& id) const {
   return false;
 }
 
-// The history that could give way to this blob at once.
-uint64_t Allocator::evictable_bytes(const BlobId& id) const {
+// What does not count against the half for this blob. For a named one that is the offers. For an
+// offer it is the history that review() could evict at once. But a controller cannot make the
+// others' orders wait until it has offered its value, so in its turn it counts no history at all.
+uint64_t Allocator::bytes_beside_half(const BlobId& id) const {
+  const Blob& blob = *store_.find(id);
+  if (blob.is_named()) return total_.unnamed;
+  if (blob.holds > 0 && has_turn(waiting_.at(id))) return total_.history;
   EvictionQueue queue(store_.blobs(), id.ref.size);
   uint64_t bytes = 0;
   for (auto* next = queue.pop(); next && !store_.is_young(next->second); next = queue.pop())
@@ -141,8 +146,11 @@ Time Allocator::step(Time now) {
     measure();
   }
   std::optional<BlobId> id = choose(/*must_be_named=*/false);
-  if (id && !store_.find(*id)->is_named() && would_displace_young(*id))
-    id = choose(/*must_be_named=*/true);
+  // An offer that waits for young blobs holds up no named one, which the others will soon evict.
+  if (id && !store_.find(*id)->is_named()) {
+    const std::optional<BlobId> named = choose(/*must_be_named=*/true);
+    if (would_displace_young(*id) || (named && waiting_.at(*id).waits_for_young)) id = named;
+  }
   if (!id) return try_at_;
   if (is_far_past_state_limit(id->source)) {
     refuse(*id,
@@ -154,11 +162,10 @@ Time Allocator::step(Time now) {
   Blob& blob = *store_.find(*id);
   blob.is_late = blob.is_named();
   // The blobs have at most half if no more than the log and what stays free have together.
-  // What review() will evict once this one has its message counts as free.
   const BlobHost::LogRoom log = host_.log_room();
-  const uint64_t to_go = blob.is_named() ? 0 : evictable_bytes(*id);
+  const uint64_t beside = bytes_beside_half(*id);
   const uint64_t keep_free =
-      std::max(log.margin_bytes, excess(total_.all - to_go + id->ref.size, log.bytes + to_go));
+      std::max(log.margin_bytes, excess(total_.all - beside + id->ref.size, log.bytes + beside));
   is_busy_ = true;
   store_.set_phase(*id, Blob::kAllocating);
   disk_.allocate(*id, keep_free,
@@ -197,7 +204,8 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (total_.history > 0 && most >= size) {
-    try_at_ = store_.evict_next() ? now_ : now_ + kRetryInterval;
+    waiting_[id].waits_for_young = !store_.evict_next();
+    try_at_ = waiting_[id].waits_for_young ? now_ + kRetryInterval : now_;
   } else {
     refuse(id,
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
@@ -226,7 +234,10 @@ void Allocator::review(uint64_t free_bytes) {
   const bool is_short = spare < std::min(log.margin_bytes / 2, orders);
   note_shortage(is_short, log.bytes + free_bytes / 2);
   if (is_short || total_.all > half) review_at_ = now_ + kRetryInterval;
-  if ((is_short || total_.all - total_.unnamed > half) && store_.evict_next()) review_at_ = {};
+  // One measurement may still include a file that has since been deleted, or was still open.
+  const bool lacks_room = is_short || total_.all - total_.unnamed > half;
+  evict_at_ = lacks_room ? std::min(evict_at_, now_ + kRetryInterval) : Time::max();
+  if (now_ >= evict_at_ && store_.evict_next()) review_at_ = {};
 }
 
 // The log must not fill the disk while it waits for a young blob. If further messages keep that

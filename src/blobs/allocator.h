@@ -50,8 +50,9 @@ class Allocator {
   struct Request {
     uint64_t serial = 0;
     bool is_for_state = false;
-    std::optional<Time> since;  // the first step that has seen it
-    int shrinks = 0;            // how often the log has been asked to shrink for it
+    bool waits_for_young = false;  // as of its last try on the disk
+    std::optional<Time> since;     // the first step that has seen it
+    int shrinks = 0;               // how often the log has been asked to shrink for it
   };
 
   // The log lacks room that history takes.
@@ -65,7 +66,7 @@ class Allocator {
   bool has_turn(const Request& request) const;
   bool may_begin(const BlobId& id);
   bool would_displace_young(const BlobId& id) const;
-  uint64_t evictable_bytes(const BlobId& id) const;
+  uint64_t bytes_beside_half(const BlobId& id) const;
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
@@ -84,6 +85,7 @@ class Allocator {
   Time try_at_;
   Time review_at_;
   std::optional<Shortage> shortage_;
+  Time evict_at_ = Time::max();  // if every review until then finds too little room
 };
 
 }  // namespace toruscast::blobs

@@ -10,6 +10,16 @@ constexpr Duration kSweepInterval = 1s;
 constexpr size_t kNotesPerSweep = 1024;
 // Each takes the disk some work, so a limit that has been lowered is reached over several steps.
 constexpr int kEvictionsPerStep = 128;
+// This is saved for a blob that no message has named, since 0 only says that none is known.
+constexpr Seq kNeverNamed(UINT64_MAX);
+
+// A start reads only the end of the log. The message of any other file may be anywhere before, so
+// the file stays for as long as the newest of them does.
+void bound_seqs(Blob& blob, Seq end_of_log) {
+  const Seq unread = blob.is_seq_known ? std::min(blob.known_seq, end_of_log) : end_of_log;
+  blob.last_seq = std::max(blob.last_seq, unread);
+  blob.known_seq = std::min(blob.known_seq, blob.last_seq);
+}
 
 }  // namespace
 
@@ -22,7 +32,7 @@ Blob* BlobStore::find(const BlobId& id) {
 void BlobStore::restore(const FoundBlob& found) {
   blobs_[found.id] = {.phase = Blob::kStored,
                       .is_seq_known = false,
-                      .known_seq = found.seq,
+                      .known_seq = found.seq == kNeverNamed ? Seq() : found.seq,
                       .saved_seq = found.seq,
                       .is_saved_as_young = found.is_young,
                       .used_at = Time() - found.age,
@@ -41,9 +51,7 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   while (first && is_owed(first->second)) first = queue.pop();
   if (!first) return false;
   const BlobId id = first->first;
-  Blob& blob = blobs_.at(id);
-  if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id.source));
-  blob.known_seq = std::min(blob.known_seq, blob.last_seq);
+  bound_seqs(blobs_.at(id), last_seq(id.source));
   evict(id);
   discard(id);  // Before start(), a file that no message names would otherwise stay.
   // Until now the disk may have had no room even for this.
@@ -52,14 +60,11 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   return true;
 }
 
-// A start reads only the end of the log. The message of any other file may be anywhere before, so
-// the file stays for as long as the newest of them does.
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [id, blob] : blobs_) {
-    if (!blob.is_seq_known) blob.last_seq = std::max(blob.last_seq, last_seq(id.source));
+    bound_seqs(blob, last_seq(id.source));
     blob.used_at = now + blob.used_at.time_since_epoch();
     if (is_young(blob)) blob.young_until = now + kLeastRetention;
-    blob.known_seq = std::min(blob.known_seq, blob.last_seq);
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
   for (auto& [source, floor] : floors_) floor.seq = std::min(floor.seq, last_seq(source));
@@ -110,7 +115,8 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
       blob.refusal.clear();
       blob.is_suspect |= has_started_ && blob.phase == Blob::kStored && blob.holds == 0;
     }
-    blob.is_seq_known |= offer.is_new && !has_started_;
+    // The controller may have forgotten a message, and a power cut may have undone its record here.
+    blob.is_seq_known |= !has_started_ && offer.is_new && blob.saved_seq == kNeverNamed;
     update(found);
   }
 }
@@ -150,6 +156,7 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
     blob.is_stalled = false;
     blob.saved_seq = {};
     blob.is_saved_as_young = true;
+    save_seq(id, blob);
     ++version_;
   }
   update(found);
@@ -227,15 +234,13 @@ void BlobStore::save_floor(Source source) {
   if (std::exchange(floor.saved, seq) != seq) disk_.save_floor(source, seq);
 }
 
-void BlobStore::save_seqs() {
-  for (auto& [id, blob] : blobs_) {
-    const bool is_saved =
-        blob.saved_seq == blob.known_seq && blob.is_saved_as_young == is_young(blob);
-    if (blob.phase != Blob::kStored || is_saved) continue;
-    blob.saved_seq = blob.known_seq;
-    blob.is_saved_as_young = is_young(blob);
-    disk_.save_seq(id, blob.saved_seq, blob.is_saved_as_young);
-  }
+void BlobStore::save_seq(const BlobId& id, Blob& blob) {
+  const Seq seq = blob.is_named() ? blob.known_seq : kNeverNamed;
+  const bool is_saved = blob.saved_seq == seq && blob.is_saved_as_young == is_young(blob);
+  if (blob.phase != Blob::kStored || is_saved) return;
+  blob.saved_seq = seq;
+  blob.is_saved_as_young = is_young(blob);
+  disk_.save_seq(id, seq, blob.is_saved_as_young);
 }
 
 Seq BlobStore::floor(Source source) const {
@@ -252,7 +257,7 @@ void BlobStore::step(Time now) {
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;
     sweep();
-    save_seqs();
+    for (auto& [id, blob] : blobs_) save_seq(id, blob);
     for (const auto& [source, floor] : floors_) save_floor(source);
   }
   if (has_history_grown_) keep_to_limits();
@@ -261,7 +266,8 @@ void BlobStore::step(Time now) {
 void BlobStore::forget_replaced_keys(Source source, Blob& blob) const {
   std::erase_if(blob.keys, [&](const Blob::Key& key) {
     const Seq newest = host_.newest_seq(source, key.slot);
-    const bool may_return = key.is_saved && !(has_started_ && host_.has_whole_table(source));
+    const bool may_return =
+        key.is_saved && !(has_started_ && host_.has_whole_table(source, key.seq));
     return newest > key.seq || (newest < key.seq && !may_return);
   });
 }

@@ -23,7 +23,8 @@ class BlobHost {
   virtual bool has_trimmed(Source source, Seq seq) const = 0;
   // The seq of the newest message for this key, or 0 if the table has none.
   virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
-  virtual bool has_whole_table(Source source) const = 0;
+  // Whether the table lacks no key, and is of this message or a later one.
+  virtual bool has_whole_table(Source source, Seq seq) const = 0;
   // Whether a quorum of the sentinels has lately been heard, so that this node is not cut off.
   virtual bool hears_quorum(Time now) const = 0;
 
@@ -159,7 +160,7 @@ class BlobStore {
   void trim_history();
   void keep_to_limits();
   void save_floor(Source source);
-  void save_seqs();
+  void save_seq(const BlobId& id, Blob& blob);
 
   BlobLimits limits_;
   BlobDisk& disk_;

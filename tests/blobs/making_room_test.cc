@@ -1,4 +1,5 @@
 // What must not cost an order its value.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/blobs/torus.h"
@@ -118,6 +119,7 @@ bool passes_a_stream(Torus& torus, std::optional<Digest> slot, Duration time) {
         {{size, ++seed}, torus[source].outbox->begin(size, key, key.has_value(), torus.now)});
   };
   bool has_passed = false;
+  ptrdiff_t most_lacked = 0;
   const auto advance = [&](Publish& publish) {
     const auto& [value, outgoing] = publish;
     Member& controller = torus[outgoing->id.source.value];
@@ -135,7 +137,10 @@ bool passes_a_stream(Torus& torus, std::optional<Digest> slot, Duration time) {
     if (publishes.size() < 2) begin(0, 128 * KiB, {});
     if (passed == 0s) begin(1, 3 * MiB, slot);
     torus.run(1s, [&] { return publishes.remove_if(advance) > 0 && has_passed; });
+    const auto is_lacking = [](const auto& each) { return each.second.is_lacking(); };
+    most_lacked = std::max(most_lacked, std::ranges::count_if(torus[1].store->blobs(), is_lacking));
   }
+  EXPECT_LE(most_lacked, 2) << "the value has kept its controller from the orders";
   return has_passed;
 }
 
@@ -149,6 +154,79 @@ TEST(TakingTurns, NorOnSmallDisks) {
   Torus torus("3x3");
   for (Member& member : torus.members) member.disk.capacity = 7 * MiB;
   EXPECT_TRUE(passes_a_stream(torus, Digest{1}, 4 * kLeastRetention + 5s));
+}
+
+// See journal/bugs/small-values-starved-a-large-one.md.
+TEST(KnownIssue, AValuePassesAStreamThatFillsItsControllersDisk) {
+  Torus torus("3x3");
+  for (Member& member : torus.members) squeeze(member, 22 * MiB);
+  const bool has_passed = passes_a_stream(torus, {}, 4 * kLeastRetention + 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
+}
+
+TEST(MakingRoom, AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder) {
+  MemoryDisk disk;
+  FakeHost host;
+  BlobStore store({}, disk, host);
+  const BlobId order{Source(0), {4 * MiB}}, offered{Source(0), {3 * MiB}};
+  disk.capacity = 9 * MiB;
+  disk.files[order] = {};
+  store.restore({order, Seq(1), 1h});
+  Time now = Time() + 24h;
+  store.start([](Source) { return Seq(1); }, now);
+  store.hold(offered);
+  Allocator allocator(store, disk, host);
+  allocator.request(offered);
+  for (int step = 0; step < 10; ++step, disk.run()) allocator.step(now += 100ms);
+  ASSERT_EQ(disk.used(), 7 * MiB);
+  allocator.step(now += 100ms);
+  store.release(offered);
+  for (int step = 0; step < 10; ++step, disk.run()) allocator.step(now += 100ms);
+  EXPECT_EQ(disk.used(), 4 * MiB);
+}
+
+// The start does not read as far back as the message. An earlier release has saved no seq.
+TEST(Restart, KeepsAnOrderThatItsControllerHasForgottenAndOffersAsNew) {
+  for (const Seq saved : {Seq(5), Seq()}) {
+    MemoryDisk disk;
+    FakeHost host;
+    BlobStore store({}, disk, host);
+    const BlobId id{Source(0), {MiB}};
+    store.restore({id, saved, 1h});
+    store.note_offers(id.source, {{id.ref, 1, /*is_new=*/true}});
+    store.note_offers(id.source, {});
+    store.start([](Source) { return Seq(9); }, Time() + 24h);
+    EXPECT_NE(store.find(id), nullptr);
+  }
+}
+
+TEST(Restart, DeletesAValueWhosePublishHasFailedMeanwhile) {
+  Torus torus("3x3");
+  {
+    const auto abandoned = torus.upload(0, Value(MiB, 1));
+    ASSERT_TRUE(torus.run(1min, [&] { return torus.all_hold(abandoned->id); }));
+    torus.tick();
+    torus.kill(4);
+  }
+  torus.run(1s);
+  torus.start(4);
+  torus.run(1s);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+}
+
+TEST(Restart, KeepsSavedStateThatIsAheadOfADamagedLog) {
+  MemoryDisk disk;
+  FakeHost host;
+  BlobStore store({}, disk, host);
+  const BlobId id{Source(0), {MiB}};
+  host.table_at = Seq(4);
+  store.restore({id, Seq(5), 1h});
+  store.note_message(id, Seq(5), Blob::Key{{1}, Seq(5), /*is_saved=*/true}, /*is_revoked=*/false);
+  store.start([](Source) { return Seq(4); }, Time() + 24h);
+  EXPECT_TRUE(store.find(id)->is_state());
+  host.table_at = Seq(5);
+  store.sweep();
+  EXPECT_FALSE(store.find(id)->is_state());
 }
 
 TEST(LowDisk, KeepsAnOrderThatTakesLessThanIsStillFree) {

@@ -137,13 +137,14 @@ struct FakeHost final : BlobHost {
   Seq newest_seq(Source source, const Digest& slot) const override {
     return rows.contains({source, slot}) ? rows.at({source, slot}) : Seq();
   }
-  bool has_whole_table(Source /*source*/) const override { return true; }
+  bool has_whole_table(Source /*source*/, Seq seq) const override { return seq <= table_at; }
   bool hears_quorum(Time /*now*/) const override { return is_quorum_heard; }
   LogRoom log_room() const override { return room; }
   void shrink_log(uint64_t /*free_bytes*/) override { ++shrink_requests; }
   void cap_log(uint64_t bytes) override { log_cap_bytes = bytes; }
 
   Seq trimmed;
+  Seq table_at{UINT64_MAX};
   bool is_quorum_heard = true;
   std::map<std::pair<Source, Digest>, Seq> rows;
   LogRoom room;
