@@ -8,8 +8,10 @@
 
 **Fix.** The half now follows the same rule. A value without a message may use free room beyond it, as far as old values could give way. They go once the message is there.
 
+An independent test then found that a measurement of the disk could still include the abandoned file, which looked like another writer. So a lack of room must now last before it evicts.
+
 **Cost.** For that time the values take more than half, though never the log's margin.
 
 **What cannot be fixed.** If the disk cannot hold both, the old value must go first, since a publish is acknowledged only once its bytes are stored. To refuse it would stop all large orders on a disk that history has filled.
 
-**Test.** `MakingRoom.NorDoesItWhenTheValuesHaveTheirHalfOfTheDisk`.
+**Test.** `MakingRoom.NorDoesItWhenTheValuesHaveTheirHalfOfTheDisk` and `MakingRoom.AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder`.
