@@ -11,7 +11,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from faults import stop, wipe
+from faults import configure, read_config, stop, wipe
 from harness import BIN, json_lines, message_line, run, succeed, wait_until
 from manifests import edit_inventory, setting
 from rekeying import KeysTest
@@ -108,12 +108,6 @@ class Roll(WithApply, KeysTest):
                 self.assertEqual(node.command("get", TOPIC, key), value.encode())
             keys = [row["key"] for row in json_lines(node.command("list", TOPIC, "--jsonl"))]
             self.assertCountEqual(keys, self.state)
-            self.note_log(node)
-
-    def note_log(self, node):
-        """The logs turn over during the test, so they are read as it goes."""
-        rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
-        self.logged[node] |= {(row["seq"], row["sha256"]) for row in rows if row["topic"] == "launch"}
 
     def roll(self, folder):
         def find_batches():
@@ -126,7 +120,6 @@ class Roll(WithApply, KeysTest):
             self.assertEqual([link for node in nodes for link in node.status()["links"] if link["bad_frames"]], [])
             stop(nodes, signal.SIGTERM)
             for node in nodes:
-                self.note_log(node)
                 node.start([folder / "toruscastd"])
             for node in nodes:
                 node.wait_ready()
@@ -146,7 +139,8 @@ class Roll(WithApply, KeysTest):
     def test_forward_back_and_forward_and_then_the_level_rises(self):
         self.assertNotEqual(BIN, NEW)
         self.make_a_past()
-        self.logged = {node: set() for node in self.nodes}
+        for node in self.nodes:  # From its first restart on, each log has room for all the traffic.
+            configure(node, log=read_config(node)["log"] | {"retain_bytes": 8 * RETAIN_BYTES})
         self.traffic = Traffic(self.owner)
         self.addCleanup(self.traffic.finish)
         for folder in (NEW, BIN, NEW):
@@ -155,9 +149,10 @@ class Roll(WithApply, KeysTest):
         self.traffic.flows()
         self.traffic.finish()
         self.assert_all_is_there()
-        sent = {(seq, hashlib.sha256(data).hexdigest()) for (_, seq), data in self.traffic.acknowledged.items()}
+        sent = {seq: hashlib.sha256(data).hexdigest() for (_, seq), data in self.traffic.acknowledged.items()}
         for node in self.nodes:
-            self.assertEqual(self.logged[node], sent)
+            rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
+            self.assertEqual({row["seq"]: row["sha256"] for row in rows if row["topic"] == "launch"}, sent)
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
