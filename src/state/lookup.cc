@@ -154,6 +154,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
           source);
     }
     if (since <= Index(1) || question.copy_may_lack_keys.has_value()) continue;
+    if (has_false_stamp(controller_of(settings, source))) {
+      return fail(
+          "this node has no such key, but source {} was revoked after a false stamp, so its "
+          "successor began empty. Publish it again",
+          source);
+    }
     return fail(
         "that key has not been published since source {} began to keep the topic, at entry {}. An "
         "earlier "
