@@ -8,6 +8,14 @@ in brackets; ∞ is a run that left messages undelivered. Every log was checked,
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
 `bench/plot FILE` prints them as tables. There were two kinds of machine, and they tell different stories.
 
+## The main job, at 691b443
+
+`bench/main-job`, from [that commit's rounds](../bench/RESULTS.md#how-they-were-taken). In every run all of about 360,000 messages were taken, and delivered by every healthy node.
+
+| p50 | p99 | the longest | cores a node | the largest daemon, MiB | history kept, s |
+|--:|--:|--:|--:|--:|--:|
+| 6.1 (6.7) | 10.2 (12.4) | 21.8 (29.5) | 0.37 (0.39) | 48 (53) | 60 (58) |
+
 ## Beside MPI and Redis, at 2d84166
 
 The disk rows of `bench/data-path`, from [the same rounds](../bench/RESULTS.md#how-they-were-taken) as that commit's storms. Beside those of 691b443, they show how much the peers vary from one VM to the next.
