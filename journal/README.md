@@ -9,6 +9,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being right**
 
+- [unproven-fixes.md](unproven-fixes.md): Fixes that are written but not proven
 - [checking-every-promise.md](checking-every-promise.md): One check for every promise
 - [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
@@ -147,15 +148,12 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
-- [acknowledged-before-it-settled.md](bugs/acknowledged-before-it-settled.md): An order was acknowledged before it had settled
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [check-passes-beside-a-stuck-stream.md](bugs/check-passes-beside-a-stuck-stream.md): `check` passes beside a stuck stream
-- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all (partly open)
 - [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 - [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation (partly open)
 - [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [lacked-entries-outlive-their-age.md](bugs/lacked-entries-outlive-their-age.md): Entries that a stuck neighbour lacks outlive `retain_age_s`
+- [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
 - [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
 - [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
@@ -163,9 +161,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
-- [low-disks-deleted-a-new-large-order.md](bugs/low-disks-deleted-a-new-large-order.md): Disks that ran low together deleted a new large order everywhere
 - [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
-- [old-backup-copied-over-a-log.md](bugs/old-backup-copied-over-a-log.md): An old backup that is copied over a log is not refused
 - [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
 - [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
@@ -173,22 +169,28 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 - [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
+- [small-values-starved-a-large-one.md](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
 - [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
 - [statements-starved-slow-links.md](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller runs twice, and neither copy says `forked`
+- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
 
 **Fixed**
 
+- [abandoned-publish-evicted-orders.md](bugs/abandoned-publish-evicted-orders.md): An abandoned publish evicted old large orders from a small disk
 - [abort-after-second-renumbering.md](bugs/abort-after-second-renumbering.md): No daemon started after a second renumbering
+- [acknowledged-before-it-settled.md](bugs/acknowledged-before-it-settled.md): An order was acknowledged before it had settled
 - [acknowledged-messages-wait-for-a-dead-controller.md](bugs/acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
 - [alarm-outlasts-a-revocation.md](bugs/alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
 - [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
 - [answer-of-a-dead-peer.md](bugs/answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
+- [applied-failed-without-a-quorum.md](bugs/applied-failed-without-a-quorum.md): `--wait applied` failed although the order had run on all its targets
+- [applied-key-answered-for-its-transaction.md](bugs/applied-key-answered-for-its-transaction.md): `applied --key` gave another key's failure
 - [apply-arguments.md](bugs/apply-arguments.md): `apply` ran its program with other arguments than it was given
 - [apply-cursor-rot.md](bugs/apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
 - [apply-expired.md](bugs/apply-expired.md): `apply` handed over an order that had expired while its node was paused
+- [apply-forgot-withheld-keys.md](bugs/apply-forgot-withheld-keys.md): `apply` forgot the keys that its node had withheld for a while
 - [apply-kept-the-epoch-of-its-start.md](bugs/apply-kept-the-epoch-of-its-start.md): `apply` ran orders again if the epoch changed under it
 - [apply-last-orders.md](bugs/apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
 - [apply-late-rival.md](bugs/apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
@@ -197,6 +199,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [apply-source-skips-orders.md](bugs/apply-source-skips-orders.md): `apply --source` skipped another controller's waiting orders when their topic became state
 - [apply-spell-of-state.md](bugs/apply-spell-of-state.md): `apply` dropped waiting orders if their topic was made state and then ordered again
 - [apply-state-outruns-orders.md](bugs/apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
+- [apply-stopped-beside-an-older-daemon.md](bugs/apply-stopped-beside-an-older-daemon.md): `apply` did nothing more once its daemon had gone back to 0.2.0
 - [apply-stream-anew.md](bugs/apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
 - [apply-unheard-standby.md](bugs/apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
 - [apply-without-its-grant-was-dead.md](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
@@ -215,10 +218,12 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [catching-up-trims-new-orders.md](bugs/catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [check-ok-while-a-job-blocked-apply.md](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
 - [check-ok-while-apply-could-not-start.md](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
+- [check-passes-beside-a-stuck-stream.md](bugs/check-passes-beside-a-stuck-stream.md): `check` passed beside a stuck stream
 - [clock-jump.md](bugs/clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [closed-standard-descriptors.md](bugs/closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
 - [colliding-publish-ids.md](bugs/colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
 - [commands-counted-a-removed-controller.md](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
+- [conditions-waited-for-a-heartbeat.md](bugs/conditions-waited-for-a-heartbeat.md): A condition on a shared topic waited for up to a second
 - [config-goes-back.md](bugs/config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [controller-among-new-hosts.md](bugs/controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
 - [controller-leaps-over-its-tail.md](bugs/controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
@@ -228,6 +233,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [crowd-starves-a-subscriber.md](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [crowds-of-clients.md](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
+- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
 - [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
 - [damaged-manifest-gave-up-entries.md](bugs/damaged-manifest-gave-up-entries.md): A damaged entry was given up if the version that added its controller was damaged too
@@ -274,13 +280,16 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [gaps-in-a-row-fill-memory.md](bugs/gaps-in-a-row-fill-memory.md): A compromised controller and one liar could fill their neighbours' memory, gap after gap
 - [get-ignored-a-publisher-after-the-standby-left.md](bugs/get-ignored-a-publisher-after-the-standby-left.md): `get` ignored another publisher once a topic's last standby had left
 - [gets-fill-the-memory.md](bugs/gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
+- [giving-up-a-lost-order-took-another.md](bugs/giving-up-a-lost-order-took-another.md): Giving up an order that the log had lost used up the next
 - [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
+- [good-deletion-waited-for-a-successor.md](bugs/good-deletion-waited-for-a-successor.md): A deletion up to the good seq was hidden until a successor ran
 - [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
 - [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
 - [healthy-nodes-named-as-slow.md](bugs/healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
 - [heavy-controllers-starve-a-light-one.md](bugs/heavy-controllers-starve-a-light-one.md): Busy controllers of a high weight push a slow node past retention on a light one
 - [hidden-advice.md](bugs/hidden-advice.md): A neighbour that needed `force-recovery` did not say so
+- [history-denied-a-withheld-key.md](bugs/history-denied-a-withheld-key.md): `history` said that a withheld key had no value
 - [hole-everywhere.md](bugs/hole-everywhere.md): Old entries that no node had never became a gap
 - [host-named-like-a-range.md](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
 - [hosts-with-many-dots.md](bugs/hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
@@ -298,6 +307,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [inventory-slips-accepted.md](bugs/inventory-slips-accepted.md): `init` accepted values that could not have been meant
 - [job-signalled-applys-group.md](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
 - [keys-that-print-alike.md](bugs/keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [lacked-entries-outlive-their-age.md](bugs/lacked-entries-outlive-their-age.md): Entries that a stuck neighbour lacked outlived `retain_age_s`
+- [large-order-through-dev-stdin.md](bugs/large-order-through-dev-stdin.md): A program that opened `/dev/stdin` failed every large order
 - [large-orders-escaped-back-pressure.md](bugs/large-orders-escaped-back-pressure.md): Large orders escaped back-pressure, so a slow node lost them
 - [large-publish-refused-under-load.md](bugs/large-publish-refused-under-load.md): A large publish was refused while its neighbours only waited for room
 - [large-state-counted-twice.md](bugs/large-state-counted-twice.md): Large state that fitted its limit was refused
@@ -318,6 +329,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
 - [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
 - [lost-right-to-an-unkept-topic.md](bugs/lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
+- [low-disks-deleted-a-new-large-order.md](bugs/low-disks-deleted-a-new-large-order.md): Disks that ran low together deleted a new large order everywhere
 - [lower-key-limit.md](bugs/lower-key-limit.md): A lower `max_state_keys` deleted current state for good
 - [lowered-limit-false-stamp.md](bugs/lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
 - [many-keys.md](bugs/many-keys.md): Many keys of state made an idle node deaf
@@ -342,6 +354,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [octal-options.md](bugs/octal-options.md): `get --source 010` gave the value of controller 8
 - [offer-ended-in-a-gap.md](bugs/offer-ended-in-a-gap.md): The pieces of an offer that had ended in a gap stayed on the disk
 - [offers-evicted-large-orders.md](bugs/offers-evicted-large-orders.md): State, retries and refused publishes evicted large orders that were within their limit
+- [old-backup-copied-over-a-log.md](bugs/old-backup-copied-over-a-log.md): An old backup that was copied over a log was not refused
 - [old-config-after-a-skip.md](bugs/old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
 - [old-config-denies-a-key.md](bugs/old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
 - [old-config-drops-state-again.md](bugs/old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
@@ -361,6 +374,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [one-controller-stops-state.md](bugs/one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
 - [one-deletion-voided-the-good-seq.md](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
 - [one-pipe-for-two-keys.md](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
+- [orphans-stayed-zombies.md](bugs/orphans-stayed-zombies.md): A run's orphans stayed zombies, so a program that waited for one never ended
 - [overload-loses-messages.md](bugs/overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
 - [part-of-a-changing-file.md](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
 - [paused-in-mid-turn.md](bugs/paused-in-mid-turn.md): A controller that was paused in the middle of a turn admitted a publish under an old version
@@ -392,6 +406,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
 - [remedy-for-lost-state.md](bugs/remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
 - [removed-controller-loses-its-ids.md](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
+- [removed-controllers-value-stayed.md](bugs/removed-controllers-value-stayed.md): A removed controller's value stayed after a deletion, or counted as failing for good
 - [removed-segment.md](bugs/removed-segment.md): A daemon exited when retention came to an old segment that had been removed
 - [removed-source-could-not-be-revoked.md](bugs/removed-source-could-not-be-revoked.md): A removed source could not be revoked while its host ran another
 - [renewal-stopped-reads.md](bugs/renewal-stopped-reads.md): A topic could not be read if its owner died as a standby left
@@ -408,6 +423,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
 - [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
 - [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
+- [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
 - [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
 - [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
 - [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
@@ -422,11 +438,13 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [retired-root-counted-as-its-controller.md](bugs/retired-root-counted-as-its-controller.md): The root of a retired source's trees was taken for its controller
 - [retired-stamp-hides-orders.md](bugs/retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
 - [retried-condition-was-unknown-for-good.md](bugs/retried-condition-was-unknown-for-good.md): The retry of a condition was unknown for good
+- [retry-and-restart-deleted-a-large-order.md](bugs/retry-and-restart-deleted-a-large-order.md): A retry and a restart deleted a large order everywhere
 - [retry-at-a-former-controller.md](bugs/retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
 - [retry-refused-beside-its-first-try.md](bugs/retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
 - [retry-refused.md](bugs/retry-refused.md): A retry was refused, although its first try was delivered everywhere
 - [retry-took-the-room-of-its-first-try.md](bugs/retry-took-the-room-of-its-first-try.md): The retry of a large order took the room of its first try
 - [revocation-forgets-dropped-topics.md](bugs/revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
+- [revoked-keeper-blocked-conditions.md](bugs/revoked-keeper-blocked-conditions.md): No controller took `--if KEY=0` once a topic's oldest keeper was revoked
 - [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
 - [rollback-overwrote-a-publish.md](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
@@ -472,11 +490,15 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [stale-promise.md](bugs/stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk
 - [stale-rows-fill-the-table.md](bugs/stale-rows-fill-the-table.md): A node that was past retention never regained the state while keys were updated
 - [stale-statement.md](bugs/stale-statement.md): Two liars completed a certificate with the statement of a neighbour that had lost its disk and caught up
+- [stall-beside-silent-neighbours-not-named.md](bugs/stall-beside-silent-neighbours-not-named.md): A controller did not name its stream while three neighbours were silent
 - [stall-outlived-its-partition.md](bugs/stall-outlived-its-partition.md): After a partition a node was ready without its large orders
 - [stalled-stream-trimmed-by-a-busy-one.md](bugs/stalled-stream-trimmed-by-a-busy-one.md): A busy source trimmed what a connected node still lacked of a quiet one
+- [stamp-took-keys-that-passed-for-deleted.md](bugs/stamp-took-keys-that-passed-for-deleted.md): Keys that an attacker's stamp had taken away passed for deleted
 - [stand-ins-outvote-two-trees.md](bugs/stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
+- [start-hung-on-an-old-large-order.md](bugs/start-hung-on-an-old-large-order.md): A start on a full disk never ended beside an old large order
 - [start-replays-old-copies.md](bugs/start-replays-old-copies.md): Two restarts brought deleted keys back, and left a controller's whole state unreadable
 - [starved-subscribers.md](bugs/starved-subscribers.md): Retention took messages from a subscriber that read at once
+- [state-ahead-of-the-log-lost-its-value.md](bugs/state-ahead-of-the-log-lost-its-value.md): A node whose state was ahead of its log dropped a current large value
 - [state-asked-for-late.md](bugs/state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
 - [state-files-mended-one-by-one.md](bugs/state-files-mended-one-by-one.md): Damaged files of state were mended at one a second
 - [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
@@ -493,11 +515,15 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [successor-deleted-the-good-state.md](bugs/successor-deleted-the-good-state.md): A successor deleted all the good state if one topic had left its lists
 - [successor-false-receipt.md](bugs/successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
 - [successor-forced-past-the-sentinels.md](bugs/successor-forced-past-the-sentinels.md): A successor could be forced past sentinels that had more
+- [successor-lost-its-topic-with-its-last-key.md](bugs/successor-lost-its-topic-with-its-last-key.md): A successor lost its topic by deleting its last key
+- [takeover-chose-the-wrong-keys.md](bugs/takeover-chose-the-wrong-keys.md): `take-over --accept-risk` chose older keys than it had to
 - [tests-that-depended-on-the-machine.md](bugs/tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
 - [topic-in-brackets.md](bugs/topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
 - [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
 - [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
 - [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
+- [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
+- [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller ran twice, and neither copy said `forked`
 - [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state
 - [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
 - [undecided-end.md](bugs/undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
@@ -509,16 +535,22 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [unsettled-hole-beside-a-dead-node.md](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [unsynced-promises-split.md](bugs/unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
 - [useless-promise-ends-the-bidding.md](bugs/useless-promise-ends-the-bidding.md): One liar kept a controller `recovering`, with its five honest neighbours ready
+- [value-before-was-guessed.md](bugs/value-before-was-guessed.md): `rollback` and a canary each guessed the value before
 - [value-like-an-option.md](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
 - [very-slow-links-wasted.md](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 - [wait-confirmed-a-value-that-was-given-up.md](bugs/wait-confirmed-a-value-that-was-given-up.md): `--wait all` confirmed a node that had never had a large order
 - [wait-counts-a-forked-node.md](bugs/wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
 - [wait-hides-a-node-with-a-gap.md](bugs/wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
+- [wait-within-a-wait-saved-no-job.md](bugs/wait-within-a-wait-saved-no-job.md): An ended job was not saved while `apply` waited within another wait
 - [waiting-job-dropped-at-a-reconnection.md](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
+- [waiting-order-ran-damaged.md](bugs/waiting-order-ran-damaged.md): A large order that was damaged while it waited ran with the wrong bytes
+- [waiting-orders-used-up-descriptors.md](bugs/waiting-orders-used-up-descriptors.md): Waiting large orders used up the descriptors of `apply`
 - [waiting-publishes-fill-the-memory.md](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
 - [way-back-forks.md](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [went-back-to-an-expired-value.md](bugs/went-back-to-an-expired-value.md): A canary went back to a value that had expired
 - [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
+- [withheld-state-came-by-default.md](bugs/withheld-state-came-by-default.md): Programs that did not test `is_withheld` still acted on an attacker's state
 - [without-on-odd-links.md](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [without-says-ok.md](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
 - [witnesses-in-turn.md](bugs/witnesses-in-turn.md): Two liars in turn made every node hand over a value that no entry had held
