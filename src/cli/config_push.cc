@@ -112,9 +112,15 @@ std::vector<NodeId> await_nodes(client::Connection& connection, const NodeStatus
 Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& node) {
   for (const Json& kept : node.json.at("kept")) {
     const Source source(kept.at("source").get<uint32_t>());
-    if (!kept.contains("unconfirmed_good_seq") ||
-        std::ranges::count(change.revoked, source, &Revocation::source) == 0)
-      continue;
+    const auto revoked = std::ranges::find(change.revoked, source, &Revocation::source);
+    if (revoked == change.revoked.end() || revoked->good_state_until == Seq()) continue;
+    if (!kept.contains("unconfirmed_good_seq")) {
+      if (!kept.contains("lost_topics")) continue;
+      return fail(
+          "source {} is revoked, but its last stamp has dropped all keys of the topics {}, even "
+          "the good ones. Publish them again on a clean controller",
+          source, kept.at("lost_topics").dump());
+    }
     if (kept.contains("has_false_stamp")) {
       return fail(
           "source {} is revoked, but the sentinels could not vouch for its state, since its last "

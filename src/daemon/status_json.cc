@@ -172,8 +172,12 @@ Json describe_state(const Core& core) {
       kept.back()["unconfirmed_good_seq"] = named.value;
     if (state::has_false_stamp(*controller)) kept.back()["has_false_stamp"] = true;
     add_withheld(kept.back(), core, *controller);
-    for (const auto& [topic, reason] : disguised_topics(*controller, core))
+    for (const auto& [topic, reason] : disguised_topics(*controller, core)) {
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
+      // An honest stamp lacks only the topics that the controller was given later.
+      if (controller->right_under(table.manifest(), topic) == TopicRight::kState)
+        kept.back()["lost_topics"].push_back(topic);
+    }
   }
   return kept;
 }

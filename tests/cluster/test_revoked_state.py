@@ -116,6 +116,16 @@ class RevokedState(KeysTest):
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
         self.assertEqual(output.read_text().split(), ["disguised-launch", "clean"])
 
+    def test_the_push_fails_if_an_entry_without_a_stamp_has_taken_the_good_keys(self):
+        self.controller.stop(signal.SIGTERM)
+        start_rogue(self.controller, {"kind": "disguise"})
+        for node in self.rest:
+            node.wait_delivered(0, 5)
+        self.switch_the_attacker_off()
+        change = sign(self, options=["--revoke", "cn0", "--good-state-until", 2])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
+                          'dropped all keys of the topics ["policy"]')
+
     def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
         unsure = self.nodes[4]
         self.make_believe_the_last_stamp(unsure)
