@@ -250,4 +250,4 @@ The subscribers of `tests/independent` and `tests/procedures`, and that of `test
 
 ## The fence records its findings
 
-Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no deletions, and now run unchanged at level 1. So does the expected failure of `test_false_stamp.py`. At level 2, new tests ask for the deletions and the publish themselves.
+Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no deletions, and now run unchanged at level 1, and at level 2 after `--state-of`. The expected failure of `test_false_stamp.py` runs at level 1. At level 2, new tests ask for the deletions and the publish themselves.

@@ -195,21 +195,26 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
   const bool was_copied =
       wait_->owner && held.seq == Seq() && has_copied_since_fence(controller, *wait_->owner, core);
   const auto deletion = find_deletion(was_copied ? controller.fence() : outlasted);
-  if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt) {
-    reply::Delivery withheld = to_delivery(get->source, *doubted);
+  const auto doubt = [&](const state::Tombstone& gone) {
+    reply::Delivery withheld = to_delivery(get->source, gone);
     withheld.flags.value |= reply::Delivery::kWithheld;
     return finish(socket, withheld);
+  };
+  if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt)
+    return doubt(*doubted);
+  if (!deletion || is_reserved_key(deletion->key)) return finish(socket, reply::Done{});
+  if (wait_->owner) {
+    const standby::Lineage lineage =
+        standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.assembly().owners());
+    // A takeover also deletes the keys that it could not copy, and no program must undo those. But
+    // the owner may since have deleted one at a seq that this node has forgotten.
+    if (standby::is_left_out(*wait_->owner, lineage, get->slot, deletion->seq, held.seq)) {
+      const Seq forgotten = core.keeper().table(get->source).tombstones().forgotten_seq();
+      return takes_doubt && forgotten > lineage.copied_until ? doubt(*deletion)
+                                                             : finish(socket, reply::Done{});
+    }
   }
-  // A takeover also deletes the keys that it could not copy, and no program must undo those.
-  const bool is_uncopied =
-      deletion && wait_->owner &&
-      standby::is_left_out(
-          *wait_->owner,
-          standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.assembly().owners()),
-          get->slot, deletion->seq, get->wants_deletion.value.second.seq);
-  return finish(socket, deletion && !is_reserved_key(deletion->key) && !is_uncopied
-                            ? Reply(to_delivery(get->source, *deletion))
-                            : reply::Done{});
+  return finish(socket, to_delivery(get->source, *deletion));
 }
 
 bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,

@@ -112,6 +112,10 @@ endforeach()
 foreach(group Commands Apply DroppedOwner Faults)
   toruscast_python_test(standby/${group} ${group})
 endforeach()
+foreach(group RevokedOwner RevokedOwnerAtTheFirstLevel RevokedOwnerWithALaterGoodSeq RevokedStandby
+              TakeoverFromARevokedOwner LeftOutKey)
+  toruscast_python_test(deletions_after_a_fence/${group} ${group})
+endforeach()
 
 foreach(group Roll Rise Batches)
   toruscast_python_test(levels/${group} ${group})

@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from faults import configure, wait_status, wipe
-from harness import PATIENCE_S, json_lines, wait_until
+from harness import PATIENCE_S, json_lines, succeed, wait_until
 from rekeying import KeysTest
 from scripted_client import toruscast
 from test_site import INVENTORY
@@ -98,6 +98,22 @@ class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
 
 
+class RevokedOwnerWithALaterGoodSeq(RevokedOwnerAtTheFirstLevel):
+    """The same at the newest level, where `--state-of` has discarded that list."""
+
+    INVENTORY = RevokedOwnerTest.INVENTORY
+
+    def setUp(self):
+        super().setUp()
+        self.reader.wait_ready()
+        fence, base = self.reader.status()["kept"][0]["fence"], self.dir / "base"
+        ask = ("good-state", "--source", 0, "--until", self.good, fence)
+        receipt = wait_until(lambda: self.reader.try_command(*ask).stdout, "it vouches").decode().strip()
+        succeed("toruscast", "config", "show", "--save", base, "--socket", self.reader.socket)
+        self.sign_and_push(self.other, "--base", base, "--state-of", "cn0", "--good-state-until", receipt,
+                           nodes=self.nodes)
+
+
 class RevokedOwner(RevokedOwnerTest):
     def test_an_apply_that_was_away_throughout_tells_them_apart_by_the_fence(self):
         self.delete_and_forget()
@@ -145,6 +161,28 @@ class TakeoverFromARevokedOwner(FenceTest):
         self.reader.command("take-over", TOPIC)
         self.start_apply()
         self.wait_applied(removed="1", last="1")
+
+
+class LeftOutKey(FenceTest):
+    INVENTORY = RevokedOwnerTest.INVENTORY + f'standby_topics = ["{TOPIC}"]\n'
+
+    def test_apply_reports_its_doubt_once_the_node_may_have_forgotten_the_new_owners_deletion(self):
+        good = [self.put(self.revoked, key) for key in ("untouched", "replaced")][-1]
+        apply = self.start_apply()
+        self.wait_applied(untouched="1", replaced="1")
+        self.end(apply)
+        self.put(self.revoked, "replaced")
+        self.revoke(good)
+        self.other.command("take-over", TOPIC)
+        self.other.command("delete", TOPIC, "replaced")
+        self.put(self.other, "last")
+        self.forget_up_to(self.put(self.revoked, "", topic="launch"))
+        self.start_apply()
+        self.wait_applied(untouched="1", replaced="1", last="1")
+        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports the key")
+        self.other.command("delete", TOPIC, "replaced")
+        self.wait_applied(untouched="1", last="1")
+        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
 
 
 class RevokedStandby(FenceTest):

@@ -4,8 +4,8 @@ import os
 import unittest
 
 from faults import begin_again, wipe
-from harness import ClusterTest, message_line, run, succeed, wait_until
-from manifests import change_manifest, controller_setting, edit_inventory, push, sign
+from harness import ClusterTest, known_issue, message_line, run, succeed, wait_until
+from manifests import change_manifest, controller_setting, edit_inventory, push, setting, sign
 
 KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
 
@@ -51,6 +51,11 @@ class SharedTopics(ClusterTest):
                             controller_setting(4, topics=["launch"], state_topics=[], standby_topics=topics,
                                                drop_state_topics=["old" if last == "new" else "routes"]))
         self.second.command("take-over", "new")
+
+    @known_issue("had 12 other topics")
+    def test_so_can_it_at_the_first_level(self):
+        begin_again(self, setting(level=1))
+        self.test_a_twelfth_topic_that_replaces_another_can_be_taken_over()
 
     def test_one_of_two_keepers_becomes_a_standby_only_if_it_gives_its_keys_up(self):
         def try_to_sign(**values):
