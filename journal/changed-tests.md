@@ -242,8 +242,9 @@ Four models read these changes, and none read its own. They read the diffs, and 
 ## When no lack of room deletes a young value
 
 - `test_value_room.py` and `LowDisk.AStartDeletesANewOrderOnlyFromAFullDisk` required a start to delete an order that was seconds old, which was [the bug](bugs/low-disks-deleted-a-new-large-order.md). They now require that of an old order, and that a young one stays.
-- The expected failure of an order that is named again logged messages without offers, as only a compromised controller does. Its replacement publishes them, and requires the bytes for 20 s after each.
-- The torus of `tests/blobs` keeps a value young across a restart, and obeys the cap on its log.
+- The expected failure of an order that is named again logged messages without offers, as only a compromised controller does. Its replacement publishes them, with and without room at the controller. It requires the bytes on all nodes for 20 s after each, and a gap in the end.
+  A gap is no longer required for a message without an offer whose bytes all nodes have evicted. That is now the case of [bytes that were given to nobody](../docs/guide/large-values.md#a-value-that-no-neighbour-has).
+- The torus of `tests/blobs` keeps a value young across a restart, and obeys the cap on its log. A daemon does both, and `RetentionTest.ACapHoldsEntriesBackUntilItIsLifted` shows the cap.
 ## Withheld state is a gap unless a subscriber asks for it
 
 The subscribers of `tests/independent` and `tests/procedures`, and that of `test_subscribers_are_told_which_changes_are_withheld_and_cannot_replay_them`, now [ask for withheld state](bugs/withheld-state-came-by-default.md). They get what they got before, and no assertion has changed.

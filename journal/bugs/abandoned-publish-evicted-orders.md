@@ -8,7 +8,7 @@
 
 **Fix.** The half now follows the same rule. A value without a message may use free room beyond it, as far as old values could give way. They go once the message is there.
 
-An independent test then found that a measurement of the disk could still include the abandoned file, which looked like another writer. So a lack of room must now last before it evicts.
+An independent test then found that a measurement of the disk could still include the abandoned file, which looked like another writer. So a lack of room must now last before it evicts. That alone still lost the order on one of 14 busy nodes. An unfinished file is now also emptied as it is deleted, since a thread may still have it open.
 
 **Cost.** For that time the values take more than half, though never the log's margin.
 

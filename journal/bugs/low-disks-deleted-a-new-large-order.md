@@ -12,8 +12,10 @@
 That first fix kept two exceptions: a start on a full disk, and a value that further messages had kept young for 40 s. Both lost the order if all nodes met them together. Now there is one rule: **no lack of room deletes a young value, and whoever needs its room waits.**
 
 - A start deletes only old values. If that is too little it exits and asks for room, as 0.2.0 did.
-- Youth is recorded beside the value, and ends only while the daemon runs. By the file's time, the fifth failed start under systemd would have deleted an order that nobody could read meanwhile.
+- Youth is recorded beside the value, and ends only while the daemon runs and is not paused. By the file's time, the fifth failed start under systemd would have deleted an order that nobody could read meanwhile.
 - While it waits, the log may take half of what was free. After 20 s it takes no entries, so no message can renew the value, and the wait ends. A node that has vouched for an offer of the same bytes keeps them for that message.
+
+An independent test then restarted nodes during that wait. They wrote their state before they had measured the disk, filled it, and could not start again. The state now waits for the first measurement, and the disk is measured four times a second beside a young value.
 
 The code that fetched a displaced value again, and gave it up after 10 s, is gone.
 

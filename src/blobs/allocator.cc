@@ -10,6 +10,8 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr int kMaxShrinkRequests = 10s / kRetryInterval;
 // The free room is looked at this often, and whenever the state has written files.
 constexpr Duration kReviewInterval = 10s;
+// The same beside a blob that a start could not delete. New state waits longer for its files.
+constexpr Duration kCloseReviewInterval = 250ms;
 // Later requests may pass one for as long as it could have to wait without them. It then has its
 // turn, which covers the blobs that were still under way. The turn ends, because messages that name
 // a blob again and again can keep it young.
@@ -24,13 +26,13 @@ double in_mib(uint64_t bytes) { return static_cast<double>(bytes) / MiB; }
 
 void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
   all += bytes;
-  if (blob.phase == Blob::kStored && blob.is_history()) {
+  if (blob.phase == Blob::kStored && (blob.is_history() || blob.is_lapsed)) {
     history += bytes;
     ++history_count;
   }
   if (blob.is_state()) state += bytes;
   if (blob.phase != Blob::kStored || !blob.is_named()) unfinished += bytes;
-  if (!blob.is_named()) unnamed += bytes;
+  if (!blob.is_named() && !blob.is_lapsed) unnamed += bytes;
   if (blob.is_lacking()) repairs += bytes;
 }
 
@@ -223,11 +225,14 @@ void Allocator::review(uint64_t free_bytes) {
   measure();
   const uint64_t spare = free_bytes + excess(log.bytes, log.least_bytes);
   const uint64_t half = (free_bytes + log.bytes + total_.all) / 2;
-  // An offer of the same bytes must not let the other files have the room that is left.
+  // The other files wait for whatever is on its way to being history.
   uint64_t orders = total_.history;
   for (const auto& [id, blob] : store_.blobs()) {
-    if (!blob.is_history() && !blob.is_state() && blob.is_named() && store_.is_young(blob))
-      orders += id.ref.size;
+    const bool is_offered = blob.ticket != 0 && store_.has_recent_offers(id.source);
+    if (blob.phase < Blob::kAllocated || blob.is_state()) continue;
+    if (is_offered || blob.is_lacking() || store_.is_young(blob))
+      review_at_ = now_ + kCloseReviewInterval;
+    if (is_offered) orders += id.ref.size;
   }
   // A value may have been given all but the margin, and must not lose that to the next few writes.
   // Values that take less than the log can still spare are not worth their loss.

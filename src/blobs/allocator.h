@@ -14,7 +14,7 @@ class Allocator {
  public:
   // All of these must outlive it.
   Allocator(BlobStore& store, BlobDisk& disk, BlobHost& host)
-      : store_(store), disk_(disk), host_(host) {}
+      : store_(store), disk_(disk), host_(host), is_room_unknown_(!store.blobs().empty()) {}
 
   // The blob is absent. In time it is either allocated, or has a refusal. Before its message, only
   // its controller knows whether it is for state.
@@ -30,7 +30,8 @@ class Allocator {
   // Other files have taken room on the disk.
   void note_other_files() { review_at_ = {}; }
   // Whether files that can wait should, since a young blob has room that the log will need.
-  bool is_making_room() const { return shortage_.has_value(); }
+  // Until the disk has been measured, it may have.
+  bool is_making_room() const { return shortage_ || is_room_unknown_; }
   // Returns when to call it again.
   Time step(Time now);
 
@@ -40,7 +41,7 @@ class Allocator {
     uint64_t history = 0;  // stored, and free to go
     size_t history_count = 0;
     uint64_t state = 0;
-    uint64_t unnamed = 0;
+    uint64_t unnamed = 0;     // apart from the lapsed, which count as history
     uint64_t unfinished = 0;  // not both stored and named
     uint64_t repairs = 0;     // named and not stored
 
@@ -76,6 +77,7 @@ class Allocator {
   BlobStore& store_;
   BlobDisk& disk_;
   BlobHost& host_;
+  bool is_room_unknown_;
   std::map<BlobId, Request> waiting_;
   uint64_t requests_ = 0;
   std::map<Source, Usage> usage_;  // these two as of the last measure()

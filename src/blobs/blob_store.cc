@@ -6,6 +6,7 @@ namespace toruscast::blobs {
 namespace {
 
 constexpr Duration kSweepInterval = 1s;
+constexpr Duration kShortestPause = 3 * kSweepInterval;
 // A compromised controller can name blobs far faster than that, so their number brings one too.
 constexpr size_t kNotesPerSweep = 1024;
 // Each takes the disk some work, so a limit that has been lowered is reached over several steps.
@@ -68,6 +69,7 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
   for (auto& [source, floor] : floors_) floor.seq = std::min(floor.seq, last_seq(source));
+  for (auto& [source, time] : offered_at_) time = now;
   has_started_ = true;
   now_ = now;
   sweep();
@@ -87,6 +89,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
   if (seq > blob.last_seq) {
     blob.last_seq = seq;
     blob.is_revoked = is_revoked;
+    blob.is_lapsed = false;
     blob.ticket = 0;
     if (has_started_) blob.used_at = now_;
   }
@@ -99,16 +102,19 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
 }
 
 void BlobStore::note_offers(Source source, const BlobOffers& offers) {
+  offered_at_[source] = now_;
   for (const BlobOffer& earlier : std::exchange(offers_[source], offers)) {
     const auto found = blobs_.find({source, earlier.ref});
     if (found == blobs_.end() || std::ranges::count(offers, earlier.ref, &BlobOffer::ref) > 0)
       continue;
     found->second.ticket = 0;
+    found->second.is_lapsed = false;
     update(found);
   }
   for (const BlobOffer& offer : offers) {
     const auto found = blobs_.try_emplace({source, offer.ref}).first;
     Blob& blob = found->second;
+    blob.is_lapsed = false;
     if (std::exchange(blob.ticket, offer.ticket) != offer.ticket) {
       // Room may have been made since an earlier offer was refused, and an old file may have
       // rotted. Only the controller has just written its own.
@@ -118,6 +124,26 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
     // The controller may have forgotten a message, and a power cut may have undone its record here.
     blob.is_seq_known |= !has_started_ && offer.is_new && blob.saved_seq == kNeverNamed;
     update(found);
+  }
+}
+
+bool BlobStore::has_recent_offers(Source source) const { return offered_at_.contains(source); }
+
+// A staged entry may have the message, and that may have had the early answer.
+void BlobStore::lapse_offers() {
+  std::erase_if(offered_at_,
+                [this](const auto& each) { return now_ >= each.second + kOfferLifetime; });
+  for (const auto& [source, offers] : offers_) {
+    if (has_recent_offers(source) || host_.has_staged(source)) continue;
+    for (const BlobOffer& offer : offers) {
+      const auto found = blobs_.find({source, offer.ref});
+      if (found == blobs_.end()) continue;
+      Blob& blob = found->second;
+      if (blob.ticket == 0 || blob.holds > 0) continue;
+      blob.ticket = 0;
+      blob.is_lapsed = blob.phase == Blob::kStored && !blob.is_named();
+      update(found);
+    }
   }
 }
 
@@ -139,7 +165,8 @@ void BlobStore::update(Blobs::iterator found) {
   }
   pending_.erase(id);
   has_history_grown_ |= blob.phase == Blob::kStored && blob.is_named() && blob.is_history();
-  if (blob.is_named() || blob.holds > 0 || (!has_started_ && blob.phase == Blob::kStored)) return;
+  const bool may_be_named = blob.phase == Blob::kStored && (!has_started_ || blob.is_lapsed);
+  if (blob.is_named() || blob.holds > 0 || may_be_named) return;
   if (blob.phase != Blob::kAbsent) disk_.remove(id);
   blobs_.erase(found);
 }
@@ -210,15 +237,17 @@ bool BlobStore::is_young(const Blob& blob) const {
   return blob.phase == Blob::kStored && now_ < blob.young_until;
 }
 
-std::optional<BlobId> BlobStore::next_to_evict() const {
-  const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
-  return first ? std::optional(first->first) : std::nullopt;
-}
-
 bool BlobStore::evict_next() {
-  const std::optional<BlobId> id = next_to_evict();
-  if (!id || is_young(blobs_.at(*id))) return false;
-  evict(*id);
+  const auto lapsed = std::ranges::find_if(
+      blobs_, [](const auto& each) { return each.second.is_lapsed && each.second.holds == 0; });
+  if (lapsed != blobs_.end()) {
+    lapsed->second.is_lapsed = false;
+    update(lapsed);
+    return true;
+  }
+  const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
+  if (!first || is_young(first->second)) return false;
+  evict(first->first);
   return true;
 }
 
@@ -253,6 +282,13 @@ bool BlobStore::is_gone(Source source, Seq seq) const {
 }
 
 void BlobStore::step(Time now) {
+  // No reader is served during a pause, and what has been noted since has the time from before it.
+  if (const Duration pause = now - now_; pause > kShortestPause) {
+    for (auto& [id, blob] : blobs_) {
+      if (is_young(blob)) blob.young_until += pause;
+    }
+    for (auto& [source, time] : offered_at_) time += pause;
+  }
   now_ = now;
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;

@@ -25,6 +25,8 @@ class BlobHost {
   virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
   // Whether the table lacks no key, and is of this message or a later one.
   virtual bool has_whole_table(Source source, Seq seq) const = 0;
+  // Whether the log has entries of the source that are not yet decided.
+  virtual bool has_staged(Source source) const = 0;
   // Whether a quorum of the sentinels has lately been heard, so that this node is not cut off.
   virtual bool hears_quorum(Time now) const = 0;
 
@@ -57,6 +59,9 @@ struct Blob {
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
+  // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
+  // until the offer is ended or its room is needed.
+  bool is_lapsed = false;
   uint32_t holds = 0;   // by publishes on this node
   uint64_t ticket = 0;  // of its offer, until a message names it
   // Of the messages that name it; 0 if none does.
@@ -78,7 +83,7 @@ struct Blob {
   bool is_named() const { return last_seq > Seq(); }
   bool is_lacking() const { return is_named() && phase != kStored; }
   bool is_state() const { return !keys.empty(); }
-  bool is_history() const { return !is_state() && ticket == 0 && holds == 0; }
+  bool is_history() const { return !is_state() && ticket == 0 && holds == 0 && !is_lapsed; }
 };
 
 // It does no I/O itself. A blob is wanted while it is offered, while the log holds a message that
@@ -104,6 +109,7 @@ class BlobStore {
   void note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key, bool is_revoked);
   // Replaces the source's offers.
   void note_offers(Source source, const BlobOffers& offers);
+  bool has_recent_offers(Source source) const;
   // Keeps a blob for a publish on this node, from one call to the other.
   void hold(const BlobId& id);
   void release(const BlobId& id);
@@ -118,9 +124,8 @@ class BlobStore {
   // Stops wanting a blob that is lacking. Its readers see a gap.
   void give_up(BlobId id);
 
-  // The stored blob that is the first to give way.
-  std::optional<BlobId> next_to_evict() const;
-  // Deletes that blob for good. False if there is none, or if it is young.
+  // Deletes a lapsed blob, or else the first history to give way. False if there is none, or if
+  // that is young.
   bool evict_next();
   // Whether it is stored, and its readers have not had their time, which passes only while the node
   // runs. No lack of room deletes such a blob, since all disks may be running low together.
@@ -157,6 +162,7 @@ class BlobStore {
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id);
   void forget(BlobId id);
+  void lapse_offers();
   void trim_history();
   void keep_to_limits();
   void save_floor(Source source);
@@ -169,6 +175,7 @@ class BlobStore {
   std::set<BlobId> pending_;
   std::map<Source, Floor> floors_;  // the last message of each source whose blob was dropped
   std::map<Source, BlobOffers> offers_;
+  std::map<Source, Time> offered_at_;  // until those offers have had their lifetime
   bool has_started_ = false;
   bool has_news_ = false;
   bool has_history_grown_ = false;  // since keep_to_limits()

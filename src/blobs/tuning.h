@@ -45,5 +45,7 @@ constexpr size_t kMaxHistoryBlobs = 4096;
 constexpr Duration kLeastRetention = 20s;
 // How long a publish waits without any progress. It outlasts the wait above.
 constexpr Duration kPublishPatience = 30s;
+// An offer lapses unless its controller repeats it within this time.
+constexpr Duration kOfferLifetime = kPublishPatience;
 
 }  // namespace toruscast::blobs

@@ -272,6 +272,9 @@ Result<> BlobFiles::commit(const BlobId& id) const {
 }
 
 void BlobFiles::remove(const BlobId& id) const {
+  // A thread that is still writing would otherwise keep the room, and history would give way for
+  // it.
+  std::ignore = ::truncate(path(id, kUnfinished).c_str(), 0);
   for (const std::string_view suffix : {std::string_view(), kUnfinished, kTable})
     ::unlink(path(id, suffix).c_str());
 }

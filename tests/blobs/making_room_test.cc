@@ -253,6 +253,25 @@ TEST(LowDisk, HoldsOtherFilesBackUntilTheReadersHaveHadTheirTime) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
+TEST(LowDisk, HoldsThemBackFromTheFirstMomentOfAStart) {
+  Torus torus("3x3");
+  ASSERT_EQ(torus.publish(0, Value(4 * MiB, 1)), "");
+  torus.kill(4);
+  torus.start(4);
+  EXPECT_TRUE(torus[4].service->allocator().is_making_room());
+  torus.run(10ms);
+  EXPECT_FALSE(torus[4].service->allocator().is_making_room());
+}
+
+TEST(LowDisk, SoonNoticesAnotherWriterBesideAYoungOrder) {
+  Torus torus("3x3");
+  squeeze(torus[4], 100 * MiB);
+  ASSERT_EQ(torus.publish(0, Value(4 * MiB, 1)), "");
+  torus.run(1s);
+  torus[4].disk.capacity = 5 * MiB;
+  EXPECT_TRUE(torus.run(500ms, [&] { return torus[4].service->allocator().is_making_room(); }));
+}
+
 TEST(LowDisk, IsNotKeptWaitingByMessagesThatNameAValueAgain) {
   Torus torus("3x3");
   const Value order(4 * MiB, 1);
@@ -285,30 +304,55 @@ TEST(LowDisk, AStartDeletesOnlyOrdersWhoseReadersHaveHadTheirTime) {
   EXPECT_FALSE(store.make_room_for_start(last_seq, 0));
 }
 
-// See journal/bugs/low-disks-deleted-a-new-large-order.md. The controller needs room to publish.
-TEST(LowDisk, EachPublishOfTheSameBytesGivesItsReadersTheirTime) {
+// See journal/bugs/low-disks-deleted-a-new-large-order.md. Returns how many publishes got through.
+int publish_again_on_low_disks(uint32_t first_low_node) {
   Torus torus("3x3");
   const Value order(4 * MiB, 1);
-  ASSERT_EQ(torus.publish(0, order), "");
+  EXPECT_EQ(torus.publish(0, order), "");
   torus.run(1s);
-  for (uint32_t node = 1; node < 9; ++node) squeeze(torus[node], 3 * MiB);
+  for (uint32_t node = first_low_node; node < 9; ++node) squeeze(torus[node], 3 * MiB);
   int again = 0;
   Time owed_until = torus.now + kLeastRetention - 2s;
-  const auto has_lost = [&] { return torus.now < owed_until && !torus[4].holds(id_of(order)); };
+  const auto lacks_it = [&](Member& each) { return !each.disk.files.contains(id_of(order)); };
+  const auto has_lost = [&] {
+    return torus.now < owed_until && std::ranges::any_of(torus.members, lacks_it);
+  };
   for (; again < 6; ++again) {
     auto outgoing = torus.upload(0, order);
     torus.run(2min, [&] { return outgoing->phase >= Outgoing::kSafe || has_lost(); });
-    ASSERT_FALSE(has_lost());
+    EXPECT_FALSE(has_lost());
     if (outgoing->phase != Outgoing::kSafe) break;
     torus.log_message(id_of(order));
     owed_until = torus.now + kLeastRetention;
     torus.tick();
     outgoing.reset();
-    ASSERT_FALSE(torus.run(kLeastRetention / 2, has_lost));
+    EXPECT_FALSE(torus.run(kLeastRetention / 2, has_lost));
   }
-  EXPECT_GE(again, 2);
-  EXPECT_EQ(torus[4].disk.used(), 0);
-  EXPECT_EQ(torus[4].host.log_cap_bytes, UINT64_MAX);
+  EXPECT_FALSE(torus.run(1min, has_lost));
+  for (uint32_t node = first_low_node; node < 9; ++node) {
+    EXPECT_EQ(torus[node].disk.used(), 0);
+    EXPECT_EQ(torus[node].host.log_cap_bytes, UINT64_MAX);
+    EXPECT_TRUE(torus[node].store->pending().empty()) << "its readers must get a gap";
+  }
+  return again;
+}
+
+TEST(LowDisk, EachPublishOfTheSameBytesGivesItsReadersTheirTime) {
+  EXPECT_GE(publish_again_on_low_disks(1), 2);
+  EXPECT_EQ(publish_again_on_low_disks(0), 0) << "the controller has no room for the upload";
+}
+
+TEST(LowDisk, AMessageThatComesAfterAPauseGivesItsReadersAllTheirTime) {
+  Torus torus("3x3");
+  const Value order(4 * MiB, 1);
+  ASSERT_EQ(torus.publish(0, order), "");
+  torus[4].is_paused = true;
+  torus.run(1min);
+  torus.log_message(id_of(order));
+  squeeze(torus[4], 3 * MiB);
+  torus[4].is_paused = false;
+  torus.run(kLeastRetention - 1s);
+  EXPECT_TRUE(torus[4].holds(id_of(order)));
 }
 
 }  // namespace

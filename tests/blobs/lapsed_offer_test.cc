@@ -1,0 +1,63 @@
+// A controller has died while it offered a value. See journal/bugs/dead-controllers-offer.md.
+#include <gtest/gtest.h>
+
+#include "tests/blobs/torus.h"
+
+namespace toruscast::blobs {
+namespace {
+
+class LapsedOffer : public testing::Test {
+ protected:
+  void offer_until(Blob::Phase phase) {
+    outgoing = torus.upload(0, value);
+    ASSERT_TRUE(torus.run(1min, [&] {
+      const Blob* blob = torus[4].store->find(id);
+      return blob && blob->phase == phase;
+    }));
+    torus[0].is_paused = true;
+  }
+
+  Torus torus{"3x3"};
+  const Value value{8 * MiB, 1};
+  const BlobId id{Source(0), value.ref};
+  std::shared_ptr<Outgoing> outgoing;
+};
+
+TEST_F(LapsedOffer, LosesItsPieces) {
+  offer_until(Blob::kAllocated);
+  torus.run(1min);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+}
+
+TEST_F(LapsedOffer, StaysForItsMessageIfTheNodeHasVouchedForIt) {
+  offer_until(Blob::kStored);
+  torus.run(1min);
+  EXPECT_TRUE(torus[4].holds(id));
+  torus.log_message(id);
+  torus[4].disk.capacity = 9 * MiB;
+  torus.run(kLeastRetention - 1s);
+  EXPECT_TRUE(torus[4].holds(id));
+}
+
+TEST_F(LapsedOffer, EndsWithTheControllersNextOffers) {
+  offer_until(Blob::kStored);
+  torus.run(1min);
+  torus.log_offers(id.source, {});
+  torus.run(1s);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+}
+
+TEST_F(LapsedOffer, GivesWayToTheLogWhichWaitsForThat) {
+  offer_until(Blob::kStored);
+  torus[4].host.room = {.bytes = 10 * MiB, .least_bytes = 10 * MiB, .margin_bytes = 18 * MiB};
+  torus[4].disk.capacity = 11 * MiB;
+  torus.run(15s);
+  EXPECT_TRUE(torus[4].holds(id));
+  EXPECT_TRUE(torus[4].service->allocator().is_making_room());
+  torus.run(20s);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+  EXPECT_FALSE(torus[4].service->allocator().is_making_room());
+}
+
+}  // namespace
+}  // namespace toruscast::blobs
