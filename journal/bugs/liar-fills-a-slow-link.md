@@ -1,16 +1,14 @@
-# On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
-
-This is not fixed. It loses nothing.
+# On slow links, one liar kept a controller `recovering` by asking two of its neighbours for an old entry
 
 **How it showed.** It is [the attack on the way through the controller](liar-spends-the-detour.md), on cables of 20 Mbit/s. The controller took no publish until the liar was stopped, and did so 0.5 s later. At 50 or 100 Mbit/s the attack cost 2 s.
 
 **Found by** an independent tester.
 
-**Cause.** The liar's own allowance, 4 MiB a second, is more than such a link carries. The answers to it keep the holder's link to the controller full, and a `Fetch` that meets a full link is dropped. The liar asks far more often than the restarted neighbour, and so wins the room.
+**Cause.** The liar's own allowance, 4 MiB a second, is more than such a link carries. The answers to it kept the holder's link to the controller full, and a `Fetch` that met a full link was dropped. The liar asked far more often than the restarted neighbour, and so won the room.
 
-**Fix.** None. The holder could keep one waiting `Fetch` for each peer, and serve them in turn. But by our reading the liar could then fill the controller's link to the restarted neighbour with frames of its own, so each node that forwards would need a queue of entries for each way.
-A controller's [memory](../../docs/design/memory.md) has no room for those, and we did not build them.
+**Fix.** The holder keeps one waiting `Fetch` for each way, and serves them in turn. The liar could also fill the controller's link to the restarted neighbour with frames of its own.
+We had thought that this took a queue of entries for each way, for which a controller has no memory. A count is enough: past a link's credit, a node forwards only about one entry for each way in a round trip. So no way can fill the link's queue.
 
-**Cost.** It takes a compromised neighbour, a controller that died with entries at one neighbour, a restart of the opposite one, and links that are slower than the liar's allowances. Stop the liar, or run `force-recovery` on the restarted neighbour.
+**Cost.** On a link that is out of credit, a way's further frames are dropped until the round trip is over, and are then asked for again.
 
-**Test.** `KnownIssueOfALiarThatFillsASlowLink` in `tests/sim/catch_up_test.cc` is expected to fail.
+**Test.** `LiarThatAsksForAnOldEntry` in `tests/sim/catch_up_test.cc` has one for each half.

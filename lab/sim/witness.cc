@@ -64,7 +64,9 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (reply && reply->entries.empty()) refusals_[{reply->source, reply->last}].set(port.value);
   // What it has asked other acceptors for, or what leads up to that, may become its vote too.
   if (const Detour* detour = frame ? std::get_if<Detour>(&*frame) : nullptr) {
-    const std::optional<Frame> inner = decode_frame(detour->frame);
+    std::optional<Frame> inner = decode_frame(detour->frame);
+    if (const Detour* relayed = inner ? std::get_if<Detour>(&*inner) : nullptr)
+      inner = decode_frame(relayed->frame);
     const Fetched* fetched = inner ? std::get_if<Fetched>(&*inner) : nullptr;
     const EntryPtr entry = fetched ? Entry::decode_copy(fetched->entry) : nullptr;
     if (entry && entry->index() <= asked_[entry->source()]) note_staged(*entry);

@@ -202,8 +202,8 @@ Time Acceptor::idle_until() const {
     return Time::min();
   }
   const Time progress_at = leader_->told_at + kProgressDelay;
-  return std::min(
-      {poll_at_, termination_.gossip_at(), progress_at > context_.now ? progress_at : Time::max()});
+  return std::min({poll_at_, termination_.idle_until(),
+                   progress_at > context_.now ? progress_at : Time::max()});
 }
 
 void Acceptor::drop_decided_proposals() {

@@ -2,7 +2,7 @@
 
 #include "base/force_advice.h"
 #include "broadcast/claims.h"
-#include "consensus/termination.h"
+#include "consensus/detour.h"
 
 namespace toruscast {
 namespace {
@@ -321,6 +321,8 @@ Time CatchUp::continue_transfer() {
   return fetcher_.ask_all(index, context_.now, [&](Port peer) {
     if (has_detour(context_.settings.shape, self, peer)) {
       send_detour(context_, stream_, peer, peer, fetch);
+      if (!has_detour(context_.settings.shape, self, transfer_->peer))
+        send_across(context_, stream_, peer, fetch);
     } else if (peer != self && peer != transfer_->peer) {
       send_detour(context_, stream_, *stream_.source_port(), peer, fetch);
     }

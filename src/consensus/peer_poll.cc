@@ -1,6 +1,6 @@
 #include "consensus/peer_poll.h"
 
-#include "consensus/termination.h"
+#include "consensus/detour.h"
 
 namespace toruscast {
 namespace {

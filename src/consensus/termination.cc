@@ -1,61 +1,21 @@
 #include "consensus/termination.h"
 
+#include "consensus/detour.h"
+
 namespace toruscast {
 namespace {
 
 constexpr Duration kGossipInterval = 1s;
 // The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
 constexpr Duration kFetchInterval = 100ms;
-// One certificate can set off several more, so it costs its sender more than its size.
-constexpr size_t kCostPerCertificateBytes = 16 * KiB;
-
-// Each way from one acceptor to another has its own, or a liar could use up that of honest ones
-// whose frames cross the same link. Call it only for a way that leads through this node.
-RateLimit& allowance_for(Context& context, Port via, const Detour& detour) {
-  return context.detours
-      .try_emplace({detour.source, via, detour.from, detour.to},
-                   RateLimit::per_second(kDetourBytesPerS, kDetourBurstBytes))
-      .first->second;
-}
-
-bool pay_for(Context& context, Port via, const Detour& detour) {
-  RateLimit& limit = allowance_for(context, via, detour);
-  if (context.now < limit.available_at()) return false;
-  const size_t cost =
-      is_frame<Certificate>(detour.frame) ? kCostPerCertificateBytes : kCostPerEntryBytes;
-  limit.spend(detour.frame.size() + cost, context.now);
-  return true;
-}
 
 }  // namespace
-
-bool has_detour(const Shape& shape, Port one, Port other) {
-  return shape.direction(one).axis != shape.direction(other).axis;
-}
-
-void send_detour(Context& context, const Stream& stream, Port via, Port peer, const Frame& frame) {
-  if (!context.can_send(via)) return;
-  Bytes bytes;
-  encode_frame(frame, bytes);
-  const Port self = context.settings.shape.opposite(*stream.source_port());
-  context.links.send(via, Detour{stream.source(), self, peer, bytes});
-}
-
-bool forward(Context& context, const Controller& controller, Port via, const Detour& detour) {
-  const Settings& settings = context.settings;
-  const auto port_to_acceptor = [&](Port acceptor) {
-    return settings.port_to(settings.shape.neighbour(controller.node, acceptor));
-  };
-  const std::optional<Port> out = port_to_acceptor(detour.to);
-  if (!out || port_to_acceptor(detour.from) != via) return false;
-  if (context.can_send(*out) && pay_for(context, via, detour)) context.links.send(*out, detour);
-  return true;
-}
 
 Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
     : context_(context),
       stream_(stream),
       log_(log),
+      server_(context, stream, log),
       gossip_at_(context.now + kGossipInterval),
       trail_fetcher_(context.ports.size(), kFetchInterval),
       late_(context, stream, log),
@@ -78,7 +38,9 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
   // A leader supplies the entries itself, and its links have better things to carry.
   const bool is_by_controller = via == stream_.source_port() && !has_leader_;
   if (!(is_direct || is_by_controller) || !pay_for(context_, via, detour)) return {};
-  const std::optional<Frame> frame = decode_frame(detour.frame);
+  std::optional<Frame> frame = decode_frame(detour.frame);
+  const bool is_relayed = is_direct && frame && std::holds_alternative<Detour>(*frame);
+  if (is_relayed) frame = open_or_relay(via, std::get<Detour>(*frame));
   if (!frame) return {};
   if (const auto* certificate = std::get_if<Certificate>(&*frame); certificate && is_direct) {
     receive(*certificate);
@@ -87,12 +49,21 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
     const Shape& shape = context_.settings.shape;
     if (shape.links() == 3 && shape.opposite(via) != via) send(shape.opposite(via), *certificate);
   }
-  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, detour, *fetch);
+  if (const auto* fetch = std::get_if<Fetch>(&*frame))
+    server_.receive({via, detour.from, is_relayed, fetch->last});
   const auto* fetched = std::get_if<Fetched>(&*frame);
   if (!fetched) return {};
   receive(*fetched);
   if (late_.receive(*fetched)) late_fetcher_.reset();
   return *fetched;
+}
+
+// Returns the frame inside if it is for this node.
+std::optional<Frame> Termination::open_or_relay(Port peer, const Detour& inner) {
+  if (!is_frame<Fetch, Fetched>(inner.frame)) return {};
+  if (inner.to == log_.attestor().self()) return decode_frame(inner.frame);
+  if (inner.to == context_.settings.shape.opposite(peer)) server_.relay(inner);
+  return {};
 }
 
 void Termination::receive(const Certificate& certificate) {
@@ -136,14 +107,6 @@ bool Termination::is_at_hand(Index index) {
   return context_.store.is_at_hand(stream_.source(), index);
 }
 
-void Termination::serve(Port via, const Detour& detour, const Fetch& fetch) {
-  if (!context_.links.has_room_for_repair(via) || !is_at_hand(fetch.last)) return;
-  const EntryPtr entry = log_.read(fetch.last);
-  if (!entry) return;
-  allowance_for(context_, via, detour).spend(entry->bytes().size(), context_.now);
-  send_detour(context_, stream_, via, detour.from, Fetched{entry->bytes()});
-}
-
 void Termination::receive(const Fetched& fetched) {
   const EntryPtr entry = trail_ ? trail_->verify(fetched.entry, next_) : nullptr;
   if (!entry) return;
@@ -157,6 +120,7 @@ void Termination::receive(const Fetched& fetched) {
 
 Time Termination::step(bool has_leader) {
   has_leader_ = has_leader;
+  server_.step();
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
   if (context_.now >= gossip_at_) gossip();
   if (has_leader) late_.give_up();

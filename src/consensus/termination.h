@@ -1,6 +1,7 @@
 // Cooperative termination: the acceptors finish what their controller began, without it.
 #pragma once
 
+#include "consensus/fetch_server.h"
 #include "consensus/late_accept.h"
 #include "fetch/fetcher.h"
 
@@ -24,12 +25,12 @@ class Termination {
   void accept_late(const EntryId& entry) { late_.begin(entry); }
   // Returns when to call it again.
   Time step(bool has_leader);
-  Time gossip_at() const { return gossip_at_; }
+  Time idle_until() const { return server_.is_idle() ? gossip_at_ : Time::min(); }
 
  private:
+  std::optional<Frame> open_or_relay(Port peer, const Detour& inner);
   void receive(const Certificate& certificate);
   bool is_at_hand(Index index);
-  void serve(Port via, const Detour& detour, const Fetch& fetch);
   void receive(const Fetched& fetched);
 
   void gossip();
@@ -42,6 +43,7 @@ class Termination {
   Stream& stream_;
   AcceptorLog& log_;
   std::vector<Port> peers_;  // the acceptors on the other axes, by the controller's port to them
+  FetchServer server_;
 
   bool has_leader_ = false;  // at the last step
   Time gossip_at_;
@@ -57,12 +59,5 @@ class Termination {
   LateAccept late_;
   Fetcher late_fetcher_;
 };
-
-// Whether two acceptors have a common neighbour besides the controller, by its ports to them.
-bool has_detour(const Shape& shape, Port one, Port other);
-// From an acceptor to another, by the link `via`. It is dropped if that link has no room.
-void send_detour(Context& context, const Stream& stream, Port via, Port peer, const Frame& frame);
-// For the common neighbour of two acceptors. False if the sender had no business with this frame.
-bool forward(Context& context, const Controller& controller, Port via, const Detour& detour);
 
 }  // namespace toruscast

@@ -8,6 +8,7 @@
 #include "base/source_map.h"
 #include "broadcast/claims.h"
 #include "broadcast/window_allocator.h"
+#include "consensus/detour.h"
 #include "consensus/id_sync.h"
 #include "consensus/proposer.h"
 #include "node/acceptor_set.h"
@@ -56,6 +57,7 @@ struct Node::Parts {
   SourceMap<std::optional<Stream>> streams_by_source;
   std::vector<Stream*> streams;  // each keeps its place
   AcceptorSet acceptors;
+  DetourForwarder forwarder{context};
   std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
   std::unique_ptr<Proposer> proposer;                // if this node is one
   std::function<void()> on_stepping_down;
@@ -222,7 +224,7 @@ bool Node::Parts::route_detour(Port port, const Detour& detour) {
   if (!stream) return true;  // the controller is being added
   const Controller& controller = stream->controller();
   if (settings.shape.neighbour(controller.node, detour.to) != settings.self) {
-    return forward(context, controller, port, detour);
+    return forwarder.forward(controller, port, detour);
   }
   acceptors.wake(*stream)->receive(port, detour);
   return true;

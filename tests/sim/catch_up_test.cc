@@ -1,6 +1,4 @@
 // An honest controller's neighbours restart, on their own disks, on old ones or on empty ones.
-#include <gtest/gtest-spi.h>
-
 #include "consensus/attestor.h"
 #include "tests/sim/scripted_world.h"
 
@@ -452,25 +450,21 @@ TEST_F(LiarThatSteersTheTurns, CannotEarnALongTurnWhileItIsAlone) {
   EXPECT_FALSE(abstains(2)) << acceptor(2).status().reason;
 }
 
-using KnownIssueOfALockAcrossTheController = CatchUpTest;
-
 // See journal/bugs/lock-across-the-controller.md.
-TEST_F(KnownIssueOfALockAcrossTheController, AnAcceptorAbstainsUntilItsDeadPeerIsBack) {
+TEST_F(CatchUpTest, ItFetchesALockAcrossADeadControllerBesideADeadPeer) {
   controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
   publish(1);
   controller().lose_power();
   acceptor(2).lose_power();
   acceptor(1).kill();
   acceptor(1).start();
-  world.run_for(2 * kCatchUpBound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(abstains(1)), "abstains");
-  acceptor(2).start();
   world.run_for(kCatchUpBound);
   EXPECT_FALSE(abstains(1));
 }
 
-// The two acceptors face each other, so only the controller can carry the entries. The liar, which
-// is otherwise mute, keeps asking both of them for a large old entry by the same way.
+// The two acceptors face each other, and no third passes their frames on, so only the controller
+// can carry the entries. The liar, which is otherwise mute, keeps asking both of them for a large
+// old entry by the same way.
 class LiarThatAsksForAnOldEntry : public CatchUpTest {
  protected:
   void restart_beside_it() {
@@ -484,6 +478,10 @@ class LiarThatAsksForAnOldEntry : public CatchUpTest {
     controller().lose_power();
     controller().intercept({});
     acceptor(1).kill();
+    acceptor(0).intercept({.on_receive = [](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      return !detour || !is_frame<Detour>(detour->frame);
+    }});
     controller().start();
 
     Bytes fetch;
@@ -494,12 +492,21 @@ class LiarThatAsksForAnOldEntry : public CatchUpTest {
         for (const Port to : {Port(0), Port(1)}) {
           liar.inject(to_controller, Detour{kSource, Port(5), to, fetch});
         }
+        if (!junk.empty() && time % 8ms == 0s)
+          liar.inject(to_controller, Detour{kSource, Port(5), Port(1), junk});
       }
     };
     pester(1s);
     acceptor(1).start();
     pester(kCatchUpBound);
   }
+
+  void slow_down(Port port, uint64_t bytes_per_s) {
+    world.network().set_rate(kController, port, bytes_per_s);
+    world.network().set_rate(acceptor(port.value).id(), world.shape().opposite(port), bytes_per_s);
+  }
+
+  Bytes junk;  // that it also sends to the restarted one
 };
 
 TEST_F(LiarThatAsksForAnOldEntry, CannotUseUpTheWayThroughTheController) {
@@ -508,18 +515,20 @@ TEST_F(LiarThatAsksForAnOldEntry, CannotUseUpTheWayThroughTheController) {
   EXPECT_EQ(controller().status().reason, "");
 }
 
-using KnownIssueOfALiarThatFillsASlowLink = LiarThatAsksForAnOldEntry;
-
 // See journal/bugs/liar-fills-a-slow-link.md.
-TEST_F(KnownIssueOfALiarThatFillsASlowLink, AnAcceptorAbstainsUntilTheLiarStops) {
-  for (Port port : world.ports()) {
-    world.network().set_rate(kController, port, 2'500'000);
-    world.network().set_rate(acceptor(port.value).id(), world.shape().opposite(port), 2'500'000);
-  }
+TEST_F(LiarThatAsksForAnOldEntry, CannotHaveASlowLinkFilledWithTheAnswers) {
+  for (Port port : world.ports()) slow_down(port, 2'500'000);
   restart_beside_it();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(abstains(1)), "abstains");
-  world.run_for(kCatchUpBound);
-  EXPECT_FALSE(abstains(1));
+  EXPECT_FALSE(abstains(1)) << acceptor(1).status().reason;
+  EXPECT_EQ(controller().status().reason, "");
+}
+
+TEST_F(LiarThatAsksForAnOldEntry, CannotFillASlowLinkOfTheControllerWithFramesOfItsOwn) {
+  slow_down(Port(1), 1'000'000);
+  junk.resize(60'000);
+  restart_beside_it();
+  EXPECT_FALSE(abstains(1)) << acceptor(1).status().reason;
+  EXPECT_EQ(controller().status().reason, "");
 }
 
 TEST_F(CatchUpTest, BesideTwoDeadNeighboursItAbstainsUntilItIsForced) {
