@@ -1,6 +1,6 @@
 # No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 
-This is fixed for an honest controller on six links whose neighbours are all up with their disks. It is **open** beside a further fault, and for a compromised controller.
+This is fixed for an honest controller, unless the notes of its bid are lost. It is **open** for a compromised controller.
 
 **How it showed.** `toruscast-lab sim --seed 2071`, at 70ba784, on a torus with five links. Four of a compromised controller's neighbours were killed, and it led the fifth under two higher incarnations.
 The four came back, and still abstained when the simulator gave up. Their trees [counted as silent](old-disks-claim-an-end.md), so nodes said `catching-up` for that source, although every neighbour was up.
@@ -15,6 +15,10 @@ So a promise that two of six had, or one of five, could be neither inherited nor
 **Fix.** An honest controller asks for promises only once a majority has noted its bid on disk. So an acceptor also inherits a promise that is no higher than its own note of a bid, if too many peers have it to be left out,
 and it has had no link to the controller for a second. The notes of three peers serve as well as its own: a tester found that a neighbour which had been down for the bid was left waiting, so a `Poll` now has the bid in 8 more bytes. The others then inherit it from three. No quorum has changed, and a promise only ever makes an acceptor say less, so the argument for safety is the same.
 
+A promise that only one of six had was at first always left out. So the others waited beside a dead neighbour, and so did two that were reimaged together. An acceptor now inherits that one too, under the same conditions, once it has
+for 3 s had a quorum of answers with that peer and none without. We had feared to give one liar the power that takes two. But it gets that power only while another peer is silent or has lost its disk, and the acceptor's link to a live leader is down, which makes three faults.
+In the model an acceptor may now inherit any promise that was bid and that one peer claims.
+
 To leave such an answer uncovered was considered, and is not safe. The acceptor may have made that promise itself, and forgotten it, while a liar denies it.
 
 **Cost.** Liars could turn the bid of a start that died into a promise that refuses a live leader with a lower number. That takes two liars (one with five links), a restart of the acceptor while its link to the controller is down,
@@ -24,10 +28,6 @@ and a leader that had lost the disk on which that bid was recorded. The acceptor
 for that source until the controller is revoked, or the neighbours that abstain are [forced](../../docs/guide/runbook.md#restarting-beside-two-dead-neighbours). The simulator does not excuse this.
 A promise that carried the controller's signature could be inherited from one peer. That changes the log's format, and was not built: such a controller can also keep nodes from `ready` with an entry that it never finishes.
 
-With five links an honest controller can cause it too, if one of the three neighbours that noted its bid is reimaged. A tester showed that, and we see no safe rule for it.
+An honest controller can leave the same state if only a bare majority noted its bid, and too many of those are then reimaged or dead: two of the four, or with five links one of the three. What is left is again the word of as many as may lie.
 
-A promise that only one of six has is left out, so beside a dead neighbour the others wait until that neighbour or the controller is back. If they have all restarted, no node is `ready` meanwhile.
-Likewise two neighbours that are reimaged together wait for the controller. A tester showed both with an honest controller. To inherit such a promise from one peer would give one liar
-the power that now takes two, so we did not.
-
-**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid` and `KnownIssueOfALonePromise`, beside them, are expected to fail, and so are seeds 2071 and 4663.
+**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid`, beside them, is expected to fail, and so are seeds 2071 and 4663.

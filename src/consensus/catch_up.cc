@@ -21,6 +21,8 @@ constexpr Duration kTurn = 2s;
 constexpr Duration kLoneLockPatience = 1s;
 // It waits this long for a link to the controller before it takes a promise on the word of a few.
 constexpr Duration kControllerPatience = 1s;
+// It waits this long for another answer before it takes a promise on the word of one.
+constexpr Duration kLonePromisePatience = 3s;
 // It waits this long for a controller's Prepare before it takes that promise from its peers.
 constexpr Duration kPreparePatience = 1s;
 // Once it is forced, it has this long to take over what it can.
@@ -176,10 +178,22 @@ bool CatchUp::wants_answers() const {
   return log_.standing() != kSound || state.complete_below < state.promised;
 }
 
+// Whether the peers without this promise have long been too few, since others are silent or have
+// lost their disks.
+bool CatchUp::has_long_needed(Incarnation promise) {
+  const Answers& answers = poll_.answers();
+  if (!is_quorum(answers, [](const Answer&) { return true; }) ||
+      is_quorum(answers, [=](const Answer& a) { return a.report.promised < promise; })) {
+    needs_promise_since_.reset();
+    return false;
+  }
+  needs_promise_since_ = needs_promise_since_.value_or(context_.now);
+  return context_.now >= *needs_promise_since_ + kLonePromisePatience;
+}
+
 // A promise bears no signature, and a false one could refuse every leader for good. So it takes the
 // word of more peers than may lie. What fewer have promised, the controller outbids. If it is gone,
-// and they are too many to be left out, an honest node's note of the bid shows that the number is
-// real.
+// and they cannot be left out, an honest node's note of the bid shows that the number is real.
 void CatchUp::inherit_promise(const Lead* lead) {
   Claims<Incarnation> promises;
   Claims<Incarnation> bids;
@@ -193,8 +207,11 @@ void CatchUp::inherit_promise(const Lead* lead) {
   Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
   const bool has_controller = context_.port_status[stream_.source_port()->value].up;
   if (has_controller) controller_seen_at_ = context_.now;
-  const Incarnation in_the_way =
+  Incarnation in_the_way =
       promises.reached_by(context_.ports.size() - context_.settings.poll_quorum());
+  if (const Incarnation highest = promises.reached_by(1);
+      has_long_needed(highest) && highest <= bid)
+    in_the_way = highest;
   if (context_.now >= controller_seen_at_ + kControllerPatience && in_the_way <= bid) {
     promised = std::max(promised, in_the_way);
   }

@@ -45,6 +45,7 @@ class CatchUp {
   bool is_quorum(const PeerPoll::Answers& answers, auto test) const;
   bool covers_a_quorum() const;
   bool is_vouched_for_by(const Lead* lead) const;
+  bool has_long_needed(Incarnation promise);
   void inherit_promise(const Lead* lead);
   void mark_complete();
   bool may_have_lost(const AcceptorReport& report) const;
@@ -67,8 +68,9 @@ class CatchUp {
   // Its first one after that. On a busy stream this node may never draw level with the latest.
   PeerPoll::Answers pending_;
   std::optional<Time> forced_at_;
-  std::optional<Time> outbid_since_;      // its peers have had a promise for it to inherit
-  std::optional<Time> has_enough_since_;  // answers, if it took over every lock that they name
+  std::optional<Time> needs_promise_since_;  // the highest that a peer has
+  std::optional<Time> outbid_since_;         // its peers have had a promise for it to inherit
+  std::optional<Time> has_enough_since_;     // answers, if it took over every lock that they name
   std::optional<Lsn> covered_at_;  // the log had been written up to here when it covered a quorum
   Index next_;                     // the stream's, at the last step
   Time moved_at_;                  // when that last changed

@@ -32,7 +32,10 @@
 #define ENDS_WITH(a, e) (HOLDS(a, e) && WITHIN(acceptor[a].locks, chain_of[e]))
 
 #define MAY_CATCH_UP (ABSTAINS(place) && SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM)
-#define MAY_INHERIT_PROMISE(n) (ABSTAINS(place) && (n) > me.promised && SUM(HAS_PROMISED, n) + ACTIVE_LIARS >= 3)
+/* With a note of the bid, one peer's word may do. Progress must not depend on that. */
+#define WAS_BID(n) (!PROGRESS && (n) <= (controller_lies -> INCARNATIONS : runs[newest_run].incarnation))
+#define MAY_INHERIT_PROMISE(n) (ABSTAINS(place) && (n) > me.promised && \
+                                SUM(HAS_PROMISED, n) + ACTIVE_LIARS >= (WAS_BID(n) -> 1 : 3))
 
 /* A controller that recovers outbids a promise that too few have. */
 #define MAY_BE_OUTBID (ABSTAINS(place) && runs[newest_run].phase == preparing && \

@@ -420,19 +420,40 @@ TEST_F(PromiseThatFewOfSixHave, DoesSoEvenIfThoseWhoNotedItKeepRunning) {
   expect_the_controller_to_go_on();
 }
 
-using KnownIssueOfALonePromise = PromiseThatFewOfSixHave;
-
-// See journal/bugs/promise-that-few-have.md.
-TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourTheOthersAbstainUntilItIsBack) {
+TEST_F(PromiseThatFewOfSixHave, IsInheritedFromOneBesideADeadNeighbour) {
   cut_power_after_promises_of(1);
   for (Port port : world.ports()) acceptor(port.value).lose_power();
   for (uint8_t port = 0; port < 5; ++port) acceptor(port).start();
-  world.run_for(2 * kCatchUpBound);
-  EXPECT_TRUE(all_are_ready());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready_and_vote()), "all_are_ready_and_vote");
-  acceptor(5).start();
   world.run_for(kCatchUpBound);
   EXPECT_TRUE(all_are_ready_and_vote());
+  acceptor(5).start();
+  expect_the_controller_to_go_on();
+}
+
+TEST_F(PromiseThatFewOfSixHave, IsInheritedFromOneByTwoThatAreReimagedTogether) {
+  cut_power_after_promises_of(1);
+  for (uint8_t port : {4, 5}) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().wipe();
+  }
+  for (uint8_t port : {4, 5}) acceptor(port).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_TRUE(all_are_ready_and_vote());
+  expect_the_controller_to_go_on();
+}
+
+TEST_F(PromiseThatFewOfSixHave, IsNotInheritedFromOneUnlessItsBidWasNoted) {
+  const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
+  world.network().reset(kController, Port(0));
+  controller().intercept({.on_send = [](Port, const Frame&) { return false; }});
+  world.run_for(50ms);
+  controller().inject(Port(0), Lead{promised + 1});
+  world.run_for(50ms);
+  ASSERT_GT(acceptor(0).store().acceptor_state(kSource).promised, promised);
+  for (Machine* machine : {&controller(), &acceptor(4), &acceptor(5)}) machine->lose_power();
+  acceptor(4).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_EQ(acceptor(4).store().acceptor_state(kSource).promised, promised);
 }
 
 // The controller and its first three neighbours have lost their disks. Those hear of each promise
