@@ -57,6 +57,7 @@ std::unique_ptr<Acceptor> Acceptor::adopt(std::unique_ptr<Acceptor> old) {
   next->stop_voting_at_ = old->stop_voting_at_;
   next->candidate_ = std::move(old->candidate_);
   next->leader_ = std::move(old->leader_);
+  next->has_followed_ = next->leader_.has_value();
   if (next->leader_) next->leader_->released.clear();
   return next;
 }
@@ -177,6 +178,7 @@ Time Acceptor::catch_up() {
       termination_.vouch_for_inherited();
     }
   }
+  drop_unfounded_promise();
   return std::min(wake, poll_at_);
 }
 

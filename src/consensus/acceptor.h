@@ -60,8 +60,9 @@ class Acceptor final : public StoppedAcceptor {
   };
 
   struct RefusedLead {
-    Incarnation incarnation;
+    Lead lead;
     std::optional<uint32_t> ping;  // once it has been told
+    bool has_raised_alarm = false;
   };
 
   // A controller that recovers. It lasts as long as the link.
@@ -112,6 +113,7 @@ class Acceptor final : public StoppedAcceptor {
   // For a candidate, in acceptor_recovery.cc.
   void serve_candidate();
   void refuse_lead();
+  void drop_unfounded_promise();
   bool take_request();
   bool may_note() const;
   void note(const Bid& bid);
@@ -150,6 +152,7 @@ class Acceptor final : public StoppedAcceptor {
   EntryValidator validator_{context_.settings, stream_.controller()};
   Candidate candidate_;
   std::optional<Leader> leader_;
+  bool has_followed_ = false;  // a leader in this run, so it may have disowned an entry
 };
 
 }  // namespace toruscast

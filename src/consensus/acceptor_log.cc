@@ -77,6 +77,11 @@ void AcceptorLog::record_promise(Incarnation incarnation, uint64_t nonce) {
   promised_at_ = store_.written();
 }
 
+void AcceptorLog::lower_promise(Incarnation incarnation) {
+  record_promise(incarnation, /*nonce=*/0);
+  if (vouches_from_) vouches_from_ = std::min(*vouches_from_, promised());
+}
+
 EntryPtr AcceptorLog::tip() const {
   for (const StagedEntry& staged : store_.staged(source_) | std::views::reverse) {
     if (!stream_.controller().is_void(*staged.entry)) return staged.entry;

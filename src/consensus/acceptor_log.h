@@ -52,6 +52,7 @@ class AcceptorLog {
   Incarnation promised() const;
   bool is_promise_durable() const { return promised_at_ <= store_.durable(); }
   void record_promise(Incarnation incarnation, uint64_t nonce);
+  void lower_promise(Incarnation incarnation);
 
   // The last entry of the chain, leaving out what a revocation has made void.
   EntryPtr tip() const;

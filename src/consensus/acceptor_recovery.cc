@@ -2,6 +2,11 @@
 #include "consensus/acceptor.h"
 
 namespace toruscast {
+namespace {
+
+constexpr std::string_view kRefusedLeadAlarm = "the controller leads as incarnation";
+
+}  // namespace
 
 // A run that leads asks for nothing more, and the next run comes on another connection.
 void Acceptor::receive(const Bid& bid) {
@@ -27,13 +32,14 @@ void Acceptor::receive(const Fetch& fetch) {
 void Acceptor::receive(const Lead& lead) {
   if (leader_ || !is_current(lead.incarnation)) return;
   if (lead.incarnation < log_.promised()) {
-    candidate_.refused_lead = {lead.incarnation};
+    candidate_.refused_lead = {lead};
     return;
   }
   if (lead.incarnation > store_.acceptor_state(source_).promised) {
     log_.record_promise(lead.incarnation, /*nonce=*/0);
   }
   leader_ = Leader{lead, store_.written()};
+  has_followed_ = true;
   candidate_ = {};
 }
 
@@ -62,18 +68,37 @@ void Acceptor::serve_candidate() {
 
 // The Lead may be that of a run which has died since. Only one that answers a later ping is a twin.
 void Acceptor::refuse_lead() {
-  auto& [incarnation, ping] = *candidate_.refused_lead;
+  auto& [lead, ping, has_raised_alarm] = *candidate_.refused_lead;
   if (!ping && context_.can_send(port_)) {
     context_.links.send(port_, Progress{.diverged = true});
     ping = context_.links.ping(port_, context_.round_trips.figures(), context_.now);
   }
-  if (!ping || !context_.links.credit(port_).is_acknowledged(*ping)) return;
+  if (!ping || !context_.links.credit(port_).is_acknowledged(*ping) ||
+      std::exchange(has_raised_alarm, true)) {
+    return;
+  }
   stream_.raise_alarm(fmt::format(
-      "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
-      "for it, which is one fault. It may be running twice: stop one, and restart the other. If "
-      "instead this node's key has been stolen and replaced, empty its data folder",
-      incarnation, log_.promised()));
-  candidate_.refused_lead.reset();
+      "{} {}, but this node has promised {} and stages nothing for it, which is one fault. It may "
+      "be running twice: stop one, and restart the other. If instead this node's key has been "
+      "stolen and replaced, bring up the controller's other neighbours",
+      kRefusedLeadAlarm, lead.incarnation, log_.promised()));
+}
+
+// The thief of a former key of this node may have planted a promise that refuses every leader. To
+// drop it is like coming back on an old disk, which is safe only while this run has said nothing on
+// the strength of it. Its Polls have, so the peers must deny it once more after those cease to
+// count.
+void Acceptor::drop_unfounded_promise() {
+  poll_.set_doubt(!has_followed_ && candidate_.refused_lead &&
+                  catch_up_.promise_to_fall_back_on(0));
+  const std::optional<uint64_t> since = poll_.doubts_since();
+  const auto lower = since ? catch_up_.promise_to_fall_back_on(*since) : std::nullopt;
+  if (!lower) return;
+  log_.lower_promise(*lower);
+  poll_.set_doubt(false);
+  if (stream_.status(context_.now, /*disk_lags=*/false).alarm.starts_with(kRefusedLeadAlarm))
+    stream_.raise_alarm("");
+  receive(Lead(candidate_.refused_lead->lead));
 }
 
 // One at a time waits for the disk, and a later one takes the place of one that has had to wait.

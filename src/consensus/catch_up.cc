@@ -173,6 +173,29 @@ void CatchUp::mark_complete() {
   marked_at_ = context_.store.written();
 }
 
+// Whatever has counted on a promise, be it a recovery, a Release or a mark, has counted on that of
+// an honest peer too. So it takes all the peers, at one moment, and each must have caught up. A few
+// must agree on the lower promise, or a liar could have it written again and again.
+std::optional<Incarnation> CatchUp::promise_to_fall_back_on(uint64_t since) const {
+  const AcceptorState state = context_.store.acceptor_state(stream_.source());
+  if (state.promised <= state.bid || state.nonce != 0 || log_.standing() != kSound) return {};
+  const auto all_deny_it_at = [&](uint64_t moment) {
+    const auto denies = [&](const Answer& a) {
+      return a.report.standing == kSound && a.had_promised_at(moment) &&
+             std::max(a.report.promised, a.report.bid) < state.promised;
+    };
+    return moment > since && count_where(poll_.answers(), denies) + 1 == context_.ports.size();
+  };
+  if (!at_some_moment(poll_.answers(), all_deny_it_at)) return {};
+  Claims<Incarnation> promises;
+  for (const std::optional<Answer>& answer : poll_.answers()) {
+    if (answer) promises.add(answer->report.promised);
+  }
+  const Incarnation theirs = promises.reached_by(1);
+  const bool is_shared = theirs == promises.reached_by(context_.settings.fault_budget + 1);
+  return is_shared && theirs >= state.complete_below ? std::optional(theirs) : std::nullopt;
+}
+
 bool CatchUp::wants_answers() const {
   const AcceptorState state = context_.store.acceptor_state(stream_.source());
   return log_.standing() != kSound || state.complete_below < state.promised;

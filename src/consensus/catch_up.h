@@ -24,6 +24,9 @@ class CatchUp {
   bool wants_answers() const;
   // Whether a peer has promised more than this node, which the controller can mend.
   bool lacks_a_promise() const;
+  // If no peer knows of this node's promise or of a bid for it, the promise that they have instead.
+  // They must have said so after a Poll with a higher number than `since`.
+  std::optional<Incarnation> promise_to_fall_back_on(uint64_t since) const;
   // Whether a controller may be told of a promise now, or only once this node has caught up.
   bool may_grant() const { return log_.standing() != kRestarted || is_in_conflict_; }
   // False while the mark that its disk is complete waits for a sync.

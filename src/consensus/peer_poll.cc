@@ -121,16 +121,17 @@ void PeerPoll::ask(Port peer) {
 }
 
 Bytes PeerPoll::make_poll(Port peer, uint64_t echo, bool asks) {
-  Poll poll{.from = self_,
-            .to = peer,
-            .asks = asks,
-            .nonce = log_.nonces()[self_.value],
-            .number = ++polls_made_,
-            .challenge = peers_[peer.value].challenge,
-            .echo = echo,
-            .your_nonce = log_.nonces()[peer.value],
-            .report = log_.report(),
-            .your_number = log_.is_promise_durable() ? peers_[peer.value].number : 0};
+  Poll poll{
+      .from = self_,
+      .to = peer,
+      .asks = asks,
+      .nonce = log_.nonces()[self_.value],
+      .number = ++polls_made_,
+      .challenge = peers_[peer.value].challenge,
+      .echo = echo,
+      .your_nonce = log_.nonces()[peer.value],
+      .report = log_.report(),
+      .your_number = log_.is_promise_durable() && !doubts_since_ ? peers_[peer.value].number : 0};
   const Bytes proof = log_.attestor().prove(poll);
   poll.proof = proof;
   Bytes bytes;

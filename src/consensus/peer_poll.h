@@ -33,6 +33,13 @@ class PeerPoll {
   // when to call it again.
   Time step(bool wants_answers);
   const Answers& answers() const { return answers_; }
+  // While this node doubts its own promise, its answers count for no moment, so no peer's mark can
+  // come to rest on that promise.
+  void set_doubt(bool doubts) {
+    doubts_since_ = doubts ? std::optional(doubts_since_.value_or(polls_made_)) : std::nullopt;
+  }
+  // The number of the last Poll before the doubt began.
+  std::optional<uint64_t> doubts_since() const { return doubts_since_; }
 
  private:
   struct Peer {
@@ -59,6 +66,7 @@ class PeerPoll {
   Answers answers_;
   bool has_news_ = false;  // of a run or a promise, so the answers in hand may be too early
   uint64_t polls_made_ = 0;
+  std::optional<uint64_t> doubts_since_;
   size_t links_up_ = 0;  // at the last step
   size_t turn_ = 0;      // the peer to be asked first
   Time drained_at_;

@@ -117,7 +117,7 @@ inline promise(r) {
 }
 
 mtype = { note, prepare, follow, stage, drop, learn, roll_back };
-mtype = { take_promise, take_lock, end_poll, vouch, mark, back_up, put_back, turn };
+mtype = { take_promise, take_lock, end_poll, vouch, mark, back_up, put_back, turn, fall_back };
 
 proctype acceptor_at(byte place) provided (!me.dead && !me.twin) {
   byte choice;
@@ -140,6 +140,7 @@ end:
        :: MAY_CATCH_UP -> action = end_poll
        :: CHOOSE(choice, MAY_VOUCH); action = vouch
        :: MAY_BEGIN_TO_LIE -> action = turn
+       :: CHOOSE(choice, MAY_FALL_BACK); action = fall_back
        :: MAY_MARK -> action = mark
        :: MAY_BACK_UP -> action = back_up
        :: MAY_LOSE_DISK && me.backup.promised != 0 -> action = put_back
@@ -192,6 +193,11 @@ end:
          :: action == turn ->
               printf("acceptor %d begins to lie\n", name[place]);
               begin_to_lie()
+         :: action == fall_back ->
+              printf("acceptor %d restarts, and falls back on promise %d\n", name[place], choice);
+              withdraw_promises();
+              me.promised = choice;
+              catch_up()
          :: action == mark ->
               printf("acceptor %d marks its disk as complete below %d\n", name[place], me.promised);
               me.complete_below = me.promised - 1

@@ -63,6 +63,15 @@
 #endif
 #define MAY_MARK (BACKUP && !ABSTAINS(place) && me.complete_below < me.promised - 1 && IS_COMMON(me.promised))
 
+/* It restarts on its own disk, which is no fault, and drops a promise that none of its peers has. */
+#ifndef DENIALS
+#define DENIALS (ACCEPTORS - 1)
+#endif
+#define HAS_NO_MORE(a, n) (IS_PEER(a) && !ABSTAINS(a) && acceptor[a].promised <= (n))
+#define MAY_FALL_BACK(n) (FALL_BACK && (n) > 0 && (n) < me.promised && (n) > me.complete_below && !ABSTAINS(place) && \
+                          WITHIN(me.chain, sealed_up_to[n]) && SUM(HAS_NO_MORE, n) + ACTIVE_LIARS >= DENIALS && \
+                          SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM)
+
 /* One acceptor may keep a copy of its disk, and get it back after it has run on an older one. */
 #define MAY_BACK_UP (BACKUP && !calm && SUM(HAS_BACKUP, 0) == 0 && (me.locks || me.complete_below))
 

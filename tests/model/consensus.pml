@@ -40,6 +40,9 @@
 #ifndef BACKUP        /* Whether one of those may also get back a copy of its disk from any moment. */
 #define BACKUP 0
 #endif
+#ifndef FALL_BACK     /* With IN_TURN: whether an acceptor may drop a promise that no peer has, with or without a bid. */
+#define FALL_BACK 0
+#endif
 #ifndef OVERLAP       /* Whether earlier runs of an honest controller go on beside later ones. */
 #define OVERLAP 1
 #endif

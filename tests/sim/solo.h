@@ -63,11 +63,11 @@ class Solo final : private Store, private Links {
   }
 
   // For a neighbour of the controller: it asks the other acceptors, and they say that they hold
-  // nothing.
-  void catch_up() {
+  // nothing. `number` is that of their Polls, and of the last that they have had from it.
+  void catch_up(uint64_t number = 1) {
     const Port self = *settings.shape.port_to(NodeId(0), settings.self);
     const Port controller = *settings.port_to(NodeId(0));
-    const uint64_t nonce = settings.nonce | 1;
+    const uint64_t nonce = (settings.nonce + (uint64_t{settings.node_key_tag} << 32)) | 1;
     for (Port peer; peer.value < 6; ++peer) {
       if (peer == self) continue;
       Settings theirs = settings;
@@ -76,11 +76,11 @@ class Solo final : private Store, private Links {
       Poll poll{.from = peer,
                 .to = self,
                 .nonce = 1,
-                .number = 1,
+                .number = number,
                 .echo = nonce,
                 .your_nonce = nonce,
                 .report = {kSound, peers_promised},
-                .your_number = 1};
+                .your_number = number};
       const Bytes proof = Attestor(theirs, theirs.controllers[0]).prove(poll);
       poll.proof = proof;
       Bytes bytes;
