@@ -11,7 +11,10 @@ It went on by itself if the third had kept its disk, or if the closing entry had
 **Cause.** The first neighbour is locked on an entry that has lost, and its `Release` takes four others. Only three can speak, because the reimaged one abstains until it has covered four peers.
 With one dead, the locked one must be among those four, and its lock is a rival of the closing entry.
 
-**Fix.** None was tried. The reimaged neighbour cannot know that it never vouched for the locked entry, and it may not disown that entry until it does know.
+**Fix.** None is safe. We tried to let an acceptor leave out the locks of incarnations before the one that it has promised. The model finds a split, as `old-locks-left-out`.
+
+Any other rule meets the same run. Let A be locked on X, C be reimaged, and F be silent. It may be that the controller and B lie, that F is only slow, and that A, B, C and F have certified X. B, C and F have put it into their trees, where it is slow to spread, and A has yet to get the certificate.
+Every honest node that answers then has the same disk and the same frames as in the run above. A rule that goes on there has C, D and E commit a rival with B, while A gets the certificate and gives X its fourth tree.
 
 **Cost.** The stream waits, and nothing is lost. Both nodes' `status` says so. Bring the dead neighbour back, or run [`force-recovery`](../../docs/guide/runbook.md#restarting-beside-two-dead-neighbours) on the reimaged one, which then counts as a liar until the stream has moved.
 

@@ -37,6 +37,9 @@ These ways to close that each allow a split:
 - *An acceptor speaks again once four peers report the same lock.* Five locks leave too few for a rival or a `Release`, but only while they last. An acceptor may go back to a copy that lacks the lock and is marked as
   complete below the promise, and it then does not inherit it. That mark rests on the very rule that would be lifted, and without the mark, locks on entries that have lost spread at every restart.
 
+It now takes the early answer, since any other waits until the entry has settled. We tried to have that answer wait for five notes, which leave four trees after one more fault. In the simulator it then never came beside two neighbours that were cut off,
+which is within the budget. To fall back on four after a time brings the bug back, since that is just how its test begins.
+
 Writing the note only before a promise would have cost no sync for each message. But the first power cut has taken the certificate by then, and the acceptors that are up may be too few to make another.
 
 **Test.** `ThreeHoldersAndAPromise` in `tests/sim/late_accept_test.cc`: `GetTheirMessagesDeliveredOnceTheFourthIsBack`, and `GetAMessageDeliveredThatWasOnlyJustAcknowledged`, which fails unless the acknowledgement waits for the sync.

@@ -18,4 +18,7 @@ while too few neighbours can stage, the chain grows no longer. To the acceptors 
 `status` names the case, and a revocation ends it. No bound can be kept while each start appends an entry, as in Raft, whose log has no bound. A wider window only moves the limit. Dropping an empty entry is as unsafe
 as dropping any other, since a node may have decided it.
 
+Nor can a start commit the tail as it stands, by having the acceptors vouch for the last closing entry. The model finds a split, as `old-entries-vouched`. Sealing the tail anew loses an acknowledged entry, as `tail-signed-again`.
+And two holders of an entry look the same as the two honest ones among four that have committed it, so no start may leave it out.
+
 **Test.** `ManyRestarts.AddNoMoreEntriesWhileThreeNeighboursCannotStageThem` in `tests/sim/many_restarts_test.cc`. `KnownIssueOfManyRestarts`, beside it, is expected to fail.

@@ -23,15 +23,25 @@
 #define MAY_LOSE_DISK (!calm && (IN_TURN -> ITS_TURN : me.forgetful))
 
 #define IS_PEER(a) ((a) < N && (a) != place && !acceptor[a].dead)
-#define IS_COVERED(a, x) (IS_PEER(a) && acceptor[a].promised <= me.promised && \
-                          WITHIN(acceptor[a].locks & ~sealed_up_to[me.complete_below], me.locks))
+#ifdef OLD_LOCKS_LEFT_OUT
+#define NEEDLESS sealed_up_to[me.promised - 1]
+#else
+#define NEEDLESS sealed_up_to[me.complete_below]
+#endif
+#define IS_COVERED(a, x) (IS_PEER(a) && acceptor[a].promised <= me.promised && WITHIN(acceptor[a].locks & ~NEEDLESS, me.locks))
 #define HAS_PROMISED(a, n) (IS_PEER(a) && acceptor[a].promised >= (n))
 #define HAS_NOT_PROMISED(a, n) (IS_PEER(a) && acceptor[a].promised < (n))
 #define HOLDS(a, e) (IS_PEER(a) && HAS(acceptor[a].locks, e))
 #define DENIES(a, e) (IS_PEER(a) && !HAS(acceptor[a].locks, e))
 #define ENDS_WITH(a, e) (HOLDS(a, e) && WITHIN(acceptor[a].locks, chain_of[e]))
 
-#define MAY_CATCH_UP (ABSTAINS(place) && SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM)
+#ifdef OUTVOTED_LOCKS_LEFT_OUT
+#define HAS_MY_LOCKS(a, x) (IS_COVERED(a, x) && me.locks && acceptor[a].locks == me.locks)
+#define IS_IN_A_MAJORITY (SUM(HAS_MY_LOCKS, 0) + ACTIVE_LIARS >= MAJORITY - 1)
+#else
+#define IS_IN_A_MAJORITY false
+#endif
+#define MAY_CATCH_UP (ABSTAINS(place) && (SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM || IS_IN_A_MAJORITY))
 /* With a note of the bid, one peer's word may do. Progress must not depend on that. */
 #define WAS_BID(n) (!PROGRESS && (n) <= (controller_lies -> INCARNATIONS : runs[newest_run].incarnation))
 #define MAY_INHERIT_PROMISE(n) (ABSTAINS(place) && (n) > me.promised && \

@@ -137,6 +137,8 @@ CATCH_UP = [
     Check("locked-with-dead-and-a-later-loss", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
     Check("locked-with-dead-and-a-later-wipe", f"{CALM} IN_TURN=1 ROLLBACKS=0 DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
     # Errors.
+    Check("old-locks-left-out", f"OLD_LOCKS_LEFT_OUT {LYING} {IN_TURN} LIARS=1", "agreement"),
+    Check("outvoted-locks-left-out", f"OUTVOTED_LOCKS_LEFT_OUT {LYING} {IN_TURN} LIARS=1 {ONE_INCARNATION}", "agreement"),
     Check("fall-back-on-three-denials", f"FALL_BACK DENIALS=3 {TO_A_FORK} IN_TURN=1 LOSSES_UNTIL=0 LIARS=2 ENTRIES=1 RESTARTS=1",
           "agreement"),
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),

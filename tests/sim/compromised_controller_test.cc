@@ -1,4 +1,6 @@
 // A controller that an attacker owns. The test speaks for it, with its keys.
+#include <gtest/gtest-spi.h>
+
 #include "consensus/attestor.h"
 #include "tests/sim/scripted_world.h"
 #include "torus/shortest_paths.h"
@@ -123,6 +125,30 @@ class CompromisedController : public ScriptedWorld {
   EntryPtr last;
   Incarnation incarnation;
 };
+
+class KnownIssueOfARestartAmongRivalLocks : public CompromisedController {
+ protected:
+  KnownIssueOfARestartAmongRivalLocks() : CompromisedController("3x3x3") {}
+};
+
+// See journal/bugs/restart-among-rival-locks.md.
+TEST_F(KnownIssueOfARestartAmongRivalLocks, AnHonestRunWaitsUntilTheControllerIsRevoked) {
+  const EntryPtr a = sign("A");
+  const EntryPtr b = sign("B");
+  tell(everybody, Lead{incarnation, last->index()});
+  acceptor(3).kill();
+  tell({0, 1, 2}, Accept{a->bytes()});
+  tell({4, 5}, Accept{b->bytes()});
+  acceptor(3).start();
+  controller().kill();
+  controller().intercept({});
+  controller().start();
+  world.run_for(kCatchUpBound);
+  const bool recovers = controller().status().state == State::kReady;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recovers), "recovers");
+  EXPECT_TRUE(acceptor(3).status().sources[0].abstains);
+  expect_a_clean_start(Seq(1));
+}
 
 // Three neighbours hold entries as committed that no node can decide. The attackers say that
 // nothing before the last of them is kept, and every node gives its consent.
