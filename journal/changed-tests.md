@@ -252,3 +252,9 @@ The subscribers of `tests/independent` and `tests/procedures`, and that of `test
 ## The fence records its findings
 
 Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no deletions, and now run unchanged at level 1, and at level 2 after `--state-of`. The expected failure of `test_false_stamp.py` runs at level 1. At level 2, new tests ask for the deletions and the publish themselves.
+
+## When a controller's neighbours wait less
+
+- `LiarThatAsksForAnOldEntry` now drops the frames that [a third acceptor passes on](bugs/lock-across-the-controller.md), so that it still tests the way through the controller.
+- `Solo` gave its peers' Polls the wrong nonce under a new node key, so that acceptor never caught up. They now have the right one, and `PlantedPromise` has the peers answer twice.
+- The script of `KnownIssueOfALostLock` [now passes](bugs/lost-lock-spreads.md), as `LostLock`. The expected failure has the restart miss one answer.
