@@ -257,4 +257,3 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 
 - `LiarThatAsksForAnOldEntry` now drops the frames that [a third acceptor passes on](bugs/lock-across-the-controller.md), so that it still tests the way through the controller.
 - `Solo` gave its peers' Polls the wrong nonce under a new node key, so that acceptor never caught up. They now have the right one, and `PlantedPromise` has the peers answer twice.
-- The script of `KnownIssueOfALostLock` [now passes](bugs/lost-lock-spreads.md), as `LostLock`. The expected failure has the restart miss one answer.

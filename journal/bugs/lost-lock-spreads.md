@@ -20,4 +20,9 @@ So a controller that goes on without a neighbour now sends one more `Recheck` af
 By reading, one such start and a power cut are enough if the neighbours could not reach each other in time to make their marks. Nothing is lost.
 `status` names the locked neighbours. Once no neighbour lies, seed them one at a time from a node that is not beside that controller, and run `force-recovery` on those that ask for it.
 
+To leave such a lock out when catching up is not safe: the model finds a split, as `old-locks-left-out`.
+
+**A partial fix that is not in.** With [this patch](lost-lock-spreads.patch), a start that has six promises of one moment adopts the second best chain if three locks block the best. Two honest acceptors hold whatever is committed, so that chain has it too.
+The patch's checks of the model hold with six answers, and lose an acknowledged entry with five. Its C++ and its tests have not been run.
+
 **Test.** `RivalLocksAndSlowDisks` in `tests/sim/crashed_controller_test.cc`, and seed 222, in `tests/sim/failed_seeds.txt`. `KnownIssueOfALostLock` is expected to fail, and also shows that way out.
