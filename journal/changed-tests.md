@@ -257,3 +257,9 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 
 - `LiarThatAsksForAnOldEntry` now drops the frames that [a third acceptor passes on](bugs/lock-across-the-controller.md), so that it still tests the way through the controller.
 - `Solo` gave its peers' Polls the wrong nonce under a new node key, so that acceptor never caught up. They now have the right one, and `PlantedPromise` has the peers answer twice.
+## Acknowledgements, `check` and publish ids, after bc8f0ef7
+| test | why it was wrong | now |
+|---|---|---|
+| Two cases in `publish_ids_test.cc` that turn the ring | They asked that an id older than the latest 65,536 [pass for a new one](bugs/late-retry-of-a-plain-id.md). | Such an id must be *unknown*. The latest must still get their seqs, and as many unused ids must be new. |
+| `test_a_plain_id_is_never_forgotten` | Its steps no longer show the known issue. | It restarts the controller before the retry. Its old steps are a test that passes. |
+| The table's row for M4 in `promises_test.py` | It named known issue 45, which is fixed. | The cases of `check_as_worded` count towards M4. |

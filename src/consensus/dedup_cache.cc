@@ -65,6 +65,11 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
                   fmt::format("the id names seq {}, which this controller has not sent", *bound));
   }
   if (bound) TRY(check_ids_reach_back(*bound, pinned ? pinned->complete_after : complete_after_));
+  if (evicted_.contains(fingerprint_of(key))) {
+    return refuse(Refusal::kForgotten,
+                  "this id has been used, but so long ago that this controller no longer knows for "
+                  "which message. Nothing was sent");
+  }
   return std::nullopt;
 }
 
@@ -111,8 +116,11 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::judge_retry(const MessageV
 }
 
 void DedupCache::remember(const IdRecord& record) {
-  if (count_ >= kRememberedPublishIds)
-    complete_after_ = known(count_ + 1 - kRememberedPublishIds).seq;
+  if (count_ >= kRememberedPublishIds) {
+    const KnownId oldest = known(count_ + 1 - kRememberedPublishIds);
+    complete_after_ = oldest.seq;
+    evicted_.add(fingerprint_of(oldest.key));
+  }
   const uint64_t unlogged = count_ - std::min(count_, history_.chain().count);
   while (unlogged_.size() > unlogged) unlogged_.pop_front();
   unlogged_.push_back({record.id, record.seq, record.content_hash});
@@ -140,11 +148,13 @@ KnownId DedupCache::known(uint64_t number) const {
 }
 
 // Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.
-uint16_t DedupCache::hash_of(const ShortDigest& key) const {
+uint64_t DedupCache::fingerprint_of(const ShortDigest& key) const {
   uint64_t word;
   Reader{key}(word);
-  return word * (secret_ | 1) >> 48;
+  return word * (secret_ | 1);
 }
+
+uint16_t DedupCache::hash_of(const ShortDigest& key) const { return fingerprint_of(key) >> 48; }
 
 // A head that is out of date leads into some other chain, where the key is not found.
 std::optional<KnownId> DedupCache::look_up(const ShortDigest& key) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "consensus/evicted_ids.h"
 #include "consensus/refusal.h"
 #include "ports/id_history.h"
 
@@ -59,6 +60,7 @@ class DedupCache {
 
   void load();
   KnownId known(uint64_t number) const;
+  uint64_t fingerprint_of(const ShortDigest& key) const;
   uint16_t hash_of(const ShortDigest& key) const;
   std::optional<KnownId> look_up(const ShortDigest& key) const;
   std::shared_ptr<PinnedId> find_pinned(const ShortDigest& key) const;
@@ -79,6 +81,7 @@ class DedupCache {
   std::vector<Place> heads_;                     // by hash
   Seq complete_after_;                           // the id of every later message is here
   std::vector<std::weak_ptr<PinnedId>> pinned_;  // at most one lives for each client
+  EvictedIds evicted_;
 };
 
 }  // namespace toruscast

@@ -19,6 +19,27 @@ IdRecord record_of(std::string_view id, Seq seq) {
 }
 
 // In the stream of kNear, the message with seq N has the id "N".
+// The cache has been given the ids from 1 to `ids`. The older ones are unknown, and others are new.
+void expect_seqs_of_the_latest(DedupCache& cache, uint64_t ids) {
+  for (uint64_t n = 1; n <= 2 * ids; ++n) {
+    const auto found = cache.find(with_id(std::to_string(n)), Seq(ids + 1));
+    if (n + kRememberedPublishIds <= ids) {
+      ASSERT_TRUE(!found && found.error().kind == Refusal::kForgotten) << n;
+    } else {
+      ASSERT_EQ(found.value(), n <= ids ? std::optional(Seq(n)) : std::nullopt) << n;
+    }
+  }
+}
+
+TEST(EvictedIds, DropsOnlyItsOldestTableWhenItIsFull) {
+  constexpr uint64_t kIds = EvictedIds::kMaxTables * EvictedIds::kIdsPerTable + 1;
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  EvictedIds evicted;
+  for (uint64_t n = 0; n < kIds; ++n) evicted.add(n * kGoldenRatio);
+  for (uint64_t n = 0; n < kIds + 1000; ++n)
+    ASSERT_EQ(evicted.contains(n * kGoldenRatio), n >= EvictedIds::kIdsPerTable && n < kIds) << n;
+}
+
 class PublishIdsTest : public LogTest {
  protected:
   PublishIdsTest() {
@@ -131,10 +152,7 @@ TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundWhileTheLogTrailsTheCache) {
     unlogged.pop_front();
   }
   const uint64_t ids = last->header().last_seq().value;
-  for (uint64_t n = 1; n <= ids; ++n) {
-    const auto expected = n + kRememberedPublishIds > ids ? std::optional(Seq(n)) : std::nullopt;
-    ASSERT_EQ(cache.find(with_id(std::to_string(n)), Seq(ids + 1)).value(), expected) << n;
-  }
+  expect_seqs_of_the_latest(cache, ids);
 }
 
 TEST(ContentHash, IgnoresWhenAMessageExpiresAndKeepsFieldsApart) {
@@ -307,10 +325,7 @@ TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundAfterManyTurnsOfTheRing) {
   DedupCache cache(log->id_history(kNear), kSecret);
   ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
   for (uint64_t n = 1; n <= kIds; ++n) cache.remember(record_of(std::to_string(n), Seq(n)));
-  for (uint64_t n = 1; n <= kIds; ++n) {
-    const auto expected = n + kRememberedPublishIds > kIds ? std::optional(Seq(n)) : std::nullopt;
-    ASSERT_EQ(cache.find(with_id(std::to_string(n)), Seq(kIds + 1)).value(), expected) << n;
-  }
+  expect_seqs_of_the_latest(cache, kIds);
 }
 
 TEST_F(PublishIdsTest, NoneIsLostThoughMoreComeWhileTheFileIsWritten) {
