@@ -4,6 +4,7 @@
 import itertools
 import tempfile
 import unittest
+import unittest.mock
 
 import catalogue
 import check
@@ -211,6 +212,9 @@ class PromisesTest(unittest.TestCase):
         self.assertEqual(results["B2"], "**BROKEN** in 1 of 10 cases")
         self.assertEqual(results["B3"], "not exercised")
         self.assertEqual(results["M4"], "**BROKEN** in 8 of 11 cases")
+        with unittest.mock.patch.dict(catalogue.EXPECTED_TO_FAIL, {"open_bug": ("M4", 45)}):
+            table = "\n".join(catalogue.table([{"open_bug": (9, 7)}, runs[1]]))
+        self.assertRegex(table, "M4 .*BROKEN.* known issue 45.* 7 of 9 cases.*BROKEN.* 1 of 2 cases")
 
     def test_only_a_controller_that_was_asked_may_log_messages_of_its_own(self):
         cases = [([0], record.OWN + "b", True), ([1], record.OWN + "b", False), ([0], "invented", False)]
