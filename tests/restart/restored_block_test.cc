@@ -179,6 +179,32 @@ TEST_F(Block, APowerCutOfAllNeedsNoCommandEvenIfHalfTheSentinelsAreReimaged) {
   expect_it_to_go_on_to(Seq(5));
 }
 
+// The disks are as in KnownIssueOfAStrandedEntry, so this is what its wait is for.
+TEST_F(Block, NoNodeIsReadyWithoutASettledEntryThatOnlyThreeSentinelsHaveKept) {
+  std::vector<NodeId> holders;
+  std::vector<NodeId> other_sentinels;
+  for (const Sentinel& sentinel : controller().settings().sentinels) {
+    const bool holds = holders.size() < 3 && std::ranges::count(rest, sentinel.node) > 0;
+    (holds ? holders : other_sentinels).push_back(sentinel.node);
+  }
+  block = world.nodes();
+  for (NodeId holder : holders) std::erase(block, holder);
+  for (NodeId node : block) backup.emplace(node, world.machine(node).disk().snapshot());
+  publish_and_settle(1);
+  restore();
+  // The other sentinels come last, so that no node hears a quorum before it hears the holders.
+  for (NodeId node : world.nodes()) {
+    if (node != kController && std::ranges::count(other_sentinels, node) == 0) start({node});
+  }
+  world.run_for(kCatchUpBound);
+  start(other_sentinels);
+  world.run_for(kCatchUpBound);
+  for (NodeId node : block) {
+    if (node == kController || world.machine(node).delivered(kSource) == Seq(2)) continue;
+    EXPECT_NE(world.machine(node).status().state, State::kReady) << node.value;
+  }
+}
+
 // No node has decided them, so no sentinel names them, and only the restart can finish them.
 TEST_F(Block, EntriesThatAreOnlyStagedDoNotHoldUpTheRestart) {
   prevent_termination();
