@@ -30,6 +30,8 @@ void SettleWatch::step(Time now) {
   const Seq before = std::exchange(run_.committed, node.acknowledgeable());
   if (run_.committed > before || run_.committed >= run_.admitted) run_.committed_at = now;
   if (now > run_.committed_at + kAwayAfter) away_at_ = now;
+  // An outage may have come and gone meanwhile.
+  if (away_at_ == now) run_.watched = std::max({run_.watched, run_.committed, run_.admitted});
 
   auto& recent = run_.recently_committed;
   if (recent.empty() || now >= recent.back().first + 1s) recent.emplace_back(now, run_.committed);

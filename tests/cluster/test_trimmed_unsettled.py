@@ -1,10 +1,11 @@
 """A stream that goes on without a quorum may settle past orders that the sentinels have never had."""
 
 import os
+import signal
 import unittest
 
 from faults import begin_again, configure, start, stop, wipe
-from harness import ClusterTest, known_issue, message_line, wait_until
+from harness import ClusterTest, Node, json_lines, known_issue, message_line, run, wait_until
 from manifests import setting
 
 
@@ -78,6 +79,33 @@ class TrimmedUnsettled(ClusterTest):
         begin_again(self, setting(level=1))
         self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
         self.assert_retry_is_unknown()
+
+
+class PausedController(ClusterTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0,)
+
+    def test_it_does_not_acknowledge_what_was_trimmed_during_its_pause(self) -> None:
+        def has_the_order(node: Node) -> bool:
+            dump = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
+            return dump.returncode != 0 or any(line["seq"] == 1 for line in json_lines(dump.stdout))
+
+        # The limit on age trims the logs without the controller.
+        begin_again(self, skip_gaps=True, log={"segment_bytes": 1 << 20, "retain_bytes": 64 << 20, "retain_age_s": 4})
+        controller, near, far = self.nodes[0], self.nodes[1:9], self.nodes[9:]
+        stop(far)
+        controller.publish(b"", "--id", "first", "--wait", "early")
+        controller.publish(b"", "--wait", "early")
+        controller.send_signal(signal.SIGSTOP)
+        self.addCleanup(controller.send_signal, signal.SIGCONT)
+        for node in near:
+            node.wait_delivered(0, 2)
+        wait_until(lambda: not any(map(has_the_order, near)), "the logs have trimmed it")
+        start(far)
+        wait_until(lambda: near[0].status()["sources"][0]["settled"] == 2, "the stream settles")
+        controller.send_signal(signal.SIGCONT)
+        done = controller.try_command("publish", "--topic", "launch", "--key", "k", "--id", "first")
+        self.assert_fails(done, "trimmed it before a quorum")
 
 
 if __name__ == "__main__":
