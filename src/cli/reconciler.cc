@@ -70,6 +70,13 @@ void Reconciler::note_revocation(const StreamDescription& stream) {
   const Revocation before = std::exchange(revocations_[stream.source], now);
   if (now.withheld != before.withheld && !now.withheld.empty()) warn(now.withheld);
   if (now != before && listed_.contains(stream.source)) listed_.at(stream.source).reset();
+  // Until the fence all values are withheld, and a good one must not be taken from a canary.
+  if (!fence || !stream.is_ready || stream.newest.index < *fence) return;
+  try {
+    trials_.note_fence(topic_, stream.source, fmt::format("{} {}", *fence, now.withheld));
+  } catch (const client::Error& error) {
+    report_waiting(error.what());
+  }
 }
 
 // Some of those steps show only in the answers. They concern many keys at once, so one will do.
@@ -211,8 +218,26 @@ void Reconciler::report_passed_deletions() {
     return owes_report_.clear();
   }
   if (knows_every_source_) cursor_.with_unlisted_keys.erase(topic_);
-  for (const Source source : std::exchange(owes_report_, {}))
+  for (const Source source : std::exchange(owes_report_, {})) {
+    report_orphans(source);
     reporter_.passed_deletions(source.value, topic_, forgotten_[source].value);
+  }
+}
+
+// Any deletion that the node has forgotten may have been meant for a value that no source serves.
+void Reconciler::report_orphans(Source source) {
+  if (forgotten_[source] == Seq()) return;
+  std::set<Digest> unanswered;
+  for (const auto& [any, slots] : unanswered_) unanswered.insert(slots.begin(), slots.end());
+  for (const auto& [slot, held] : held_.by_slot()) {
+    const bool is_served = listed_.contains(held.source) && !unanswered.contains(slot);
+    if (held.topic != topic_ || find_held(slot, source) || is_served) continue;
+    reporter_.finished({.source = source.value,
+                        .message = {topic_, held.name},
+                        .seq_at_most = forgotten_[source].value},
+                       EX_TEMPFAIL,
+                       "the program keeps another source's value; delete the key again");
+  }
 }
 
 void Reconciler::note_record(const Delivery& record) {
@@ -271,11 +296,14 @@ std::optional<Delivery> Reconciler::take_next() {
   }
 }
 
-void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& deletion) {
-  if (!cursor_.with_unlisted_keys.contains(topic_) || held_.by_slot().contains(slot)) return;
-  const Source source(deletion.source);
-  const HeldValue held{Seq(deletion.seq), plan_.role(plan_.stream(source), topic_).kept_from};
-  if (const Result<> noted = held_.add({topic_, deletion.message.key, source, held}); !noted)
+void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& newest) {
+  if (cursor_.with_unlisted_keys.contains(topic_) && !held_.by_slot().contains(slot)) hold(newest);
+}
+
+void Reconciler::hold(const Delivery& newest) {
+  const Source source(newest.source);
+  const HeldValue held{Seq(newest.seq), plan_.role(plan_.stream(source), topic_).kept_from};
+  if (const Result<> noted = held_.add({topic_, newest.message.key, source, held}); !noted)
     throw client::Error(noted.error());
 }
 
@@ -307,6 +335,8 @@ std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& 
       reporter_.finished(deletion, 0);  // the program has nothing to undo
       key.newest.erase(source);
     } else if (fetched.values.empty() && !of_held_value) {
+      // From here on the key is this source's, so that the deletion is due at every start.
+      if (!is_own) hold(deletion);
       of_held_value = std::move(deletion);
     } else {
       key.pending_deletions.push_back(std::move(deletion));
@@ -328,6 +358,7 @@ KeyStanding Reconciler::standing_of(const Digest& slot, std::optional<Delivery> 
 
 std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   Fetched fetched = fetch(slot);
+  for (const Delivery& expired : fetched.expired) hold_if_unlisted(slot, expired);
   std::vector<Delivery>& values = fetched.values;
   if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
     return choose_deletion(slot, std::move(*deletion));
@@ -407,10 +438,10 @@ void Reconciler::note_success(const Delivery& value) {
   erase_if_idle(slot);
 }
 
-// The trial has taken the turn of a value that is being tried again.
+// The trial has taken the turn of a value that is being tried again, or has left the program none.
 void Reconciler::note_trial_run(const Delivery& value) {
   const auto found = keys_.find(state::slot_of(topic_, value.message.key));
-  if (found != keys_.end() && found->second.rejected && !found->second.queued)
+  if (found != keys_.end() && (found->second.rejected || value.seq == 0) && !found->second.queued)
     enqueue(found->first, steady_clock::now() + kFirstRetry);
 }
 

@@ -103,7 +103,9 @@ class Reconciler {
   void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
   void report_waiting(const std::string& reason);
-  void hold_if_unlisted(const Digest& slot, const client::Delivery& deletion);
+  void report_orphans(Source source);
+  void hold(const client::Delivery& newest);
+  void hold_if_unlisted(const Digest& slot, const client::Delivery& newest);
   std::optional<client::Delivery> sort_deletions(const Digest& slot, Fetched& fetched);
   KeyStanding standing_of(const Digest& slot, std::optional<client::Delivery> current) const;
   std::optional<client::Delivery> choose(const Digest& slot);

@@ -100,6 +100,20 @@ void Trials::note_owner(const std::string& topic, Source owner) {
   tidy_up();
 }
 
+void Trials::note_fence(const std::string& topic, Source source, const std::string& verdict) {
+  for (auto& [slot, key] : keys_) {
+    if (key.name.topic != topic || !key.undo || key.undo->earlier.source != source.value ||
+        key.undo->earlier.seq == 0 || key.outlasted_verdict == verdict)
+      continue;
+    const client::VersionedKey stored(options_.socket, topic, key.name.key, source);
+    if (!client::find_version(stored, Seq(key.undo->earlier.seq), kFetchPatience)) {
+      key.undo->earlier = key.undo->no_value();
+      if (const Result<> saved = save_undo(cursor_, *key.undo); !saved) warn(saved.error());
+    }
+    key.outlasted_verdict = verdict;
+  }
+}
+
 std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& standing,
                                        const std::map<Source, Seq>& newest) {
   std::optional<Delivery> value = standing.has_expired ? std::nullopt : standing.current;

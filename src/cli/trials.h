@@ -30,6 +30,9 @@ class Trials {
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
+  // For a source whose fence is in force. A way back that the node now withholds is given up. Each
+  // is looked up again only when `verdict`, which describes the revocation, has changed.
+  void note_fence(const std::string& topic, Source source, const std::string& verdict);
   // What to hand over at the key's turn. `newest` is the seq of each source's last message with
   // that key.
   std::optional<client::Delivery> choose(const Digest& slot, const KeyStanding& standing,
@@ -59,6 +62,7 @@ class Trials {
     std::optional<Undo> undo;  // as on the disk
     HeldValue kept_as;         // what the value on trial has become, once the record says so
     Exit last_failure;
+    std::string outlasted_verdict;  // the last under which the node still gave the way back
   };
   struct NodeInEpoch {
     NodeId id;

@@ -198,6 +198,13 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
   return list;
 }
 
+bool was_published_after(const VersionedKey& key, Seq after, const rollout::Trial& trial) {
+  bool is_found = false;
+  read_log(key, after, kEnd,
+           [&](const Unopened& each) { is_found |= each.value.message.id != trial.keep_id(); });
+  return is_found;
+}
+
 std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
                                      std::chrono::milliseconds patience) {
   const Record record = key.read_record().record;

@@ -246,6 +246,7 @@ class Driver {
             if (const auto current = key_.stat(); current.publish_id == trial.keep_id()) {
               kept = current.seq;
             } else if (std::optional<Delivery> copy = key_.read_copy(trial.value)) {
+              if (trial.base == Seq()) lease_->expect_still_ours();
               kept = key_.keep(trial, std::move(copy->message), at_an_obstacle());
             } else {
               throw Error("the value has been withdrawn");

@@ -44,7 +44,7 @@ void TrialLease::open(Seq base) {
                        .base = base,
                        .lease_ms = static_cast<uint64_t>(lease / 1ms)});
   try {
-    stored_.seq = key_.write_record(stored_, at(steady_clock::now() + lease));
+    searched_up_to_ = stored_.seq = key_.write_record(stored_, at(steady_clock::now() + lease));
   } catch (const Error&) {
     const VersionedKey::StoredRecord found = key_.read_record();
     if (found.seq == stored_.seq || found.record.trial.id == stored_.record.trial.id) throw;
@@ -90,9 +90,21 @@ bool TrialLease::is_still_ours() {
   // A publish whose answer was lost may have got through. A value is given only once it is settled.
   stored_.seq = found.seq;
   const VersionedKey::Stat value = key_.stat();
-  if (value.seq == ours.base || value.publish_id == ours.keep_id()) return true;
+  if (value.publish_id == ours.keep_id()) return true;
+  if (value.seq == ours.base && (ours.base > Seq() || !has_come_and_gone())) return true;
   note_trouble("the key has been published meanwhile");
   return false;
+}
+
+bool TrialLease::has_come_and_gone() {
+  const bool has = was_published_after(key_, searched_up_to_, stored_.record.trial);
+  searched_up_to_ = stored_.seq;
+  return has;
+}
+
+void TrialLease::expect_still_ours() {
+  const std::lock_guard lock(writing_);
+  if (!trouble().empty() || !is_still_ours()) throw Error(trouble());
 }
 
 void TrialLease::renew_until_stopped() try {

@@ -63,6 +63,10 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
   if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
   const std::string error(request.error.substr(0, results::kMaxErrorBytes));
+  // A deletion's run that fails is always tried again, so a final failure is of no run.
+  const bool is_of_a_run =
+      request.scope.value == kMessage || (request.scope.value == kDeletionsOfKey &&
+                                          (outcome != Outcome::kFailed || request.will_retry));
   store().report(*name,
                  {request.source,
                   request.seq,
@@ -72,7 +76,7 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
                   request.will_retry,
                   request.holds_up_others,
                   request.scope.value != kMessage,
-                  request.scope.value != kOtherDeletions && !is_reserved_key(request.key)},
+                  is_of_a_run && !is_reserved_key(request.key)},
                  now);
   last_version_ = store().version();
   return {};

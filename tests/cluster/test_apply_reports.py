@@ -6,7 +6,7 @@ import subprocess
 import unittest
 
 from faults import configure
-from harness import BIN, PATIENCE_S, wait_until
+from harness import BIN, PATIENCE_S, message_line, wait_until
 from manifests import change_manifest, without_controller
 from test_orders import OrdersTest, job, order, until_there_is
 from test_other_users import USER, OtherUserTest
@@ -148,6 +148,42 @@ class RemovedController(ReportsTest):
         seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
         self.wait_result(seq, "succeeded on 1")
         self.assertEqual(self.handed(), ["k", "k"])
+
+    def hand_over_without_deletions_and_remove(self) -> subprocess.Popen:
+        self.nodes[4].publish(b":", topic="routes")
+        apply = self.start_apply("--topic", "routes")
+        self.wait_for("k")
+        change_manifest(self, without_controller(4))
+        return apply
+
+    def test_a_deletion_that_has_failed_comes_again_at_the_next_start(self):
+        apply = self.hand_over_without_deletions_and_remove()
+        seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+        self.wait_result(seq, "has not been told")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.start_apply("--topic", "routes", "--deletions")
+        self.wait_result(seq, "succeeded on 1")
+        self.assertEqual(self.handed(), ["k", "k"])
+
+    def test_one_that_the_node_has_forgotten_does_not_pass_for_applied(self):
+        apply = self.hand_over_without_deletions_and_remove()
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.node.stop(signal.SIGTERM)
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+
+        def has_lost_it() -> bool:
+            self.send(message_line(os.urandom(60000), to="5"))
+            return min(each["seq"] for each in self.node.dump() if each["source"] == 0) > seq
+
+        wait_until(has_lost_it, "the log has lost the deletion")
+        self.node.stop(signal.SIGTERM)
+        self.node.start()
+        self.start_apply("--topic", "routes", "--deletions", "--accept-gaps")
+        self.wait_result(seq, "delete the key again")
 
     def test_but_not_by_an_earlier_deletion(self):
         self.nodes[0].command("delete", "routes", "k")

@@ -121,6 +121,33 @@ class HeldValue(RolloutTest):
         self.restart_and_reject()
         self.assert_declines()
 
+    def test_nor_what_the_first_release_has_done_with_a_value_that_has_expired(self):
+        self.begin_with_old([CANARY])
+        self.stop_apply(CANARY, signal.SIGTERM)
+        self.nodes[0].publish(value("brief"), "--expires-in", "1s", "--wait", "all", topic="routes", key="table")
+        time.sleep(1)
+        cursor = self.nodes[CANARY].folder / "cursor"
+        fields = json.loads(cursor.read_text())
+        fields = {name: fields[name] for name in ("cluster", "topics", "after", "anchors", "no_orders_at")}
+        for file in cursor.parent.glob("cursor.*"):
+            file.unlink()
+        cursor.write_text(json.dumps(fields | {"sources": [0], "ordered": []}))
+        self.spawn_apply(CANARY)
+        self.hand_over("mark", key="other")
+        self.assert_declines()
+
+    def test_a_publish_wins_though_it_is_deleted_before_the_canary_has_looked(self):
+        self.start_applies([CANARY])
+        go = self.dir / "go"
+        rollout = Running(self, value("new", f"until [ -e {go} ]; do sleep 0.02; done"), *LONG, *ONLY_THE_CANARY)
+        self.assert_ran([CANARY], "new?")
+        rollout.process.send_signal(signal.SIGSTOP)
+        self.put(value("published"))
+        self.nodes[0].command("delete", "routes", "table", "--wait", "all")
+        rollout.process.send_signal(signal.SIGCONT)
+        go.touch()
+        self.assertIn("published meanwhile", rollout.result()["reason"])
+
     def test_nor_how_a_run_has_ended_that_it_did_not_outlive(self):
         self.begin_with_old([CANARY])
         self.hand_over("installed", "sleep 1000")
