@@ -1,0 +1,14 @@
+# A dead controller's offer kept its room for ever
+
+**Found by** an independent test of large values.
+
+**How it showed.** A controller was killed while it sent a value. All 26 other nodes kept the room, also after its removal and their restarts. On small disks another controller's value was refused, and growing state stopped the daemons.
+
+**Cause.** Only a later entry of the same controller ended an offer, and an offered value never gave way.
+
+**Fix.** A controller repeats its offers every 2 s, so one that is not repeated for 30 s lapses, and its pieces are deleted. A node may have vouched for a whole value, and a controller that was only paused may yet send the message. So that value stays, but is the first to go when the disk lacks room.
+Nothing lapses at a neighbour while it has a staged entry, which may be the message. On a nearly full disk the state waits for an offer as it does for [a young order](low-disks-deleted-a-new-large-order.md).
+
+**Cost.** A node that hears nothing of the controller for 30 s begins an unfinished value again. A start deletes no offered value, since it cannot tell whether the controller lives.
+
+**Test.** tests/blobs/lapsed_offer_test.cc.
