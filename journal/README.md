@@ -9,7 +9,6 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being right**
 
-- [unproven-fixes.md](unproven-fixes.md): Fixes that are written but not proven
 - [checking-every-promise.md](checking-every-promise.md): One check for every promise
 - [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
