@@ -49,3 +49,9 @@ The copy used to miss the cache through its temporary folder and `-w`. A run of 
 The three builds run side by side, so that none waits for another's last file. The planted bugs use simulated time and compile one file at a time, so
 they run beside the sanitized tests, at a lower priority, and lint and the fuzzers' build fill what is left. The fuzzers and `make test` still run alone.
 What the overlap gains by itself was not measured. `.ci/run` prints each stage's time.
+
+## The slowest shard
+
+Under the sanitizers the simulator's cases take 12,850 s in all, and the longest takes 556 s. Of 24 shards, one had two of the longest and took 1,206 s, so the stage waited for it.
+By those cases' times, the slowest of 44 shards takes 700 s. A new case moves the others to other shards, so the balance does not last.
+`sim_full_size` needs eight free cores, and so used to start last and run alone for four minutes. It now starts first.

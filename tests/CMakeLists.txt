@@ -31,7 +31,7 @@ toruscast_unit_tests(log toruscast_lab_disk toruscast_consensus)
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
-toruscast_shards(sim 24)
+toruscast_shards(sim 44)
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
@@ -51,8 +51,8 @@ add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_pairs_early COMMAND toruscast-lab sim --pairs --early-answers)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_seeds_early sim_pairs sim_pairs_early PROPERTIES LABELS sim RUN_SERIAL ON)
-# It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone.
-set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8)
+# It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone. Its cost starts it first.
+set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8 COST 200)
 add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)
 add_test(NAME planted_markers COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/markers_test.py)
 set_tests_properties(planted_bugs_fit planted_markers PROPERTIES LABELS unit)
