@@ -32,9 +32,30 @@ void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
     blob->first_index = index;
 }
 
+void LargeValues::note_shown(const Header& header) {
+  Shown& shown = shown_.try_emplace(header.source, Shown{header.first_seq, header}).first->second;
+  if (header.index <= shown.last.index) return;
+  if (header.index != shown.last.index + 1) shown.first_seq = header.first_seq;
+  shown.last = header;
+}
+
+// Staged entries are noted only once they are decided.
+Seq LargeValues::last_unread(const blobs::BlobId& id) const {
+  for (const StagedEntry& staged : log_->staged(id.source)) {
+    if (!staged.entry->names_blobs()) continue;
+    for (const StoredMessage& message : staged.entry->messages()) {
+      if (BlobRef::decode(message.blob) == id.ref) return Seq(UINT64_MAX);
+    }
+  }
+  const auto shown = shown_.find(id.source);
+  const bool has_end =
+      shown != shown_.end() && shown->second.last.index + 1 == log_->next(id.source);
+  return has_end ? shown->second.first_seq - 1 : Seq(UINT64_MAX);
+}
+
 void LargeValues::note_entry(const Entry& entry) {
   const Source source = entry.source();
-  if (!log_) recovered_ends_[source] = std::max(recovered_ends_[source], entry.header().last_seq());
+  if (!log_) note_shown(entry.header());
   if (service_) service_->charge_entry(source, entry.counted_size());
   if (entry.names_blobs()) {
     Seq next = entry.header().first_seq;
@@ -89,7 +110,9 @@ void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
   const auto free_bytes = [&] { return log_disk.free_bytes().value_or(needs.margin_bytes); };
   if (store_.blobs().empty() || free_bytes() >= needs.margin_bytes / 2) return;
   const uint64_t log_bytes = bytes_of_segments(log_disk);
-  const auto last_seq = [this](Source source) { return recovered_ends_[source]; };
+  const auto last_seq = [this](Source source) {
+    return shown_.contains(source) ? shown_.at(source).last.last_seq() : Seq();
+  };
   for (bool has_deleted = true; has_deleted;) {
     const uint64_t spare = free_bytes() + log_bytes - std::min(log_bytes, needs.least_bytes);
     has_deleted = spare < needs.margin_bytes / 2 && store_.make_room_for_start(last_seq, spare);
@@ -109,6 +132,12 @@ void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
         return staged.empty() ? log_->delivered(source) : staged.back().entry->header().last_seq();
       },
       now);
+  // A blob whose offer the log has lost waits for the same entries as would have ended that offer.
+  for (const auto& [id, blob] : store_.blobs()) {
+    if (!blob.is_lapsed) continue;
+    const Header& last = shown_.at(id.source).last;
+    newest_offers_.try_emplace(id.source, Newest{last.index, last.incarnation, last.index});
+  }
   service_.emplace(settings_, store_, disk_, static_cast<BlobHost&>(*this), node.links());
   adopt(node);
 }

@@ -61,11 +61,20 @@ class LargeValues final : private blobs::BlobHost {
     Time lapses_at = Time::max();
   };
 
+  // The last entries of a source that the log's recovery has shown without a gap.
+  struct Shown {
+    Seq first_seq;
+    Header last;
+  };
+
   void follow_limit();
+  void note_shown(const Header& header);
   void end_offers_before_gaps(Time now);
   bool has_whole_message(Source source, Seq seq);
   void set_due_time(const blobs::BlobId& id, const Entry& entry, Seq seq);
   bool has_trimmed(Source source, Seq seq) const override;
+  Seq delivered(Source source) const override { return log_->delivered(source); }
+  Seq last_unread(const blobs::BlobId& id) const override;
   Seq newest_seq(Source source, const Digest& slot) const override;
   bool has_whole_table(Source source, Seq seq) const override;
   bool has_staged(Source source) const override { return !log_->staged(source).empty(); }
@@ -85,7 +94,7 @@ class LargeValues final : private blobs::BlobHost {
   std::optional<blobs::Outbox> outbox_;
   std::optional<Source> own_source_;        // whose outbox that is
   std::map<Source, Newest> newest_offers_;  // the entry whose offers are in force
-  std::map<Source, Seq> recovered_ends_;    // the last seq that the log's recovery has shown
+  std::map<Source, Shown> shown_;
   std::optional<uint64_t> shrink_to_free_;
 };
 

@@ -42,8 +42,8 @@ class BlobDisk {
   virtual void remove(const BlobId& id) = 0;
   // Records that the blobs of the source's messages up to this seq are not to be fetched again.
   virtual void save_floor(Source source, Seq floor) = 0;
-  // Records beside a complete blob that this message names it, and whether its readers have yet to
-  // have their time. A power cut may undo that.
+  // Records beside a blob that this message names it, and whether its readers have yet to have
+  // their time. A power cut may undo that, unless a commit has followed.
   virtual void save_seq(const BlobId& id, Seq seq, bool is_young) = 0;
   virtual void measure_free(Done<uint64_t> done) = 0;
   // Only for a start. Unlike the other calls it waits, until the above have taken effect.

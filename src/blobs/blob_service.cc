@@ -136,6 +136,7 @@ void BlobService::finish_write(Port port, const Request& request, const BlobDisk
 
 void BlobService::commit(const TransferPtr& transfer) {
   transfer->is_committing = true;
+  store_.prepare_commit(transfer->id);
   disk_.commit(transfer->id, [this, weak = std::weak_ptr(transfer)](const Result<>& outcome) {
     const TransferPtr committed = weak.lock();
     const Blob* blob = committed ? store_.find(committed->id) : nullptr;

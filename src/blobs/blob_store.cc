@@ -11,8 +11,11 @@ constexpr Duration kShortestPause = 3 * kSweepInterval;
 constexpr size_t kNotesPerSweep = 1024;
 // Each takes the disk some work, so a limit that has been lowered is reached over several steps.
 constexpr int kEvictionsPerStep = 128;
-// This is saved for a blob that no message has named, since 0 only says that none is known.
-constexpr Seq kNeverNamed(UINT64_MAX);
+// For a blob that no message has named, this bit is saved with the seq that the log had reached.
+// A saved 0 only says that no message is known.
+constexpr uint64_t kUnnamedBit = uint64_t{1} << 63;
+
+bool says_unnamed(Seq saved) { return (saved.value & kUnnamedBit) != 0; }
 
 // A start reads only the end of the log. The message of any other file may be anywhere before, so
 // the file stays for as long as the newest of them does.
@@ -33,7 +36,7 @@ Blob* BlobStore::find(const BlobId& id) {
 void BlobStore::restore(const FoundBlob& found) {
   blobs_[found.id] = {.phase = Blob::kStored,
                       .is_seq_known = false,
-                      .known_seq = found.seq == kNeverNamed ? Seq() : found.seq,
+                      .known_seq = says_unnamed(found.seq) ? Seq() : found.seq,
                       .saved_seq = found.seq,
                       .is_saved_as_young = found.is_young,
                       .used_at = Time() - found.age,
@@ -61,8 +64,20 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   return true;
 }
 
+// A crash may have undone the record of a message, so the start must have read all that came after
+// the saved seq. It may have taken the offer too, so the blob then counts as one that has lapsed.
+void BlobStore::check_unnamed(const BlobId& id, Blob& blob) {
+  if (!says_unnamed(blob.saved_seq)) return;
+  if (host_.last_unread(id) > Seq(blob.saved_seq.value & ~kUnnamedBit)) return;
+  blob.is_seq_known = true;
+  if (blob.ticket != 0) return;
+  blob.is_lapsed = true;
+  offers_[id.source].push_back({id.ref});
+}
+
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [id, blob] : blobs_) {
+    if (!blob.is_seq_known && !blob.is_named()) check_unnamed(id, blob);
     bound_seqs(blob, last_seq(id.source));
     blob.used_at = now + blob.used_at.time_since_epoch();
     if (is_young(blob)) blob.young_until = now + kLeastRetention;
@@ -122,7 +137,7 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
       blob.is_suspect |= has_started_ && blob.phase == Blob::kStored && blob.holds == 0;
     }
     // The controller may have forgotten a message, and a power cut may have undone its record here.
-    blob.is_seq_known |= !has_started_ && offer.is_new && blob.saved_seq == kNeverNamed;
+    blob.is_seq_known |= !has_started_ && offer.is_new && says_unnamed(blob.saved_seq);
     update(found);
   }
 }
@@ -263,10 +278,19 @@ void BlobStore::save_floor(Source source) {
   if (std::exchange(floor.saved, seq) != seq) disk_.save_floor(source, seq);
 }
 
+Seq BlobStore::seq_to_save(const BlobId& id, const Blob& blob) const {
+  return blob.is_named() ? blob.known_seq : Seq(kUnnamedBit | host_.delivered(id.source).value);
+}
+
+void BlobStore::prepare_commit(const BlobId& id) {
+  disk_.save_seq(id, seq_to_save(id, blobs_.at(id)), /*is_young=*/true);
+}
+
 void BlobStore::save_seq(const BlobId& id, Blob& blob) {
-  const Seq seq = blob.is_named() ? blob.known_seq : kNeverNamed;
-  const bool is_saved = blob.saved_seq == seq && blob.is_saved_as_young == is_young(blob);
-  if (blob.phase != Blob::kStored || is_saved) return;
+  const bool is_same =
+      blob.is_named() ? blob.saved_seq == blob.known_seq : says_unnamed(blob.saved_seq);
+  if (blob.phase != Blob::kStored || (is_same && blob.is_saved_as_young == is_young(blob))) return;
+  const Seq seq = seq_to_save(id, blob);
   blob.saved_seq = seq;
   blob.is_saved_as_young = is_young(blob);
   disk_.save_seq(id, seq, blob.is_saved_as_young);

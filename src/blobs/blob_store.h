@@ -21,6 +21,9 @@ class BlobHost {
   virtual ~BlobHost() = default;
   // The log has come past this message, and will never show it to a reader again.
   virtual bool has_trimmed(Source source, Seq seq) const = 0;
+  virtual Seq delivered(Source source) const = 0;
+  // At the start: the last message in the log that may name the blob and has not been noted, or 0.
+  virtual Seq last_unread(const BlobId& id) const = 0;
   // The seq of the newest message for this key, or 0 if the table has none.
   virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
   // Whether the table lacks no key, and is of this message or a later one.
@@ -114,6 +117,8 @@ class BlobStore {
   void hold(const BlobId& id);
   void release(const BlobId& id);
 
+  // Call it before the disk's commit, so that no start finds the file without its record.
+  void prepare_commit(const BlobId& id);
   void set_phase(const BlobId& id, Blob::Phase phase);
   // Deletes the files. The blob is fetched again if it is still wanted.
   void discard(const BlobId& id);
@@ -158,6 +163,7 @@ class BlobStore {
     Seq saved;
   };
 
+  void check_unnamed(const BlobId& id, Blob& blob);
   void update(Blobs::iterator blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id);
@@ -166,6 +172,7 @@ class BlobStore {
   void trim_history();
   void keep_to_limits();
   void save_floor(Source source);
+  Seq seq_to_save(const BlobId& id, const Blob& blob) const;
   void save_seq(const BlobId& id, Blob& blob);
 
   BlobLimits limits_;

@@ -59,5 +59,47 @@ TEST_F(LapsedOffer, GivesWayToTheLogWhichWaitsForThat) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
+// The controller dies as soon as its file has its final name, and its log has no offer. See
+// journal/bugs/killed-controller-kept-its-value.md.
+class LostOffer : public testing::Test {
+ protected:
+  void restart_having_read_all_after(Seq unread) {
+    MemoryDisk& disk = torus[0].disk;
+    torus[0].host.delivered_seq = Seq(5);
+    const auto outgoing = torus.upload(0, value);
+    ASSERT_TRUE(torus.run(1min, [&] { return torus[0].holds(id); }));
+    store.restore({id, disk.files.at(id).seq});
+    host.unread_seq = unread;
+    store.start([](Source) { return Seq(9); }, torus.now);
+  }
+
+  Torus torus{"3x3"};
+  const Value value{MiB, 1};
+  const BlobId id{Source(0), value.ref};
+  MemoryDisk disk_after_restart;
+  FakeHost host;
+  BlobStore store{{}, disk_after_restart, host};
+};
+
+TEST_F(LostOffer, EndsWithTheControllersNextOffers) {
+  restart_having_read_all_after(Seq(5));
+  EXPECT_NE(store.find(id), nullptr);
+  store.note_offers(id.source, {});
+  EXPECT_EQ(store.find(id), nullptr);
+}
+
+TEST_F(LostOffer, StaysIfItsMessageComesFirst) {
+  restart_having_read_all_after(Seq(5));
+  store.note_message(id, Seq(10), std::nullopt, /*is_revoked=*/false);
+  store.note_offers(id.source, {});
+  EXPECT_NE(store.find(id), nullptr);
+}
+
+TEST_F(LostOffer, StaysIfAnUnreadMessageMayNameIt) {
+  restart_having_read_all_after(Seq(6));
+  store.note_offers(id.source, {});
+  EXPECT_NE(store.find(id), nullptr);
+}
+
 }  // namespace
 }  // namespace toruscast::blobs

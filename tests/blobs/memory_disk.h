@@ -134,6 +134,8 @@ class MemoryDisk final : public BlobDisk {
 
 struct FakeHost final : BlobHost {
   bool has_trimmed(Source /*source*/, Seq seq) const override { return seq <= trimmed; }
+  Seq delivered(Source /*source*/) const override { return delivered_seq; }
+  Seq last_unread(const BlobId& /*id*/) const override { return unread_seq; }
   Seq newest_seq(Source source, const Digest& slot) const override {
     return rows.contains({source, slot}) ? rows.at({source, slot}) : Seq();
   }
@@ -145,6 +147,8 @@ struct FakeHost final : BlobHost {
   void cap_log(uint64_t bytes) override { log_cap_bytes = bytes; }
 
   Seq trimmed;
+  Seq delivered_seq;
+  Seq unread_seq{UINT64_MAX};
   Seq table_at{UINT64_MAX};
   bool is_quorum_heard = true;
   std::map<std::pair<Source, Digest>, Seq> rows;

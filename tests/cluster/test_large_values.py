@@ -264,6 +264,19 @@ class HalfWay(ValueCluster):
         self.assertEqual(json.loads(self.begin().communicate()[0])["seq"], 3)
         self.assert_gets(self.far, self.data)
 
+    def test_the_controller_dies_before_its_offer_is_in_its_log(self):
+        others = self.nodes[1:]
+        send_signal(others, signal.SIGSTOP)
+        self.addCleanup(send_signal, others, signal.SIGCONT)
+        self.spawn("publish", "--socket", self.controller.socket, "--topic", "launch", self.file,
+                   stderr=subprocess.DEVNULL)
+        wait_until(lambda: [file.suffix for file in blob_files(self.controller)] == ["", ""], "it has the value")
+        self.controller.stop()
+        send_signal(others, signal.SIGCONT)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.assert_nothing_is_left()
+
     def test_relays_die_and_pause_while_orders_of_the_same_controller_overtake(self):
         publisher = self.begin()
         self.nodes[1].send_signal(signal.SIGSTOP)
