@@ -134,7 +134,7 @@ bool Allocator::is_far_past_state_limit(Source source) {
 
 Time Allocator::step(Time now) {
   now_ = now;
-  if (!is_busy_ && now >= review_at_ && (shortage_ || !store_.blobs().empty())) {
+  if (!is_busy_ && now >= review_at_ && (is_making_room() || !store_.blobs().empty())) {
     is_busy_ = true;
     disk_.measure_free([this](uint64_t free_bytes) { review(free_bytes); });
   }
@@ -219,7 +219,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
 
 // The half that the blobs may take shrinks as the state or another writer grows.
 void Allocator::review(uint64_t free_bytes) {
-  is_busy_ = false;
+  is_busy_ = is_room_unknown_ = false;
   review_at_ = now_ + kReviewInterval;
   const BlobHost::LogRoom log = host_.log_room();
   measure();

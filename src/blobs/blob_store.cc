@@ -316,6 +316,7 @@ void BlobStore::step(Time now) {
   now_ = now;
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepInterval;
+    lapse_offers();
     sweep();
     for (auto& [id, blob] : blobs_) save_seq(id, blob);
     for (const auto& [source, floor] : floors_) save_floor(source);
