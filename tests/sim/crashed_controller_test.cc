@@ -264,6 +264,23 @@ TEST_F(RestartedController, SaysThatItRunsTwiceOnlyWhileMoreNeighboursSaySoThanM
       world.run_until([&] { return world.ledger().acknowledgements() == 2; }, kCatchUpBound));
 }
 
+// So it is for a second copy beside neighbours that run 0.2.0, which let it keep their links.
+TEST_F(RestartedController, BelievesOneNeighbourThatItRunsTwiceOnlyWithTooFewLinksToCommit) {
+  const auto cut_and_refuse = [&](Port port) {
+    world.network().set_cut(kController, port, true);
+    world.network().reset(kController, port);
+    world.run_for(4s);
+    static_cast<LinkListener&>(controller()).link_held_by_twin(port);
+  };
+  cut_and_refuse(Port(0));
+  cut_and_refuse(Port(2));
+  EXPECT_EQ(controller().status().state, State::kReady);
+  cut_and_refuse(Port(4));
+  EXPECT_EQ(controller().status().state, State::kForked);
+  world.run_for(4s);
+  EXPECT_NE(controller().status().state, State::kForked);
+}
+
 class LocksOfDeadStarts : public RestartedController {
  protected:
   // Each start reaches one acceptor with an entry, and the next start does not hear from that one.
