@@ -8,4 +8,4 @@
 
 **Fix.** When it has been paused or cut off from its neighbours, it looks for trims among all the messages that it has not seen settle.
 
-**Test.** `PausedController` in `tests/cluster/test_trimmed_unsettled.py`.
+**Test.** `AbsentController` in `tests/cluster/test_trimmed_unsettled.py`.

@@ -21,6 +21,9 @@ The same change closes a race. The controller could acknowledge while it still r
 - An entry has 24 more bytes if it is sealed while an earlier one is unsettled, or after such a trim. A rise to level 2 adds an empty entry to each stream.
 - A few retries are *unknown* although their orders had settled. Those orders have left the logs, and were sent just before the controller stopped, or between two such outages before a reimage.
 
-**What is left.** At level 1 an entry must keep the format of 0.2.0, so the file is all there is. That remains known issue 40.
+**At level 1** an entry must keep the format of 0.2.0, so the file is all there is. That stayed open at first, and an independent test then showed the same wrong answer after a plain restart: the controller died before it had noticed the outage, so its file was silent.
+The mistake was that a silent file meant that all was well. The file now says how far the controller has seen the stream settle, and a start doubts every later message that has been trimmed. A lost or old file says less, which only adds doubt.
 
-**Test.** `tests/cluster/test_trimmed_unsettled.py`, whose case at level 1 is expected to fail, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.
+That costs a controller at level 1 one small write a second while its stream moves, off the loop's thread. After a reimage, a renumbering or the upgrade from 0.2.0, the retry of an order that has already left the logs is *unknown*, and is not sent again.
+
+**Test.** `tests/cluster/test_trimmed_unsettled.py`, at both levels, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.

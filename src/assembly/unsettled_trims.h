@@ -25,7 +25,21 @@ class UnsettledTrims final : public results::RecordStore {
   void set_outage_after(Source source, std::optional<Seq> settled) {
     Stream& stream = streams_[source];
     stream.is_in_outage = settled.has_value();
-    stream.settled = settled.value_or(Seq());
+    stream.settled = settled.value_or(stream.settled);
+    ++version_;
+  }
+
+  // Each message up to this seq has been seen to settle, or is among the ranges. An old file or a
+  // lost one gives a lower seq, which only adds doubt.
+  Seq accounted(Source source) const {
+    const auto found = streams_.find(source);
+    return found == streams_.end() ? Seq() : found->second.settled;
+  }
+
+  // It does nothing during an outage, whose start must be kept.
+  void set_accounted(Source source, Seq seq) {
+    if (outage_after(source) || seq == accounted(source)) return;
+    streams_[source].settled = seq;
     ++version_;
   }
 

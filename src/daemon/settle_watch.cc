@@ -53,6 +53,8 @@ void SettleWatch::resume(const Header* last) {
   }
   const SettleNote& note = last->note;
   run_.accounted = run_.watched = last->first_seq - 1;
+  if (!assembly_.settings().may_have_note(*last))
+    run_.accounted = std::min(run_.accounted, trims.accounted(source));
   if (note.first_unsettled > Seq())
     run_.accounted = std::min(run_.accounted, note.first_unsettled - 1);
   if (const Seq end = std::min(note.last_trimmed, run_.watched); end > Seq())
@@ -87,6 +89,8 @@ void SettleWatch::watch_trims(Source source, Time now) {
   run_.accounted = settled;
   if (settled >= run_.watched && trims.outage_after(source))
     trims.set_outage_after(source, std::nullopt);
+  // At level 1 an entry has no note, so the next run can learn this only from the file.
+  if (!assembly_.settings().notes_since) trims.set_accounted(source, settled);
 }
 
 // The other nodes' logs may be shorter than this one's. Nothing while it waits for the disk.

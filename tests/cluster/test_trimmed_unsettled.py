@@ -3,9 +3,10 @@
 import os
 import signal
 import unittest
+from collections.abc import Callable
 
 from faults import begin_again, configure, start, stop, wipe
-from harness import ClusterTest, Node, json_lines, known_issue, message_line, run, wait_until
+from harness import ClusterTest, Node, json_lines, message_line, run, wait_until
 from manifests import setting
 
 
@@ -74,38 +75,69 @@ class TrimmedUnsettled(ClusterTest):
         self.assert_retry_is_unknown()
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
-    @known_issue("acknowledged an order that no quorum has had")
     def test_so_it_is_at_level_1(self) -> None:
         begin_again(self, setting(level=1))
         self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
         self.assert_retry_is_unknown()
 
+    def test_at_level_1_a_restart_doubts_no_settled_order_and_a_reimage_none_that_the_logs_hold(self) -> None:
+        begin_again(self, setting(level=1))
+        first = self.controller.publish(b"", "--id", "first")
+        while any(line["seq"] == first["seq"] for node in self.nodes for line in node.dump()):
+            lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
+            self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
+        wait_until((self.controller.data / "unsettled-trims").exists, "it has saved how far the stream has settled")
+        self.controller.stop()
+        self.controller.start()
+        self.await_settling()
+        self.assertEqual(self.controller.publish(b"", "--id", "first"), first)
+        later = self.controller.publish(b"", "--id", "later")
+        self.await_settling()
+        self.reimage_the_controller()
+        self.await_settling()
+        self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
-class PausedController(ClusterTest):
+
+class AbsentController(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
+    # The limit on age trims the logs without the controller.
+    LOG = {"segment_bytes": 1 << 20, "retain_bytes": 64 << 20, "retain_age_s": 4}
 
-    def test_it_does_not_acknowledge_what_was_trimmed_during_its_pause(self) -> None:
+    def assert_retry_is_unknown_after(self, leave: Callable[[], None], come_back: Callable[[], None]) -> None:
+        """The controller leaves before it can notice the outage, and is back only once that is over."""
         def has_the_order(node: Node) -> bool:
             dump = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
             return dump.returncode != 0 or any(line["seq"] == 1 for line in json_lines(dump.stdout))
 
-        # The limit on age trims the logs without the controller.
-        begin_again(self, skip_gaps=True, log={"segment_bytes": 1 << 20, "retain_bytes": 64 << 20, "retain_age_s": 4})
         controller, near, far = self.nodes[0], self.nodes[1:9], self.nodes[9:]
         stop(far)
         controller.publish(b"", "--id", "first", "--wait", "early")
         controller.publish(b"", "--wait", "early")
-        controller.send_signal(signal.SIGSTOP)
-        self.addCleanup(controller.send_signal, signal.SIGCONT)
+        leave()
         for node in near:
             node.wait_delivered(0, 2)
         wait_until(lambda: not any(map(has_the_order, near)), "the logs have trimmed it")
         start(far)
         wait_until(lambda: near[0].status()["sources"][0]["settled"] == 2, "the stream settles")
-        controller.send_signal(signal.SIGCONT)
+        come_back()
         done = controller.try_command("publish", "--topic", "launch", "--key", "k", "--id", "first")
         self.assert_fails(done, "trimmed it before a quorum")
+
+    def test_it_does_not_acknowledge_what_was_trimmed_during_its_pause(self) -> None:
+        begin_again(self, skip_gaps=True, log=self.LOG)
+        controller = self.nodes[0]
+        self.addCleanup(controller.send_signal, signal.SIGCONT)
+        self.assert_retry_is_unknown_after(lambda: controller.send_signal(signal.SIGSTOP),
+                                           lambda: controller.send_signal(signal.SIGCONT))
+
+    def test_nor_what_was_trimmed_while_it_was_down_at_level_1(self) -> None:
+        def restart() -> None:
+            self.nodes[0].start()
+            self.nodes[0].wait_ready()
+
+        begin_again(self, setting(level=1), skip_gaps=True, log=self.LOG)
+        self.assert_retry_is_unknown_after(self.nodes[0].stop, restart)
 
 
 if __name__ == "__main__":
