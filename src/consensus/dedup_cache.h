@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/limits.h"
@@ -37,6 +38,12 @@ class DedupCache {
  public:
   static const size_t kMaxBytes;
 
+  // What a cache knows beyond the IdHistory, with the secret under which it has stored that.
+  struct OlderIds {
+    uint64_t secret;
+    EvictedIds evicted;
+  };
+
   // `secret` is a random number that publishers do not know.
   DedupCache(const IdHistory& history, uint64_t secret, Seq earlier_epoch_end = {})
       : history_(history), secret_(secret), earlier_epoch_end_(earlier_epoch_end) {}
@@ -52,6 +59,12 @@ class DedupCache {
   // While the result lives, find() forgets nothing of this message's id. It is for a publish that
   // takes long to be admitted. Null if the message has no id, or if there is an obstacle().
   std::shared_ptr<const PinnedId> pin(const MessageView& message);
+  // These two hand the older ids from a cache that ends to one that has not been used yet.
+  OlderIds take_older_ids() { return {secret_, std::exchange(evicted_, {})}; }
+  void inherit(OlderIds older) {
+    secret_ = older.secret;
+    evicted_ = std::move(older.evicted);
+  }
 
  private:
   // A record's number, modulo the size of the ring. Its arithmetic wraps just as the ring does.
@@ -69,7 +82,7 @@ class DedupCache {
                                                         const KnownId& first) const;
 
   const IdHistory& history_;
-  const uint64_t secret_;
+  uint64_t secret_;
   const Seq earlier_epoch_end_;
   bool loaded_ = false;
   uint64_t count_ = 0;            // the number of the newest record
