@@ -263,3 +263,7 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 | Two cases in `publish_ids_test.cc` that turn the ring | They asked that an id older than the latest 65,536 [pass for a new one](bugs/late-retry-of-a-plain-id.md). | Such an id must be *unknown*. The latest must still get their seqs, and as many unused ids must be new. |
 | `test_a_plain_id_is_never_forgotten` | Its steps no longer show the known issue. | It restarts the controller before the retry. Its old steps are a test that passes. |
 | The table's row for M4 in `promises_test.py` | It named known issue 45, which is fixed. | The cases of `check_as_worded` count towards M4. |
+
+## Trimmed orders at level 1
+
+- `test_so_it_is_at_level_1` in `test_trimmed_unsettled.py` was expected to fail, and must now pass. The test of a paused controller has its steps in a helper, which a restart at level 1 shares. The file's two classes run as two tests.

@@ -117,6 +117,10 @@ foreach(group RevokedOwner RevokedOwnerAtTheFirstLevel RevokedOwnerWithALaterGoo
   toruscast_python_test(deletions_after_a_fence/${group} ${group})
 endforeach()
 
+foreach(group TrimmedUnsettled AbsentController)
+  toruscast_python_test(trimmed_unsettled/${group} ${group})
+endforeach()
+
 foreach(group Roll Rise Batches)
   toruscast_python_test(levels/${group} ${group})
 endforeach()
