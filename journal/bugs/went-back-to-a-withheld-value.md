@@ -6,11 +6,14 @@
 
 **Cause.** The way back was judged only when the trial began.
 
-**Fix.** Once the fence is in force, `apply` asks its node for that value again. If it is withheld, the way back becomes no value, on disk too.
+**Fix.** The node describes the ranges of seqs that revocations withhold. `apply` gives up a way back that lies in one, or whose topic has been dropped. It then goes back to no value, and saves that.
+Before the fence, the range begins after the good seq that the operator has named. So a good table is not taken from a canary while all state is withheld.
+Once a successor has published, the range's end is only an upper bound, and `apply` asks for the value itself. After a takeover it cannot, and goes by the bound.
 
-A node that is cut off, or has no fence yet, still goes back to what it held. It cannot know that the value is bad, and to take a good table away could cut it off.
-So it does if the topic is dropped during the trial: nobody distrusts that value, and every other program keeps it.
+The first fix only looked the value up after the fence. It missed a dropped topic, a fence that waits and a takeover. A second independent test found that it also took a successor's good value for withheld once the log had lost it.
 
-**Cost.** One more lookup in each trial of a key whose controller has been revoked.
+A node that is cut off knows of none of this, and goes back to what it held.
 
-**Test.** `Canary` in `tests/cluster/test_apply_in_a_revocation.py`.
+**Cost.** An extension of the reply to DescribeTopics. After a drop, the canary's program is left with no value, while the others keep theirs.
+
+**Test.** `tests/cluster/test_void_way_back.py`.

@@ -149,6 +149,8 @@ class Applier {
     if (!reader_ || reader_->is_outdated())
       reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_);
     stop_reading_at(reader_->refresh());
+    // A trial that was left behind may end before the cursor's witnesses have spoken.
+    for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);
     for (const Source source : reader_->checked()) unsaved_results_.report_leftovers(source);
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();

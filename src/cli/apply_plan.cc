@@ -219,6 +219,24 @@ std::optional<Index> ApplyPlan::fence(Source source, const std::string& topic) c
   return std::nullopt;
 }
 
+bool ApplyPlan::may_be_withheld(Source source, Seq seq, bool only_if_certain) const {
+  return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& each) {
+    return each.source == source && each.after < seq && seq <= each.last_seq &&
+           (each.is_exact || !only_if_certain);
+  });
+}
+
+bool ApplyPlan::is_void(const std::string& topic, Source source, const HeldValue& value) const {
+  // Once another source owns the topic, the node can no longer be asked for the value itself.
+  const bool is_deposed = owner(topic) && owner(topic)->source != source;
+  if (may_be_withheld(source, value.seq, /*only_if_certain=*/!is_deposed)) return true;
+  // The keys of a topic with standbys outlive their source's part in it.
+  if (owner(topic) || !knows(source)) return false;
+  const TopicRole& its = role(stream(source), topic);
+  return its.kind == kState ? value.kept_from > Index() && value.kept_from < its.kept_from
+                            : value.seq <= its.state_until;
+}
+
 bool ApplyPlan::takes_state(const StreamDescription& stream, const std::string& topic) const {
   return role(stream, topic).kind == kState && !is_excluded(stream.source) &&
          (!owner(topic) || owner(topic)->source == stream.source);

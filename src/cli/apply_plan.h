@@ -47,6 +47,10 @@ class ApplyPlan {
   bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
   // The source's latest fence, if it has kept the topic since before that.
   std::optional<Index> fence(Source source, const std::string& topic) const;
+  bool may_be_withheld(Source source, Seq seq, bool only_if_certain = false) const;
+  // Whether the node's description shows that the value has gone with its topic, or that a
+  // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known.
+  bool is_void(const std::string& topic, Source source, const HeldValue& value) const;
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;

@@ -73,7 +73,7 @@ void Reconciler::note_revocation(const StreamDescription& stream) {
   // Until the fence all values are withheld, and a good one must not be taken from a canary.
   if (!fence || !stream.is_ready || stream.newest.index < *fence) return;
   try {
-    trials_.note_fence(topic_, stream.source, fmt::format("{} {}", *fence, now.withheld));
+    trials_.note_fence(topic_, stream.source, plan_, fmt::format("{} {}", *fence, now.withheld));
   } catch (const client::Error& error) {
     report_waiting(error.what());
   }
@@ -230,7 +230,9 @@ void Reconciler::report_orphans(Source source) {
   std::set<Digest> unanswered;
   for (const auto& [any, slots] : unanswered_) unanswered.insert(slots.begin(), slots.end());
   for (const auto& [slot, held] : held_.by_slot()) {
-    const bool is_served = listed_.contains(held.source) && !unanswered.contains(slot);
+    const bool has_expired = keys_.contains(slot) && keys_.at(slot).has_expired;
+    const bool is_served =
+        listed_.contains(held.source) && !unanswered.contains(slot) && !has_expired;
     if (held.topic != topic_ || find_held(slot, source) || is_served) continue;
     reporter_.finished({.source = source.value,
                         .message = {topic_, held.name},
@@ -360,6 +362,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   Fetched fetched = fetch(slot);
   for (const Delivery& expired : fetched.expired) hold_if_unlisted(slot, expired);
   std::vector<Delivery>& values = fetched.values;
+  keys_.at(slot).has_expired = values.empty() && !fetched.expired.empty();
   if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
     return choose_deletion(slot, std::move(*deletion));
   Key& key = keys_.at(slot);

@@ -65,7 +65,8 @@ class Reconciler {
     std::optional<Rejection> rejected;  // if the last run has failed
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
-    bool is_deleted = false;  // and the program could not be told
+    bool is_deleted = false;   // and the program could not be told
+    bool has_expired = false;  // at its last turn, and no source had another value
     // These take effect only when a rival's value has taken the place of the deleted one.
     std::vector<client::Delivery> pending_deletions;
   };

@@ -100,16 +100,37 @@ void Trials::note_owner(const std::string& topic, Source owner) {
   tidy_up();
 }
 
-void Trials::note_fence(const std::string& topic, Source source, const std::string& verdict) {
+void Trials::give_up_way_back(Key& key) {
+  warn(fmt::format("{}:{} is withheld or dropped, so the trial of {} {} would go back to no value",
+                   key.undo->earlier.source, key.undo->earlier.seq, key.name.topic,
+                   printable(key.name.key)));
+  key.undo->earlier = key.undo->no_value();
+  if (const Result<> saved = save_undo(cursor_, *key.undo); !saved) warn(saved.error());
+}
+
+void Trials::note_plan(const std::string& topic, const ApplyPlan& plan) {
+  for (auto& [slot, key] : keys_) {
+    if (key.name.topic != topic || !key.undo || key.undo->earlier.seq == 0) continue;
+    const Source source(key.undo->earlier.source);
+    HeldValue value{Seq(key.undo->earlier.seq)};
+    const HeldKeys::Key* accepted = held_.accepted(slot);
+    if (accepted && accepted->source == source && accepted->value.seq == value.seq)
+      value = accepted->value;
+    if (plan.is_void(topic, source, value)) give_up_way_back(key);
+  }
+}
+
+void Trials::note_fence(const std::string& topic, Source source, const ApplyPlan& plan,
+                        const std::string& verdict) {
   for (auto& [slot, key] : keys_) {
     if (key.name.topic != topic || !key.undo || key.undo->earlier.source != source.value ||
         key.undo->earlier.seq == 0 || key.outlasted_verdict == verdict)
       continue;
+    // A successor's value is good even if the node no longer has it.
+    if (!plan.may_be_withheld(source, Seq(key.undo->earlier.seq))) continue;
     const client::VersionedKey stored(options_.socket, topic, key.name.key, source);
-    if (!client::find_version(stored, Seq(key.undo->earlier.seq), kFetchPatience)) {
-      key.undo->earlier = key.undo->no_value();
-      if (const Result<> saved = save_undo(cursor_, *key.undo); !saved) warn(saved.error());
-    }
+    if (!client::find_version(stored, Seq(key.undo->earlier.seq), kFetchPatience))
+      give_up_way_back(key);
     key.outlasted_verdict = verdict;
   }
 }

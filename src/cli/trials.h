@@ -1,6 +1,7 @@
 // The part that `toruscast apply` takes in rollouts. It does the I/O for each key's Participant.
 #pragma once
 
+#include "cli/apply_plan.h"
 #include "cli/commands.h"
 #include "cli/run_queue.h"
 #include "cli/undo_file.h"
@@ -30,9 +31,12 @@ class Trials {
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
+  // Gives up each way back that the plan shows to be void.
+  void note_plan(const std::string& topic, const ApplyPlan& plan);
   // For a source whose fence is in force. A way back that the node now withholds is given up. Each
   // is looked up again only when `verdict`, which describes the revocation, has changed.
-  void note_fence(const std::string& topic, Source source, const std::string& verdict);
+  void note_fence(const std::string& topic, Source source, const ApplyPlan& plan,
+                  const std::string& verdict);
   // What to hand over at the key's turn. `newest` is the seq of each source's last message with
   // that key.
   std::optional<client::Delivery> choose(const Digest& slot, const KeyStanding& standing,
@@ -74,6 +78,7 @@ class Trials {
   bool is_target(const rollout::Trial& trial);
   std::optional<client::Delivery> begin_trial(Key& key, const KeyStanding& standing);
   void report_failure(Key& key, const std::string& reason);
+  void give_up_way_back(Key& key);
   void retire_undo(Key& key);
   void tidy_up();
 

@@ -75,6 +75,34 @@ void describe_dropped_values(std::string_view topic, const Core& core,
   }
 }
 
+// The good seq of a revocation that has yet to get its fence.
+Seq pending_good_seq(Source source, const Core& core) {
+  const auto& manifests = core.assembly().manifests();
+  const ControllerRecord* record =
+      manifests.store().history().at(core.settings().manifest)->controller(source);
+  if (record && record->revocation) return record->revocation->good_state_until;
+  for (const ManifestChange& change : manifests.queued().changes()) {
+    const auto found = std::ranges::find(change.revoked, source, &Revocation::source);
+    if (found != change.revoked.end()) return found->good_state_until;
+  }
+  return {};
+}
+
+void describe_withheld_values(const Controller& controller, const StreamDescription& stream,
+                              const Core& core, std::vector<WithheldValues>& all) {
+  const Source source = controller.source;
+  if (controller.is_being_revoked())
+    all.push_back({source, pending_good_seq(source, core), Seq(UINT64_MAX), /*is_exact=*/true});
+  for (const ControllerKey& key : controller.keys) {
+    if (!key.starts_after) continue;
+    const bool has_successor = stream.newest.index > key.starts_after->index;
+    const auto bound = core.assembly().version_marks().last_seq_before(source, key.first_version);
+    all.push_back({source, key.good_state_until,
+                   has_successor ? bound.value_or(stream.delivered) : stream.newest_seq,
+                   /*is_exact=*/!has_successor});
+  }
+}
+
 StreamDescription describe_log(Source source, const Log& log) {
   const EntryPtr newest = log.newest(source);
   return {.source = source,
@@ -112,6 +140,8 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     }
     if (request.wants_owners.value && controller.fence() > Index())
       reply.fences.value.emplace_back(source, controller.fence());
+    if (request.wants_owners.value)
+      describe_withheld_values(controller, stream, core_, reply.withheld.value);
     configured.insert(controller.topics.begin(), controller.topics.end());
   }
   for (const Source source : core_.log().sources()) {

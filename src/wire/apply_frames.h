@@ -59,6 +59,18 @@ struct DroppedValues {
   auto fields() { return std::tie(topic, source, last_seq); }
 };
 
+// The values that a revocation withholds, or is bound to once it has its fence.
+struct WithheldValues {
+  Source source;
+  Seq after;
+  Seq last_seq;
+  // Otherwise `last_seq` is only an upper bound, and the range may take in a successor's values.
+  bool is_exact = false;
+
+  bool operator==(const WithheldValues&) const = default;
+  auto fields() { return std::tie(source, after, last_seq, is_exact); }
+};
+
 namespace request {
 
 // Answered by Streams.
@@ -79,7 +91,7 @@ struct RegisterCursor {
   bool is_trusted = false;    // the witnesses are to store the version, and are not only asked
   bool is_last = false;       // the client is about to exit, and the host may be shutting down
   // What earlier replies have called this cursor, before it was moved or changed its user. Each
-  // has the version that is to be stored under it.
+  // has the version that is to be stored under it. The one that it used last comes last.
   static constexpr size_t kMaxKnownAs = 5;
   Extension<1, std::vector<std::pair<Digest, uint64_t>>> known_as{};
   auto fields() {
@@ -99,13 +111,14 @@ struct Streams {
   Extension<2, std::vector<DroppedValues>> dropped{};  // of the same topics
   Extension<3, std::vector<std::pair<Source, Index>>>
       fences{};  // the latest of each revoked source
+  Extension<4, std::vector<WithheldValues>> withheld{};
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
     const auto found = std::ranges::find(owners.value, topic, &TopicOwner::topic);
     return found == owners.value.end() ? nullptr : &*found;
   }
-  auto fields() { return std::tie(streams, configured_topics, owners, dropped, fences); }
+  auto fields() { return std::tie(streams, configured_topics, owners, dropped, fences, withheld); }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;
@@ -122,8 +135,11 @@ struct CursorRegistered {
   uint8_t evidence = kAwaited;
   bool is_witnessed = false;        // a quorum of the sentinels have its record on disk
   Extension<1, Digest> known_as{};  // to the witnesses, who go by its name and its user
+  // The highest under the request's other names. That which it used last counts towards `version`.
+  Extension<2, uint64_t> former_version{};
   auto fields() {
-    return std::tie(is_first_use, version, generation, evidence, is_witnessed, known_as);
+    return std::tie(is_first_use, version, generation, evidence, is_witnessed, known_as,
+                    former_version);
   }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the

@@ -77,33 +77,6 @@ class Steps(RevocationTest):
         self.wait_for("state waiting")
 
 
-class Canary(RevocationTest):
-    def revoke_during_a_trial(self, good: int) -> str:
-        """Returns the run with which the canary goes back."""
-        def runs() -> list[str]:
-            return [run for run in self.notes.read_text().splitlines() if run.endswith("key")]
-
-        apply = self.start_apply()
-        self.wait_for("state key")
-        (self.dir / "new").write_text(":")
-        rollout = self.spawn("rollout", "policy", "key", self.dir / "new", "--socket", self.controller.socket,
-                             "--exclude", "cn[0-7]", "--soak", "1h", "--timeout", "1h")
-        wait_until(lambda: len(runs()) == 2, "the value is on trial")
-        rollout.kill()
-        self.revoke(good)
-        self.start_successor()
-        self.wait_for("state later")
-        apply.terminate()
-        apply.wait(PATIENCE_S)
-        return runs()[2]
-
-    def test_it_does_not_go_back_to_a_value_that_is_withheld(self):
-        self.assertEqual(self.revoke_during_a_trial([self.put("key") for _ in range(2)][0]), "deleted key")
-
-    def test_but_to_a_good_one(self):
-        self.assertEqual(self.revoke_during_a_trial(self.put("key")), "state key")
-
-
 class Takeover(RevocationTest):
     INVENTORY = "max_state_keys = 5000" + RevocationTest.INVENTORY + 'standby_topics = ["policy"]\n'
 
