@@ -2,6 +2,7 @@
 #include "client/connection.h"
 #include "client/state_keys.h"
 #include "client/versioned_key.h"
+#include "state/value.h"
 
 namespace toruscast::client {
 namespace {
@@ -198,11 +199,17 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
   return list;
 }
 
-bool was_published_after(const VersionedKey& key, Seq after, const rollout::Trial& trial) {
+bool may_have_been_published(const VersionedKey& key, Seq after, const rollout::Trial& trial) {
   bool is_found = false;
-  read_log(key, after, kEnd,
-           [&](const Unopened& each) { is_found |= each.value.message.id != trial.keep_id(); });
-  return is_found;
+  const Seq unseen = read_log(key, after, kEnd, [&](const Unopened& each) {
+    is_found |= each.value.message.id != trial.keep_id();
+  });
+  if (is_found || unseen == Seq()) return is_found;
+  // A value in the gap has since been deleted, and the table remembers deletions for longer.
+  const auto newest =
+      get_slot(key.socket, key.topic, key.source, state::slot_of(key.topic, key.key));
+  if (newest && newest->seq > after.value) return newest->message.id != trial.keep_id();
+  return list_keys(key.socket, key.topic, key.source, unseen).forgotten > after;
 }
 
 std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,

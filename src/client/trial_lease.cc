@@ -92,12 +92,14 @@ bool TrialLease::is_still_ours() {
   const VersionedKey::Stat value = key_.stat();
   if (value.publish_id == ours.keep_id()) return true;
   if (value.seq == ours.base && (ours.base > Seq() || !has_come_and_gone())) return true;
-  note_trouble("the key has been published meanwhile");
+  note_trouble(value.seq != ours.base
+                   ? "the key has been published meanwhile"
+                   : "the key has been published meanwhile, or the log is too short to tell");
   return false;
 }
 
 bool TrialLease::has_come_and_gone() {
-  const bool has = was_published_after(key_, searched_up_to_, stored_.record.trial);
+  const bool has = may_have_been_published(key_, searched_up_to_, stored_.record.trial);
   searched_up_to_ = stored_.seq;
   return has;
 }

@@ -71,8 +71,9 @@ void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& a
 // The value that the key had before its current one, or nothing if no earlier value is left. It
 // throws Error if it cannot tell that the newest of those is the one.
 std::optional<Delivery> find_previous_version(const VersionedKey& key);
-// Whether the log has a value of the key after that seq, other than the one that the trial keeps.
-bool was_published_after(const VersionedKey& key, Seq after, const rollout::Trial& trial);
+// False if the node can show that the key has had no value after that seq, but for the one that the
+// trial keeps.
+bool may_have_been_published(const VersionedKey& key, Seq after, const rollout::Trial& trial);
 // The key's value with that seq: the current one, one that a rollout has saved, or one in the log.
 std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
                                      std::chrono::milliseconds patience = VersionedKey::kPatience);

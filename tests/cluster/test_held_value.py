@@ -7,6 +7,7 @@ import time
 import unittest
 from pathlib import Path
 
+from faults import configure
 from harness import message_line, wait_until
 from test_rollout import LONG, PROGRAM, RolloutTest, Running, value
 
@@ -137,13 +138,26 @@ class HeldValue(RolloutTest):
         self.assert_declines()
 
     def test_a_publish_wins_though_it_is_deleted_before_the_canary_has_looked(self):
+        self.publish_and_delete_during_a_trial(trims=False)
+
+    def test_even_if_the_log_has_lost_it(self):
+        self.nodes[0].stop(signal.SIGTERM)
+        configure(self.nodes[0], log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.nodes[0].start()
+        self.nodes[0].wait_ready()
+        self.publish_and_delete_during_a_trial(trims=True)
+
+    def publish_and_delete_during_a_trial(self, trims: bool) -> None:
         self.start_applies([CANARY])
         go = self.dir / "go"
         rollout = Running(self, value("new", f"until [ -e {go} ]; do sleep 0.02; done"), *LONG, *ONLY_THE_CANARY)
         self.assert_ran([CANARY], "new?")
         rollout.process.send_signal(signal.SIGSTOP)
-        self.put(value("published"))
+        seq = self.put(value("published"))
         self.nodes[0].command("delete", "routes", "table", "--wait", "all")
+        if trims:
+            wait_until(lambda: self.nodes[0].publish_lines(message_line(os.urandom(60000)) for _ in range(8))
+                       and min(each["seq"] for each in self.nodes[0].dump()) > seq, "the log has lost it")
         rollout.process.send_signal(signal.SIGCONT)
         go.touch()
         self.assertIn("published meanwhile", rollout.result()["reason"])
