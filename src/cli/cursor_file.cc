@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <cstring>
 #include <nlohmann/json.hpp>
@@ -11,6 +12,7 @@
 #include "cli/message_line.h"
 #include "cli/output.h"
 #include "config/files.h"
+#include "wire/instance.h"
 
 namespace toruscast::cli {
 namespace {
@@ -105,10 +107,18 @@ uint32_t cursor_instance(const fs::path& file) {
   // The cursor itself is a new file at each save, but its lock stays.
   struct stat lock {};
   if (::stat((file.string() + ".lock").c_str(), &lock) != 0) return 0;
-  const Digest digest = sha256(as_bytes(fmt::format("{} {}", lock.st_dev, lock.st_ino)));
-  uint32_t instance = 0;
-  Reader{digest}(instance);
-  return std::max(instance, 1U);
+  const auto hash = [](const std::string& text) {
+    const Digest digest = sha256(as_bytes(text));
+    uint32_t start = 0;
+    Reader{digest}(start);
+    return start;
+  };
+  // A container that restarts with a fresh folder usually keeps its host name.
+  utsname host{};
+  ::uname(&host);
+  constexpr uint32_t kFolder = kFolderBitsOfInstance;
+  return (hash(host.nodename) & ~kFolder) |
+         std::max(hash(fmt::format("{} {}", lock.st_dev, lock.st_ino)) & kFolder, 1U);
 }
 
 Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
@@ -192,6 +202,11 @@ Result<> CursorFile::load() try {
     Reader{as_bytes(bytes)}(parting_mark_.emplace());
   }
   load_outcomes(json, *this);
+  // Release 0.2.0 kept only a hash of its name, so nobody can be asked whether this is a backup.
+  if (is_of_earlier_release_ && !is_of_earlier_epoch_ && !is_witnessed &&
+      !json.value("witnessed_as", "").empty()) {
+    for (auto& [source, place] : places) place.in_doubt_until = Place::kThePresent;
+  }
   return {};
 } catch (const Json::exception&) {
   return fail("{} is not a cursor; mend it, or remove it to begin a new one", file_.string());
@@ -268,6 +283,12 @@ request::RegisterCursor CursorFile::registration() const {
           {saved_names_.to_report(saved_version_)}};
 }
 
+request::RegisterCursor CursorFile::question() const {
+  request::RegisterCursor request = registration();
+  request.known_as = {saved_names_.to_ask_about()};
+  return request;
+}
+
 // The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.
 std::string CursorFile::witnessed_as() const {
   return to_hex(
@@ -279,9 +300,9 @@ void CursorFile::make_secret() {
   while (secret_.size() < 32) secret_ += fmt::format("{:08x}", entropy());
 }
 
-void CursorFile::part_from_any_original(uint64_t last_version) {
+bool CursorFile::part_from_any_original(uint64_t last_version) {
   // An earlier mark is not given up before the sentinels have it, or they would vouch for a backup.
-  if (!names_.has_changed_folder(file_) || (parting_mark_ && !is_witnessed)) return;
+  if (!names_.has_changed_folder(file_) || (parting_mark_ && !is_witnessed)) return false;
   request::RegisterCursor last = registration();
   last.version = last_version;
   last.known_as = {names_.to_report(0)};
@@ -290,6 +311,7 @@ void CursorFile::part_from_any_original(uint64_t last_version) {
   is_witnessed = false;
   secret_.clear();
   make_secret();
+  return true;
 }
 
 void CursorFile::discard_restored() {

@@ -87,12 +87,23 @@ bool CursorNames::has_changed_folder(const fs::path& file) const {
 }
 
 std::vector<std::pair<Digest, uint64_t>> CursorNames::to_report(uint64_t version) const {
-  std::vector<std::pair<Digest, uint64_t>> versions;
-  for (const Name& name : names_) {
-    const uint64_t mark = name.left_at > 0 ? name.left_at + kForkMark : 0;
-    versions.emplace_back(name.digest, name.has_moved ? version : mark);
+  std::vector<std::pair<Digest, uint64_t>> versions(names_.size());
+  // A name that was left by a move gets what the next one gets, since its file has become that one.
+  for (size_t i = names_.size(); i-- > 0;) {
+    const Name& name = names_[i];
+    const bool is_last = i + 1 == names_.size();
+    if (!is_last && !name.has_moved) version = name.left_at > 0 ? name.left_at + kForkMark : 0;
+    versions[i] = {name.digest, is_last ? 0 : version};
   }
   return versions;
+}
+
+std::vector<std::pair<Digest, uint64_t>> CursorNames::to_ask_about() const {
+  size_t first = names_.empty() ? 0 : names_.size() - 1;
+  while (first > 0 && names_[first - 1].has_moved) --first;
+  std::vector<std::pair<Digest, uint64_t>> names;
+  for (size_t i = first; i < names_.size(); ++i) names.emplace_back(names_[i].digest, 0);
+  return names;
 }
 
 }  // namespace toruscast::cli

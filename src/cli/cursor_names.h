@@ -32,6 +32,8 @@ class CursorNames {
   // Each name with the version to store under it. After a move that is the cursor's own. If the
   // original may still be in use, it is a fork mark.
   std::vector<std::pair<Digest, uint64_t>> to_report(uint64_t version) const;
+  // The names since it was last copied. The records of the others are its original's.
+  std::vector<std::pair<Digest, uint64_t>> to_ask_about() const;
 
   // These two are for the start, before add().
   // The file was last used at another path, where there still is one with its secret.

@@ -31,15 +31,13 @@ std::optional<Port> pop_port(RoutedExchange& reply) {
 }
 
 // A cursor goes on raising the records of its former names, or they would vouch for its backups. It
-// asks about them only at its first start under a new name, when it may be such a backup itself.
+// asks about them at each start, since it may be such a backup itself.
 auto former_names_of(const request::RegisterCursor& request) {
   auto names = request.known_as.value;
   // Without a secret, the records would be those of paths, which may be another user's.
   if (request.secret == Digest() || names.size() > request::RegisterCursor::kMaxKnownAs)
     names.clear();
-  const bool has_had_its_name =
-      std::erase_if(names, [&](const auto& each) { return each.first == request.name; }) > 0;
-  if (has_had_its_name && !request.is_trusted) names.clear();
+  std::erase_if(names, [&](const auto& each) { return each.first == request.name; });
   return names;
 }
 
@@ -82,8 +80,10 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
                                                  heard, environment_.quorum(), now);
   reply.known_as = {request.name};
   for (const auto& [name, its_version] : former_names) {
-    if (!request.is_trusted)
-      reply.version = std::max(reply.version, tracker_.known_version(name, request.secret));
+    if (request.is_trusted) break;
+    const bool is_last_used = name == request.known_as.value.back().first;
+    uint64_t& highest = is_last_used ? reply.version : reply.former_version.value;
+    highest = std::max(highest, tracker_.known_version(name, request.secret));
   }
   tracker_.evict_excess();
   if (news == News::kUrgent) store_.merge(kOwnPlaces, tracker_.places());

@@ -11,7 +11,9 @@ import sys
 import unittest
 
 import raw_client as raw
-from harness import BIN, PATIENCE_S, wait_until
+from faults import begin_again, wipe
+from harness import BIN, PATIENCE_S, known_issue, wait_until
+from manifests import setting
 from test_orders import OrdersTest, order
 
 USER = 61201  # it needs no account
@@ -56,6 +58,17 @@ class Cursors(OtherUserTest):
     def test_many_cursors_of_a_reader_leave_roots_out_of_doubt(self):
         self.stop_once_witnessed(self.start_apply(), self.cursor)
         self.node.stop()  # so that only the witnesses know of root's cursor
+        self.crowd_it_out()
+
+    @known_issue("in doubt")
+    def test_and_after_a_reimage_at_the_first_level(self):
+        begin_again(self, setting(level=1))
+        self.stop_once_witnessed(self.start_apply(), self.cursor)
+        self.node.stop()
+        wipe(self.node)
+        self.crowd_it_out()
+
+    def crowd_it_out(self) -> None:
         self.node.start()
         self.open_socket()
         self.use_cursors(70)
