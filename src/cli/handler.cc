@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -41,11 +43,11 @@ struct Pipe {
   Fd reading, writing;
 };
 
-// A guard reports on it. `apply` sends a byte to have the run interrupted, and shuts its own end
-// down to have it killed.
 // As it was before raise_file_limit(). A program that uses select() breaks under a higher one.
 std::optional<rlimit> programs_file_limit;
 
+// A guard reports on it. `apply` sends a byte to have the run interrupted, and shuts its own end
+// down to have it killed.
 struct SocketPair {
   SocketPair() {
     if (int ends[2]; ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0) {
@@ -89,40 +91,58 @@ void describe_in_environment(const client::Delivery& delivery, bool is_on_trial)
   set("TORUSCAST_TRIAL", is_on_trial ? "1" : "");
 }
 
-// Returns a new process group, or -1. Its leader has ended, so others can join it only until that
-// is waited for. A program that led the group itself could not call setsid().
-pid_t make_group() {
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  const pid_t leader = ::vfork();
-  if (leader == 0) ::_exit(::setpgid(0, 0));
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  return leader;
-}
-
-// Returns the program's pid, or -1. posix_spawn() cannot tie the program's life to its guard's, and
-// fork() would copy the page tables only for exec to drop them.
-pid_t spawn(std::vector<std::string>& command, pid_t group, int input, int errors, int report) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  sigset_t none;
-  sigemptyset(&none);
-  const pid_t guard = ::getpid();
-  // The child makes only system calls, and no signal has a handler.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  const pid_t child = ::vfork();
-  if (child != 0) return child;
+[[noreturn]] void run_program(char* const* arguments, pid_t guard, int input, int errors,
+                              int report) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != guard) ::_exit(1);
-  ::setpgid(0, group);  // or a program that kills its own group would kill its guard
+  sigset_t none;
+  sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
   ::dup2(errors, STDERR_FILENO);
   if (programs_file_limit) ::setrlimit(RLIMIT_NOFILE, &*programs_file_limit);
-  ::execvp(arguments[0], arguments.data());
+  ::execvp(arguments[0], arguments);
   give_up_starting(report);
+}
+
+struct Program {
+  pid_t pid = -1;  // if it could not be started
+  pid_t group = -1;
+};
+
+// The program is the caller's child, but in a new session, so that it cannot kill its guard by
+// killing its own group or session. A process that ends at once leads both, since a program that
+// led them itself could not call setsid().
+Program spawn(std::vector<std::string>& command, int input, int errors, int report) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  Pipe news;
+  if (!news.writing) return {};
+  const pid_t guard = ::getpid();
+  // The child makes only system calls, and no signal has a handler.
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t leader = ::vfork();
+  if (leader == 0) {
+    ::setsid();
+    const long child = ::syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
+    if (child > 0) ::_exit(0);
+    // The program tells its own pid, since it might kill the leader before that could.
+    const pid_t pid_or_error = child == 0 ? ::getpid() : -errno;
+    if (::write(news.writing.get(), &pid_or_error, sizeof pid_or_error) < 0 || child < 0)
+      ::_exit(1);
+    run_program(arguments.data(), guard, input, errors, report);
+  }
   // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  if (leader < 0) return {};
+  ::waitpid(leader, nullptr, 0);
+  news.writing = Fd();
+  pid_t pid_or_error = -ECHILD;
+  std::ignore = ::read(news.reading.get(), &pid_or_error, sizeof pid_or_error);
+  if (pid_or_error > 0) return {pid_or_error, leader};
+  errno = -pid_or_error;
+  return {};
 }
 
 // Orphans become the caller's children, so this reaches every descendant. One that may not be
@@ -229,10 +249,9 @@ class ErrorRelay {
   ::setsid();  // so that it outlives a kill of `apply`'s whole group
   Pipe errors;
   const bool may_start = signals && errors.writing && ::getppid() == apply;
-  const pid_t group = may_start ? make_group() : -1;
-  const pid_t program = group > 0 ? spawn(command, group, input, errors.writing.get(), report) : -1;
+  const auto [program, group] =
+      may_start ? spawn(command, input, errors.writing.get(), report) : Program();
   if (program < 0) give_up_starting(report);
-  ::waitpid(group, nullptr, 0);
   errors.writing = Fd();
 
   ErrorRelay relay(std::move(errors.reading));

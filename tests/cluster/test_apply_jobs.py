@@ -30,6 +30,14 @@ class Signals(OrdersTest):
         self.assertEqual(apply.wait(PATIENCE_S), 1)
         self.assertCountEqual(self.handed(), ["long", "tidy", "tidy", "ended"])
 
+    def test_nor_does_one_that_kills_its_session(self):
+        kill_session = (b"read -r _ _ _ _ _ own _ </proc/$$/stat; for stat in /proc/[0-9]*/stat; do "
+                        b"read -r pid _ _ _ _ session _ <$stat && [ $session = $own -a $pid != $$ ] && kill -9 $pid; "
+                        b"done 2>/dev/null; exit 0")
+        self.send(job("tidy", kill_session), job("tidy"))
+        self.assertEqual(self.start_in_its_own_session("--count", "2").wait(PATIENCE_S), 0)
+        self.assertEqual(self.handed(), ["tidy", "tidy"])
+
     def test_a_job_that_makes_a_session_of_its_own_is_still_waited_for(self):
         self.send(job("failing", b"exec setsid false"))
         self.assert_fails(self.apply("--count", "1"), "exited with 1")
