@@ -8,6 +8,9 @@
 
 **Fix.** It takes the name of the one that went last. After a restart of the daemon it prefers one that has left on purpose.
 
-**Cost.** A fresh folder has nothing that names its container. So one that dies while the other is restarting can still be mistaken for it. Containers with fresh folders need different paths.
+That still went wrong if one container died while the other was restarting. So 12 bits of the instance now come from the host name, and 20 from the folder. A new instance first succeeds one that has either in common with it.
 
-**Test.** `test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died` in `tests/cluster/test_apply_reports.py`.
+**Open.** If the folder is fresh and the host name is new or shared, nothing names the container. Let one leave, the other die, and a new one start: the node sees the same whichever of the two that is.
+To prefer the one that has left would keep `check` CRITICAL for good after each crash of the other, which was half of this bug. Such containers need different paths.
+
+**Test.** `test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died` in `tests/cluster/test_apply_reports.py`, and the two after it. The last is expected to fail.

@@ -21,9 +21,14 @@ client::Answer answer_by(Time deadline, std::future<client::Answer>& answer,
                          client::Publisher& publisher) {
   if (answer.wait_until(deadline) == std::future_status::ready) return answer.get();
   publisher.shutdown();
-  client::Answer late = answer.get();
-  if (late.outcome == client::Answer::kUnknown) late.error = kTimedOut;
-  return late;
+  try {
+    client::Answer late = answer.get();
+    if (late.outcome == client::Answer::kUnknown) late.error = kTimedOut;
+    return late;
+  } catch (const client::Error&) {
+    // The shutdown has cut short a question that comes before the message, as about its targets.
+    return {.outcome = client::Answer::kUnknown, .error = std::string(kTimedOut)};
+  }
 }
 
 }  // namespace

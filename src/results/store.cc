@@ -3,6 +3,8 @@
 #include <set>
 #include <utility>
 
+#include "wire/instance.h"
+
 namespace toruscast::results {
 namespace {
 
@@ -79,11 +81,16 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
 }
 
 ApplierName ResultStore::name_of_instance(const ApplierName& name, uint32_t instance) const {
-  // A container that restarts with a fresh folder is a new instance. It succeeds the one that went
+  // A container that restarts with a fresh folder or another host name is a new instance. It
+  // succeeds one that has the other of the two in common with it, and otherwise the one that went
   // last. If a restart of the daemon has hidden which that was, it spares those that have died.
   std::optional<ApplierName> unused;
   const decltype(appliers_)::value_type* last_gone = nullptr;
-  const auto went = [](const Applier& each) { return std::pair(each.heard_at, each.has_left); };
+  const auto went = [&](const Applier& each) {
+    const uint64_t difference = each.run >> 32 ^ instance;
+    return std::tuple((difference & kFolderBitsOfInstance) == 0,
+                      difference <= kFolderBitsOfInstance, each.heard_at, each.has_left);
+  };
   for (size_t number = 1; instance != 0 && number <= kMaxAppliers + 1; ++number) {
     ApplierName numbered{name.topic, numbered_name(name.name, number)};
     const auto known = appliers_.find(numbered);
@@ -309,7 +316,18 @@ std::optional<NodeResult> ResultStore::History::implied_result(const Order& orde
 
 // Nothing if this applier has no result for the order, and owes none.
 std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) const {
-  if (const Finished* finished = find({order.source, {order.seq}})) return finished->result;
+  if (const Finished* finished = find({order.source, {order.seq}})) {
+    // Once the node has forgotten a deletion, its retry comes under another seq.
+    const auto is_its_retry = [&](const auto& each) {
+      return each.first.seq >= order.seq && each.first.deleted_key == order.key &&
+             each.second.arrival > finished->arrival &&
+             each.second.result.outcome == Outcome::kSucceeded;
+    };
+    const bool is_mended = (order.deletions & 1) != 0 && order.key != KeyHash() &&
+                           finished->result.outcome == Outcome::kFailed &&
+                           std::ranges::any_of(histories.at(order.source).results, is_its_retry);
+    return is_mended ? NodeResult{Outcome::kSucceeded} : finished->result;
+  }
   if (running.contains({order.source, {order.seq}})) return NodeResult{Outcome::kRunning};
   if (const auto found = histories.find(order.source); found != histories.end()) {
     const History& history = found->second;

@@ -3,10 +3,11 @@
 import os
 import signal
 import subprocess
+import time
 import unittest
 
 from faults import configure
-from harness import BIN, PATIENCE_S, message_line, wait_until
+from harness import BIN, PATIENCE_S, json_lines, known_issue, message_line, wait_until
 from manifests import change_manifest, without_controller
 from test_orders import OrdersTest, job, order, until_there_is
 from test_other_users import USER, OtherUserTest
@@ -52,6 +53,12 @@ class Health(ReportsTest):
 
 
 class Results(ReportsTest):
+    def test_a_timeout_at_any_step_is_answered_in_json(self):
+        for step in range(1, 41):
+            done = self.nodes[0].try_command("publish", "--topic", "launch", "--to", "1,2", "--wait", "applied",
+                                             "--json", "--timeout", f"{step / 5000:.4f}", input=b":")
+            self.assertTrue(json_lines(done.stdout), done)
+
     def test_a_result_outlasts_a_stop_of_apply_while_the_daemon_is_away(self):
         self.send(job("long", until_there_is(self.go) + b"; printf 'no\\377room' >&2; exit 3"))
         apply = self.start_apply()
@@ -86,19 +93,22 @@ class Results(ReportsTest):
         self.wait_result(2, "succeeded on 1")
         self.wait_states("well", "well")
 
-    def start_in_container(self, name, program):
+    def start_in_container(self, name, program, host=None):
         (self.dir / name).mkdir(exist_ok=True)
         script = f'mount -n --bind {self.dir / name} {self.dir / "state"}; exec "$@"'
+        if host:
+            script = f"hostname {host}; {script}"
         process = self.enterContext(subprocess.Popen(
-            ["unshare", "--mount", "sh", "-ec", script, "sh", BIN / "toruscast", "apply", "--socket", self.node.socket,
-             "--topic", "launch", "--cursor", self.dir / "state/cursor", "--from-start", "--", program],
+            ["unshare", "--mount", "--uts", "sh", "-ec", script, "sh", BIN / "toruscast", "apply",
+             "--socket", self.node.socket, "--topic", "launch", "--cursor", self.dir / "state/cursor",
+             "--from-start", "--", program],
             stderr=subprocess.DEVNULL))
         self.addCleanup(process.kill)
         return process
 
     def need_containers(self) -> None:
         (self.dir / "state").mkdir()
-        if subprocess.run(["unshare", "--mount", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
+        if subprocess.run(["unshare", "--mount", "--uts", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
             self.skipTest("this machine gives no mount namespace")
 
     def test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died(self):
@@ -114,6 +124,27 @@ class Results(ReportsTest):
         self.start_in_container("fresh", "true")
         wait_until(lambda: "well" in self.states(), "it has started")
         self.assertEqual(self.states(), ["dead", "well"])
+
+    def restart_one_while_the_other_dies(self, *hosts: str) -> None:
+        self.need_containers()
+        first = self.start_in_container("first", "true", hosts[0])
+        self.wait_states("well")
+        second = self.start_in_container("second", "true", hosts[1])
+        self.wait_states("well", "well")
+        second.terminate()
+        self.wait_states("well")
+        first.kill()
+        self.wait_states("dead")
+        self.start_in_container("fresh", "true", hosts[2])
+        wait_until(lambda: "well" in self.states(), "it has started")
+        self.assertEqual(self.states(), ["dead", "well"], "it has taken the dead one's name")
+
+    def test_nor_for_one_that_has_died_later_if_it_keeps_its_host_name(self):
+        self.restart_one_while_the_other_dies("one", "two", "two")
+
+    @known_issue("it has taken the dead one's name")
+    def test_nor_if_it_has_a_new_host_name_too(self):
+        self.restart_one_while_the_other_dies("one", "two", "three")
 
     def test_two_containers_with_one_path_are_both_heard(self):
         self.need_containers()
@@ -170,20 +201,50 @@ class RemovedController(ReportsTest):
         apply = self.hand_over_without_deletions_and_remove()
         apply.terminate()
         apply.wait(PATIENCE_S)
-        self.node.stop(signal.SIGTERM)
-        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
-        self.node.start()
         seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+        self.start_once_the_node_has_forgotten(seq)
+        self.wait_result(seq, "delete the key again")
 
+    def test_nor_does_it_if_another_controllers_value_has_expired(self):
+        apply = self.start_apply("--topic", "routes", "--deletions")
+        self.wait_states("well", "well")
+        # On a slow machine the value may expire before it is handed over.
+        lifetime_s = 1
+        while not self.handed():
+            lifetime_s *= 2
+            self.nodes[4].publish(b":", "--expires-in", f"{lifetime_s}s", topic="routes")
+            time.sleep(lifetime_s)
+            self.assertLess(lifetime_s, PATIENCE_S)
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+        self.start_once_the_node_has_forgotten(seq)
+        self.wait_result(seq, "delete the key again")
+
+    def test_one_that_has_failed_and_is_forgotten_succeeds_once_it_has_run(self):
+        self.nodes[0].publish(b":", topic="routes")
+        apply = self.start_apply("--topic", "routes")
+        self.wait_for("k")
+        seq = int(self.nodes[0].command("delete", "routes", "k").split()[-1])
+        self.wait_result(seq, "has not been told")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.start_once_the_node_has_forgotten(seq)
+        self.wait_result(seq, "succeeded on 1")
+        self.assertEqual(self.handed(), ["k", "k"])
+
+    def start_once_the_node_has_forgotten(self, seq: int) -> None:
         def has_lost_it() -> bool:
             self.send(message_line(os.urandom(60000), to="5"))
             return min(each["seq"] for each in self.node.dump() if each["source"] == 0) > seq
 
+        self.node.stop(signal.SIGTERM)
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
         wait_until(has_lost_it, "the log has lost the deletion")
         self.node.stop(signal.SIGTERM)
         self.node.start()
         self.start_apply("--topic", "routes", "--deletions", "--accept-gaps")
-        self.wait_result(seq, "delete the key again")
 
     def test_but_not_by_an_earlier_deletion(self):
         self.nodes[0].command("delete", "routes", "k")
