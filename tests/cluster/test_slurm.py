@@ -1,5 +1,6 @@
 """examples/slurm, under Debian's slurmctld and a slurmd for each of 27 nodes."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -74,6 +75,28 @@ class Slurm(unittest.TestCase):
             order.with_name("new").write_text("job=9998\nrestarts=1\nuid=0\n")
             order.with_name("new").rename(order)
             self.assertEqual(prolog.wait(), 0)
+
+    def test_the_order_of_a_cancelled_job_starts_no_other_and_is_removed(self):
+        def hook(name: str, *settings: str) -> list[str]:
+            return self.cluster.on("cn21", "env", "-i", *settings, f"/etc/slurm/toruscast/hooks/{name}")
+
+        def store(job: int) -> Path:
+            subprocess.run(hook("store-order", f"TORUSCAST_KEY={job}"), input=b"restarts=0\nuid=0\n", check=True)
+            order = self.cluster.folder / f"cn21.run/toruscast-slurm/{job}"
+            self.addCleanup(order.unlink, missing_ok=True)
+            return order
+
+        cancelled, reused = store(9996), store(9997)
+        os.utime(reused, (0, 0))
+        with subprocess.Popen(hook("await-order", "SLURM_JOB_ID=9997", "SLURM_JOB_UID=0",
+                                   "SLURM_JOB_RESTART_COUNT=0")) as prolog:
+            self.assertRaises(subprocess.TimeoutExpired, prolog.wait, 2)
+            running = store(9997)
+            self.assertEqual(prolog.wait(), 0)
+        for order in (cancelled, running):
+            os.utime(order, (0, 0))
+        store(9995)
+        self.assertEqual((cancelled.exists(), running.exists()), (False, True))
 
     def test_an_operators_drain_is_left_alone(self):
         host = HOSTS[22]
