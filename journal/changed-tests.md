@@ -267,3 +267,10 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 ## Trimmed orders at level 1
 
 - `test_so_it_is_at_level_1` in `test_trimmed_unsettled.py` was expected to fail, and must now pass. The test of a paused controller has its steps in a helper, which a restart at level 1 shares. The file's two classes run as two tests.
+
+## The clients' tests, read again
+
+- `test_a_flood_is_pushed_back_and_does_not_starve_another_publisher` again counts the flood's lead before its rival publishes. It first waits until the flood's socket stays full while the daemon answers, so a flood that lacks a core no longer looks stuck.
+- The two tests of `apply` on a node that is alone keep `--from-start`. For a cursor that exists, that option only spares the wait for its witnesses, and their assertions are unchanged.
+  Without it they would ask for what `test_nor_does_one_that_starts_while_it_is_cut_off` forbids, since such a node cannot tell a restart from a restore.
+- The tests of a canary in a revocation have moved to `test_void_way_back.py`, with the same steps.

@@ -285,13 +285,20 @@ class SlowAndGreedyClients(ClusterTest):
         for node in self.nodes[1:]:
             node.send_signal(signal.SIGSTOP)
         flooder, sent = self.flood([raw.publish_frame(bytes(200))] * count)
-        self.wait_until_stuck(sent)
+
+        # A flood that merely lacks a core stands still too, but the daemon then empties its socket.
+        def is_pushed_back() -> bool:
+            self.wait_until_stuck(sent)
+            before = len(sent)
+            self.nodes[0].status()
+            return not select.select([], [flooder.socket], [], 0.2)[1] and len(sent) == before
+
+        wait_until(is_pushed_back, "the daemon has stopped reading the flood")
+        ahead = len(sent)
+        self.assertLess(ahead, count / 3)
 
         with RawClient(self.nodes[0]) as modest:
             modest.send(raw.publish_frame(os.urandom(LARGEST)))
-            # Counted only now, since a flood that merely lacked a core looks stuck too.
-            ahead = len(sent)
-            self.assertLess(ahead, count / 3)
             self.assertEqual(self.nodes[0].delivered(0), 0)
             for node in self.nodes[1:]:
                 node.send_signal(signal.SIGCONT)
