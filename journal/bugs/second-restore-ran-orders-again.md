@@ -17,9 +17,10 @@ A file of 0.2.0 that was witnessed under another path or user is in doubt.
 
 | case | why the fix does not reach it |
 |---|---|
-| The move was a copy, or to another disk. The old backup is then in doubt, and an operator runs it with `--from-start`. | That is just what the original of a copy does. To ask about its name would put every copy in doubt at each start, for as long as its original is used. |
+| The two backups have different paths because of a copy, a move to another disk or a restore to a new path. The first runs on, and the second is then restored. | The first looks just like the original of a copy that is still in use. To ask about its name, or to mark it again, would put such a pair in doubt at every start. |
 | A cursor of 0.2.0 is moved before this release has run with it, and a backup is restored to the old path. | The moved file has only a hash of its old path, and not the one that names the record. |
 
+Random runs of twelve moves, restarts and restores still repeated an order on three seeds, each after a move to another disk and several restores. With one restore they repeated none.
 The node could look for that record by trying the secret on each that its neighbours hold. That was not built.
 
 **Test.** `TwoRestores` and `WithoutNames` in `tests/cluster/test_cursor_lineage.py`. The last case of each is expected to fail.
