@@ -76,16 +76,21 @@ Result<> log_dump(const LogDumpOptions& options) {
   // damage, and the dump goes on where it was.
   Result<std::unique_ptr<Log>> log;
   std::vector<Cursor> cursors;
-  bool damaged = false;
+  bool lacks_entries = false;
   for (int scan = 0; scan == 0 || (scan < kMostScans && (*log)->damage_events() > 0); ++scan) {
     log = Log::inspect(**disk);
     if (!log) return fail("{}: {}", options.data, log.error());
     for (const std::string& finding : (*log)->findings()) warn(finding);
-    damaged = (*log)->has_holes() || !(*log)->losses().empty();
+    lacks_entries = (*log)->has_holes() || !(*log)->losses().empty();
     dump(**log, cursors, options.jsonl);
   }
   warn_of_staged(**log);
-  if (damaged || (*log)->damage_events() > 0) {
+  if (lacks_entries && (*log)->findings().empty() && (*log)->damage_events() == 0) {
+    return fail(
+        "the files are sound, but the log lacks some entries, as after `skip-gap`; a running node "
+        "fetches them from its neighbours, if they still keep them");
+  }
+  if (lacks_entries || (*log)->damage_events() > 0) {
     return fail(
         "the log is damaged, and only its intact entries are listed; a running node fetches the "
         "others from its neighbours, if they still keep them");
