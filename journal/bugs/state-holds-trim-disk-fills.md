@@ -47,6 +47,10 @@ A start now writes only as many as the disk has room for, and all but one are de
 **A value in every segment.** A start then had no segment that it could delete. It now cuts off what follows a surplus segment's last unsaved value, saves that value in the room, and so works back to the segment's start.
 A value that was staged needs the later record that decided it, so the cut spares that too. A start that dies meanwhile leaves a segment that the next one reports as damaged, and that held only history which was due to go. Two of the three tests cut the power at every write.
 
+**Another writer.** The free room was measured only after the state's files had been written, so a disk that another writer had just filled stopped the daemon, though the log could have trimmed.
+On a nearly full disk every other chore now only measures. The log and the large values are told what the files would leave, and make room first (`TheLogTrimsForStateWhenAnotherWriterHasJustFilledTheDisk`).
+The next chore writes whatever came of that, since only saving the state may let the log trim. It costs such a disk a further turn for each 16 files.
+
 **Still open.** Unsaved state, staged entries and their copy in an opening need up to 18 MiB. The log leaves that much free only if the disk has 41 MiB beside its state, since it shares a smaller room between that margin and history. So a disk with less can still fill.
 A `KnownIssue` test shows it with 12 MB of state on 20 MiB. With 20 MB of state and segments of 128 KiB, and before [a full segment was closed](log-passes-retain-bytes.md), a real daemon stopped in 7 of 13 bursts on 40 MiB, and in none of 4 on 52 MiB.
 To give the margin all of the room would leave so little history that a node which is a moment behind could not catch up, so we left it.
@@ -54,3 +58,5 @@ In none of those runs did the early trims give a prompt subscriber a gap.
 
 If the disk has no free block, and every surplus segment *ends* with an unsaved value, a start has nothing that it may delete or cut, and fails. No value is lost. It takes
 another writer on the disk, or a log that an older version left. Free a little room, and start again. History that is not yet due has unsaved values too, and a reserve file would have to be as large as the files of a whole segment's values. A `KnownIssue` test in the same file shows it.
+
+We also let such a start delete the last spare, and cut a prepared segment down to its headers. In a log that had turned over, the start still failed with 5 to 13 unsaved values, as no spare was left: new segments use it up while the state holds back the trims that would yield another. So that change was dropped.

@@ -96,6 +96,7 @@ struct Shelf::Chore final : Commit {
     if (limit) TRY(with_advice(write_limit(disk, *limit)));
     TRY(with_advice(write_checkpoints(disk, checkpoints)));
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
+    if (may_defer) defer_if_room_is_short();
     for (const auto& [label, value] : to_write) {
       TRY(with_advice(write_file(disk, name_of(label), *value)));
     }
@@ -103,7 +104,19 @@ struct Shelf::Chore final : Commit {
     return with_advice(disk.sync_directory());
   }
 
+  // Another writer may have filled the disk since it was last measured. The log and the large
+  // values then hear what these files would leave free, and make room for them first if they can.
+  void defer_if_room_is_short() {
+    uint64_t bytes = 0;
+    for (const auto& [label, value] : to_write) bytes += kBlockBytes + value->size();
+    const std::optional<uint64_t> free = to_write.empty() ? std::nullopt : disk.free_bytes();
+    if (!free || *free >= bytes + kLogBacklogBytes) return;
+    free_bytes = *free - std::min(*free, bytes);
+    to_write.clear();
+  }
+
   Disk& disk;
+  bool may_defer = false;
   decltype(unsaved_) to_write;
   std::vector<Label> to_remove;
   std::optional<size_t> limit;
@@ -215,6 +228,7 @@ std::unique_ptr<Commit> Shelf::begin_chore() {
   auto chore = std::make_unique<Chore>(disk_);
   chore->limit = std::exchange(limit_to_record_, {});
   chore->checkpoints = checkpoint_changes_;
+  chore->may_defer = !has_deferred_;
   // All removals go first, since a file that was found rotten may be waiting to be written again.
   const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
   chore->to_remove.assign(unwanted_.end() - removals, unwanted_.end());
@@ -237,6 +251,7 @@ std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   for (const auto& [source, seq] : finished.checkpoints) {
     if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);
   }
+  has_deferred_ = finished.to_write.empty() && finished.free_bytes;
   busy_ = false;
   return finished.free_bytes;
 }

@@ -60,7 +60,8 @@ class Shelf {
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
   // chore is under way. Finish it only if it ran without error.
   std::unique_ptr<Commit> begin_chore();
-  // Returns the disk's free bytes, if the chore wrote values and the disk can tell.
+  // Returns the disk's free bytes, if the chore had values and the disk can tell. On a nearly full
+  // disk every other chore only measures, and returns what its values would leave.
   std::optional<uint64_t> finish_chore(std::unique_ptr<Commit> chore);
   // Runs them all on the caller's thread. Only for a start, before any other chore.
   Result<> run_chores_now();
@@ -82,6 +83,7 @@ class Shelf {
   std::string first_read_error_;
   bool was_read_whole_ = false;
   bool busy_ = false;
+  bool has_deferred_ = false;  // the last chore has left its values to the next
 };
 
 }  // namespace toruscast::state

@@ -374,6 +374,26 @@ TEST(SmallDisk, SparesGiveWayToState) {
   EXPECT_TRUE(node.try_open());
 }
 
+TEST(SmallDisk, TheLogTrimsForStateWhenAnotherWriterHasJustFilledTheDisk) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB};
+  node.rates = {{kKeeping, SourceRate()}};
+  node.disk.set_capacity(64 * MiB);
+  node.open();
+  const std::string bulk(60 * KiB, 'x');
+  for (int i = 0; i < 300; ++i) ASSERT_TRUE(offer(node, author.publish("launch", "", bulk)));
+  for (int i = 0; i < 10; ++i)
+    ASSERT_TRUE(offer(node, author.publish("routes", std::to_string(i), bulk)));
+  node.disk.set_capacity(node.disk.used_bytes() + 200 * KiB);
+  for (int turns = 0; turns < 500; ++turns) {
+    node.now += 10ms;
+    const Result<> turn = take_turn(node);
+    ASSERT_TRUE(turn) << turn.error();
+  }
+  EXPECT_EQ(node.keeper->shelf().saved().size(), 10);
+}
+
 TEST(SmallDisk, ItDeletesSparesWhenOtherFilesHaveTakenItsRoom) {
   Holder node;
   node.limits = {.segment_bytes = 1 * MiB, .retain_bytes = 40 * MiB, .spare_bytes = 40 * MiB};
