@@ -7,7 +7,7 @@
 **Cause.** Only a later entry of the same controller ended an offer, and an offered value never gave way.
 
 **Fix.** A controller repeats its offers every 2 s, so one that is not repeated for 30 s lapses, and its pieces are deleted. A node may have vouched for a whole value, and a controller that was only paused may yet send the message. So that value stays, but is the first to go when the disk lacks room.
-Nothing lapses at a neighbour while it has a staged entry, which may be the message. On a nearly full disk the state waits for an offer as it does for [a young order](low-disks-deleted-a-new-large-order.md).
+Nothing lapses at a neighbour while a staged message names it. A start gives an unfinished offer no room until it is repeated. On a nearly full disk the state waits for an offer as it does for [a young order](low-disks-deleted-a-new-large-order.md).
 
 **Cost.** A node that hears nothing of the controller for 30 s begins an unfinished value again. A start deletes no offered value, since it cannot tell whether the controller lives.
 

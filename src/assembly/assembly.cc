@@ -401,7 +401,7 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (kind == Chore::kResults) small_files()[small_file_]->finish_chore(std::move(chore));
   if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
   if (kind == Chore::kState && large_values_)
-    large_values_->service().allocator().note_other_files();
+    large_values_->service().allocator().note_other_files(free_after_state_.value_or(UINT64_MAX));
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));
   clerk_->set_history_bytes(log_->least_history_bytes());

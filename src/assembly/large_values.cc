@@ -39,18 +39,22 @@ void LargeValues::note_shown(const Header& header) {
   shown.last = header;
 }
 
-// Staged entries are noted only once they are decided.
-Seq LargeValues::last_unread(const blobs::BlobId& id) const {
+bool LargeValues::is_staged(const blobs::BlobId& id) const {
   for (const StagedEntry& staged : log_->staged(id.source)) {
     if (!staged.entry->names_blobs()) continue;
     for (const StoredMessage& message : staged.entry->messages()) {
-      if (BlobRef::decode(message.blob) == id.ref) return Seq(UINT64_MAX);
+      if (BlobRef::decode(message.blob) == id.ref) return true;
     }
   }
+  return false;
+}
+
+// Staged entries are noted only once they are decided.
+Seq LargeValues::last_unread(const blobs::BlobId& id) const {
   const auto shown = shown_.find(id.source);
   const bool has_end =
       shown != shown_.end() && shown->second.last.index + 1 == log_->next(id.source);
-  return has_end ? shown->second.first_seq - 1 : Seq(UINT64_MAX);
+  return has_end && !is_staged(id) ? shown->second.first_seq - 1 : Seq(UINT64_MAX);
 }
 
 void LargeValues::note_entry(const Entry& entry) {

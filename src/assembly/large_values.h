@@ -77,7 +77,7 @@ class LargeValues final : private blobs::BlobHost {
   Seq last_unread(const blobs::BlobId& id) const override;
   Seq newest_seq(Source source, const Digest& slot) const override;
   bool has_whole_table(Source source, Seq seq) const override;
-  bool has_staged(Source source) const override { return !log_->staged(source).empty(); }
+  bool is_staged(const blobs::BlobId& id) const override;
   bool hears_quorum(Time now) const override;
   LogRoom log_room() const override;
   void shrink_log(uint64_t free_bytes) override { shrink_to_free_ = free_bytes; }

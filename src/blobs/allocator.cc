@@ -40,6 +40,11 @@ void Allocator::request(const BlobId& id, bool is_for_state) {
   if (waiting_.try_emplace(id, Request{++requests_, is_for_state}).second) try_at_ = {};
 }
 
+void Allocator::note_other_files(uint64_t free_bytes) {
+  review_at_ = {};
+  is_room_unknown_ |= !store_.blobs().empty() && free_bytes < host_.log_room().margin_bytes / 2;
+}
+
 void Allocator::measure() {
   usage_.clear();
   total_ = {};
@@ -227,12 +232,15 @@ void Allocator::review(uint64_t free_bytes) {
   const uint64_t half = (free_bytes + log.bytes + total_.all) / 2;
   // The other files wait for whatever is on its way to being history.
   uint64_t orders = total_.history;
+  std::optional<BlobId> unfinished;  // the largest
   for (const auto& [id, blob] : store_.blobs()) {
-    const bool is_offered = blob.ticket != 0 && store_.has_recent_offers(id.source);
     if (blob.phase < Blob::kAllocated || blob.is_state()) continue;
-    if (is_offered || blob.is_lacking() || store_.is_young(blob))
+    const bool is_offered = blob.ticket != 0 && store_.has_recent_offers(id.source);
+    const bool is_unfinished = blob.phase == Blob::kAllocated;
+    if (is_offered || is_unfinished || store_.is_young(blob))
       review_at_ = now_ + kCloseReviewInterval;
-    if (is_offered) orders += id.ref.size;
+    if (is_offered || is_unfinished) orders += id.ref.size;
+    if (is_unfinished && (!unfinished || id.ref.size > unfinished->ref.size)) unfinished = id;
   }
   // A value may have been given all but the margin, and must not lose that to the next few writes.
   // Values that take less than the log can still spare are not worth their loss.
@@ -242,7 +250,16 @@ void Allocator::review(uint64_t free_bytes) {
   // One measurement may still include a file that has since been deleted, or was still open.
   const bool lacks_room = is_short || total_.all - total_.unnamed > half;
   evict_at_ = lacks_room ? std::min(evict_at_, now_ + kRetryInterval) : Time::max();
-  if (now_ >= evict_at_ && store_.evict_next()) review_at_ = {};
+  if (now_ < evict_at_) return;
+  if (store_.evict_next()) {
+    review_at_ = {};
+  } else if (is_short && unfinished) {
+    // The node has not vouched for it, so nobody counts on its pieces.
+    refuse(*unfinished, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
+                                    "have grown, and left {:.1f} MiB free",
+                                    in_mib(unfinished->ref.size), in_mib(free_bytes)));
+    review_at_ = {};
+  }
 }
 
 // The log must not fill the disk while it waits for a young blob. If further messages keep that

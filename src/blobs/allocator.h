@@ -27,8 +27,8 @@ class Allocator {
       return other.first.source == id.source && other.first != id;
     });
   }
-  // Other files have taken room on the disk.
-  void note_other_files() { review_at_ = {}; }
+  // Other files have taken room on the disk, or are about to, and leave this much free.
+  void note_other_files(uint64_t free_bytes = UINT64_MAX);
   // Whether files that can wait should, since a young blob has room that the log will need.
   // Until the disk has been measured, it may have.
   bool is_making_room() const { return shortage_ || is_room_unknown_; }

@@ -87,6 +87,13 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [source, time] : offered_at_) time = now;
   has_started_ = true;
   now_ = now;
+  // The controller may be dead, so an offer takes no room until it is repeated.
+  for (const BlobId& id : std::set(pending_)) {
+    const auto found = blobs_.find(id);
+    if (found->second.phase == Blob::kStored) continue;
+    found->second.ticket = 0;
+    update(found);
+  }
   sweep();
 }
 
@@ -149,12 +156,12 @@ void BlobStore::lapse_offers() {
   std::erase_if(offered_at_,
                 [this](const auto& each) { return now_ >= each.second + kOfferLifetime; });
   for (const auto& [source, offers] : offers_) {
-    if (has_recent_offers(source) || host_.has_staged(source)) continue;
+    if (has_recent_offers(source)) continue;
     for (const BlobOffer& offer : offers) {
       const auto found = blobs_.find({source, offer.ref});
       if (found == blobs_.end()) continue;
       Blob& blob = found->second;
-      if (blob.ticket == 0 || blob.holds > 0) continue;
+      if (blob.ticket == 0 || blob.holds > 0 || host_.is_staged(found->first)) continue;
       blob.ticket = 0;
       blob.is_lapsed = blob.phase == Blob::kStored && !blob.is_named();
       update(found);

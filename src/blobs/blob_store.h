@@ -28,8 +28,8 @@ class BlobHost {
   virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
   // Whether the table lacks no key, and is of this message or a later one.
   virtual bool has_whole_table(Source source, Seq seq) const = 0;
-  // Whether the log has entries of the source that are not yet decided.
-  virtual bool has_staged(Source source) const = 0;
+  // Whether an entry of the log that is not yet decided names the blob.
+  virtual bool is_staged(const BlobId& id) const = 0;
   // Whether a quorum of the sentinels has lately been heard, so that this node is not cut off.
   virtual bool hears_quorum(Time now) const = 0;
 

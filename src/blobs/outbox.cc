@@ -16,6 +16,9 @@ constexpr Duration kProposeRetry = 5ms;
 constexpr Duration kLeastWaitForSentinels = 1s;
 // The other places stay free for new values, which so never wait for receipts of earlier ones.
 constexpr ptrdiff_t kMaxSecondOffers = kMaxOffers / 2;
+// A node's receipt counts for so long after the offer, unless it follows the message. The rest of
+// the offer's lifetime is slack.
+constexpr Duration kReceiptLifetime = kOfferLifetime - 5s;
 
 void give_up(Outgoing& outgoing, std::string error) {
   outgoing.phase = Outgoing::kFailed;
@@ -106,7 +109,15 @@ void Outbox::admit(Time now) {
   }
 }
 
+// Fails the publish if the disk has refused its blob, or has taken the room back.
+bool Outbox::has_lost_room(Outgoing& outgoing) {
+  const std::string& refusal = store_.find(outgoing.id)->refusal;
+  if (!refusal.empty()) give_up(outgoing, "on this controller " + refusal);
+  return !refusal.empty();
+}
+
 void Outbox::finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref) {
+  if (has_lost_room(*outgoing)) return;
   outgoing->phase = Outgoing::kUploaded;
   outgoing->ref = ref;
   outgoing->self = outgoing;
@@ -151,7 +162,9 @@ void Outbox::rename(Outgoing& outgoing) {
 
 void Outbox::offer(Outgoing& outgoing) {
   for (const Outgoing& other : outgoing_) {
-    if (other.id == outgoing.id && other.ticket != 0) outgoing.ticket = other.ticket;
+    if (other.id != outgoing.id || other.ticket == 0) continue;
+    outgoing.ticket = other.ticket;
+    outgoing.vouched_until = other.vouched_until;
   }
   if (outgoing.ticket == 0) outgoing.ticket = ++serial_;
   outgoing.phase = Outgoing::kOffered;
@@ -162,9 +175,19 @@ void Outbox::await_receipts(Outgoing& outgoing, Time now) {
   vacate(outgoing);
   outgoing.phase = Outgoing::kSent;
   outgoing.is_sent = outgoing.must_settle = true;
+  outgoing.is_on_a_quorum = false;
   outgoing.confirmations = 0;
   outgoing.offered_at = {};
   outgoing.progress_at = now;
+}
+
+std::shared_ptr<Outgoing> Outbox::keep_receipts(const Outgoing& outgoing) {
+  Outgoing& kept = outgoing_.emplace_back(Outgoing{.id = outgoing.id,
+                                                   .phase = Outgoing::kSafe,
+                                                   .is_on_a_quorum = true,
+                                                   .vouched_until = outgoing.vouched_until,
+                                                   .is_sent = true});
+  return {&kept, [this](Outgoing* ended) { end(*ended); }};
 }
 
 std::shared_ptr<Outgoing> Outbox::confirm(const BlobRef& ref, Time now) {
@@ -191,6 +214,20 @@ Time Outbox::offer_again(Outgoing& outgoing, QuorumView quorum, Time now) {
   return outgoing.progress_at + kPublishPatience;
 }
 
+// The offers may have lapsed while this node was paused, so no earlier word of a node may count.
+void Outbox::renew_tickets() {
+  const uint64_t ticket = ++serial_;
+  for (Outgoing& outgoing : outgoing_) {
+    if (outgoing.ticket == 0) continue;
+    outgoing.ticket = ticket;
+    propose_at_ = Time::min();
+    if (outgoing.phase != Outgoing::kOffered) continue;
+    outgoing.confirmations = 0;
+    outgoing.offered_at = {};
+    outgoing.vouched_until = Time::max();
+  }
+}
+
 // Gives up its place among the offers.
 void Outbox::vacate(Outgoing& outgoing) {
   if (std::exchange(outgoing.is_held, false)) store_.release(outgoing.id);
@@ -208,6 +245,15 @@ void Outbox::end(Outgoing& outgoing) {
 
 Time Outbox::step(QuorumView quorum, Time now) {
   Time wake = Time::max();
+  if (now - std::exchange(stepped_at_, now) > kOfferLifetime / 2) renew_tickets();
+  for (Outgoing& outgoing : outgoing_) {
+    if (!outgoing.is_sent || !outgoing.is_on_a_quorum) continue;
+    if (now >= outgoing.vouched_until) {
+      await_receipts(outgoing, now);
+    } else {
+      wake = std::min(wake, outgoing.vouched_until);
+    }
+  }
   for (Outgoing& outgoing : outgoing_) {
     if (outgoing.phase != Outgoing::kSent) continue;
     wake = std::min(wake, offer_again(outgoing, quorum, now));
@@ -215,17 +261,16 @@ Time Outbox::step(QuorumView quorum, Time now) {
   }
   admit(now);
   for (Outgoing& outgoing : outgoing_) {
-    if (outgoing.phase == Outgoing::kUploaded) {
+    if (outgoing.phase == Outgoing::kUploading && has_lost_room(outgoing)) continue;
+    if (outgoing.phase == Outgoing::kUploaded && !has_lost_room(outgoing)) {
       wait_at_gates(outgoing, now);
       wake = std::min(wake, now + kProposeRetry);
     }
     if (outgoing.phase != Outgoing::kAllocating && outgoing.phase != Outgoing::kOffered) continue;
-    const Blob& blob = *store_.find(outgoing.id);
-    if (!blob.refusal.empty()) {
-      give_up(outgoing, "on this controller " + blob.refusal);
-    } else if (outgoing.phase == Outgoing::kOffered) {
+    const bool has_room = !has_lost_room(outgoing);
+    if (outgoing.phase == Outgoing::kOffered) {
       wake = std::min(wake, judge(outgoing, quorum, now));
-    } else if (blob.phase == Blob::kAllocated) {
+    } else if (has_room && store_.find(outgoing.id)->phase == Blob::kAllocated) {
       outgoing.phase = Outgoing::kUploading;
     }
     if (outgoing.is_sent && outgoing.phase != Outgoing::kOffered) {
@@ -261,6 +306,9 @@ bool Outbox::propose(Time now) {
 // Returns when it will run out of patience.
 Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
   if (outgoing.offered_at == Time()) outgoing.offered_at = outgoing.progress_at = now;
+  // A node that hears a second offer has the message, which keeps the blob.
+  outgoing.vouched_until =
+      outgoing.is_sent ? Time::max() : std::min(outgoing.vouched_until, now + kReceiptLifetime);
   const Holders holders = count_holders(outgoing);
   const size_t confirmations = holders.neighbours + holders.sentinels;
   if (holders.sent_bytes > outgoing.sent_bytes || confirmations > outgoing.confirmations)

@@ -28,6 +28,8 @@ struct Outgoing {
   bool is_on_a_quorum = false;  // of the sentinels
   bool is_over_limit = false;   // that on state is why it has failed
   uint64_t sent_bytes = 0;      // that a majority of the neighbours have
+  // Until then, no node that has vouched for it can have let its offer lapse.
+  Time vouched_until = Time::max();
 
   // The rest is for the Outbox alone.
   std::optional<Digest> slot;
@@ -79,7 +81,9 @@ class Outbox {
   // For a value that is safe but not on a quorum, and whose message has been admitted. It ends on a
   // quorum, or as failed.
   void await_receipts(Outgoing& outgoing, Time now);
-  // The same for the value of an earlier message, which is being retried.
+  // For one that is on a quorum. If the result outlives those receipts, it collects new ones.
+  std::shared_ptr<Outgoing> keep_receipts(const Outgoing& outgoing);
+  // Like await_receipts(), for the value of an earlier message, which is being retried.
   std::shared_ptr<Outgoing> confirm(const BlobRef& ref, Time now);
 
   bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
@@ -100,12 +104,14 @@ class Outbox {
 
   std::shared_ptr<Outgoing> enqueue(Outgoing request, Time now);
   void check_state_limit(Outgoing& outgoing);
+  bool has_lost_room(Outgoing& outgoing);
   void pass_gates(Outgoing& outgoing);
   void wait_at_gates(Outgoing& outgoing, Time now);
   void rename(Outgoing& outgoing);
   void admit(Time now);
   void offer(Outgoing& outgoing);
   Time offer_again(Outgoing& outgoing, QuorumView quorum, Time now);
+  void renew_tickets();
   void vacate(Outgoing& outgoing);
   void end(Outgoing& outgoing);
   Time judge(Outgoing& outgoing, QuorumView quorum, Time now);
@@ -124,6 +130,7 @@ class Outbox {
   std::map<BlobId, uint64_t> unlogged_state_;
   uint64_t serial_;  // of the last stand-in or ticket
   Time propose_at_ = Time::max();
+  Time stepped_at_;
 };
 
 }  // namespace toruscast::blobs

@@ -156,6 +156,9 @@ BlobFiles::Upload take_value(uint64_t size, const BlobFiles::Input& input,
     taken += input(chunk);
     if (taken < offset + chunk.size())
       return {taken, fail("only {} of the value's {} bytes have come", taken, size)};
+    // A file that has been deleted to make room would take that room again.
+    if (struct stat about{}; file && ::fstat(file->get(), &about) == 0 && about.st_nlink == 0)
+      return {taken, fail("the disk no longer has room for the value")};
     if (!builder.add(chunk) ||
         (file && !write_chunk(*file, offset, chunk, kUploadedChunksInFlight)))
       return {taken, tl::unexpected(describe_errno("write"))};

@@ -87,7 +87,7 @@ standby::Verdict Session::is_done(Unanswered publish, Time now) const {
     if (const blobs::Outgoing* value = spreading_value(publish)) {
       if (value->phase == blobs::Outgoing::kFailed)
         return tl::unexpected(std::string_view(value->error));
-      if (!value->is_on_a_quorum) return false;
+      if (!value->is_on_a_quorum || now >= value->vouched_until) return false;
     }
     const auto is_final = core_.assembly().standby()->may_acknowledge(publish.ticket, seq, now);
     if (!is_final.value_or(false)) return is_final;

@@ -67,7 +67,8 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const Pi
     upload_ = core.blob_workers().upload(
         size_, outgoing_ ? std::optional(outgoing_->id) : std::nullopt, head, socket.fd());
   }
-  if (upload_ && !is_reading() && attribute_.empty()) {
+  const bool has_failed = outgoing_ && outgoing_->phase == Outgoing::kFailed;
+  if (upload_ && !is_reading() && !has_failed && attribute_.empty()) {
     const Result<BlobRef>& ref = (*upload_)->ref;
     TRY(ref);
     attribute_ = ref->encode();
@@ -80,7 +81,7 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const Pi
 
 std::shared_ptr<const Outgoing> ValueUpload::await_receipts(Core& core, Time now) {
   if (is_retry()) return core.large_values().outbox()->confirm(*(*upload_)->ref, now);
-  if (outgoing_->is_on_a_quorum) return nullptr;
+  if (outgoing_->is_on_a_quorum) return core.large_values().outbox()->keep_receipts(*outgoing_);
   core.large_values().outbox()->await_receipts(*outgoing_, now);
   return outgoing_;
 }

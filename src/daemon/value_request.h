@@ -30,8 +30,8 @@ class ValueUpload {
   void report_progress(ClientSocket& socket, Time now);
   // Whether its topic was state when it began.
   bool is_state() const { return slot_.has_value(); }
-  // Once its message is admitted: null if a quorum of the sentinels have the value. Otherwise their
-  // receipts are collected for as long as the result lives.
+  // Once its message is admitted. The sentinels' receipts are collected for as long as the result
+  // lives, if they are lacking or have grown too old.
   std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Time now);
   // Another thread is reading the socket, so the request cannot be answered yet.
   bool is_reading() const { return upload_ && !*upload_; }

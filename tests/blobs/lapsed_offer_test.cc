@@ -29,6 +29,44 @@ TEST_F(LapsedOffer, LosesItsPieces) {
   EXPECT_EQ(torus[4].disk.used(), 0);
 }
 
+TEST_F(LapsedOffer, TakesNoRoomAgainAfterARestart) {
+  offer_until(Blob::kAllocated);
+  torus.run(1min);
+  torus.kill(4);
+  torus.start(4);
+  torus.run(1s);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+}
+
+// See journal/bugs/receipts-outlived-their-offer.md for these two.
+TEST_F(LapsedOffer, HasNoReceiptsThatItsPausedControllerCounts) {
+  outgoing = torus.upload(0, value, /*key=*/1);
+  ASSERT_TRUE(torus.run(1min, [&] { return torus.all_hold(id); }));
+  torus[0].is_paused = true;
+  ASSERT_EQ(outgoing->phase, Outgoing::kOffered);
+  torus.run(1min);
+  for (uint32_t node = 1; node < 9; ++node) ASSERT_TRUE(torus[node].store->evict_next());
+  torus[0].is_paused = false;
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
+}
+
+TEST_F(LapsedOffer, IsMadeAgainIfItsMessageIsStillUnanswered) {
+  outgoing = torus.upload(0, value, /*key=*/1);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  outgoing = torus[0].outbox->keep_receipts(*outgoing);
+  torus[0].is_paused = true;
+  torus.run(1min);
+  for (uint32_t node = 1; node < 9; ++node) torus[node].store->evict_next();
+  torus.log_message(id, /*key=*/1);
+  torus[0].is_paused = false;
+  EXPECT_GE(torus.now, outgoing->vouched_until);
+  torus.tick();
+  EXPECT_FALSE(outgoing->is_on_a_quorum);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->is_on_a_quorum; }));
+  EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
+}
+
 TEST_F(LapsedOffer, StaysForItsMessageIfTheNodeHasVouchedForIt) {
   offer_until(Blob::kStored);
   torus.run(1min);

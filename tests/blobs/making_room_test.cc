@@ -263,6 +263,39 @@ TEST(LowDisk, HoldsThemBackFromTheFirstMomentOfAStart) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
+TEST(LowDisk, HoldsThemBackOnceTheStateHasSeenThatRoomIsShort) {
+  Torus torus("3x3");
+  ASSERT_EQ(torus.publish(0, Value(4 * MiB, 1)), "");
+  squeeze(torus[4], MiB);
+  torus[4].service->allocator().note_other_files(MiB);
+  EXPECT_TRUE(torus[4].service->allocator().is_making_room());
+}
+
+TEST(LowDisk, GivesUpThePiecesOfAnOrderAndFetchesItOnceThereIsRoom) {
+  Torus torus("3x3", {}, {.bytes_per_s = MiB});
+  const Value order(8 * MiB, 1);
+  torus.kill(4);
+  ASSERT_EQ(torus.publish(0, order), "");
+  torus.start(4);
+  ASSERT_TRUE(torus.run(1min, [&] { return torus[4].disk.used() > 0; }));
+  squeeze(torus[4], MiB);
+  torus.run(1s);
+  EXPECT_EQ(torus[4].disk.used(), 0);
+  EXPECT_FALSE(torus[4].service->allocator().is_making_room());
+  squeeze(torus[4], 100 * MiB);
+  EXPECT_TRUE(torus.run(1min, [&] { return torus[4].holds(id_of(order)); }));
+}
+
+TEST(LowDisk, RefusesAPublishWhoseUploadIsUnfinished) {
+  Torus torus("3x3");
+  const auto outgoing = torus[0].outbox->begin(8 * MiB, {}, /*must_settle=*/false, torus.now);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kUploading; }));
+  squeeze(torus[0], MiB);
+  torus.run(1s);
+  EXPECT_EQ(torus[0].disk.used(), 0);
+  EXPECT_EQ(outgoing->phase, Outgoing::kFailed);
+}
+
 TEST(LowDisk, SoonNoticesAnotherWriterBesideAYoungOrder) {
   Torus torus("3x3");
   squeeze(torus[4], 100 * MiB);

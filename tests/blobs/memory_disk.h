@@ -140,7 +140,7 @@ struct FakeHost final : BlobHost {
     return rows.contains({source, slot}) ? rows.at({source, slot}) : Seq();
   }
   bool has_whole_table(Source /*source*/, Seq seq) const override { return seq <= table_at; }
-  bool has_staged(Source /*source*/) const override { return false; }
+  bool is_staged(const BlobId& /*id*/) const override { return false; }
   bool hears_quorum(Time /*now*/) const override { return is_quorum_heard; }
   LogRoom log_room() const override { return room; }
   void shrink_log(uint64_t /*free_bytes*/) override { ++shrink_requests; }
