@@ -12,6 +12,13 @@ ManifestPtr past_fence(const ManifestPtr& manifest) {
   return preview_change(*manifest, fence_step_after(*manifest)).value_or(manifest);
 }
 
+// Null if the change cannot be queued after that version.
+ManifestPtr version_after(const Manifest& parent, const ManifestChange& change) {
+  const Result<ManifestPtr> next = apply_change(parent, change);
+  if (!next || !check_pushable(change) || (*next)->site.level != parent.site.level) return nullptr;
+  return past_fence(*next);
+}
+
 }  // namespace
 
 // The file holds the changes, each as bytes. It may have some that no longer wait.
@@ -28,29 +35,63 @@ QueuedRevocations::QueuedRevocations(const ManifestPtr& adopted, Disk& disk) {
 
 void QueuedRevocations::follow(const ManifestPtr& adopted) {
   last_ = past_fence(adopted);
-  for (const ManifestChange& change : std::exchange(changes_, {})) append(change);
+  std::vector<ManifestChange> known = std::exchange(changes_, {});
+  std::ranges::move(std::exchange(rivals_, {}), std::back_inserter(known));
+  ids_.clear();
+  branches_.clear();
+  for (const ManifestChange& change : known) {
+    if (!append(change)) add_rival(change);
+  }
   if (last_ == adopted) last_.reset();
   candidates_.begin_at(adopted->version + 1);
 }
 
 bool QueuedRevocations::append(const ManifestChange& change) {
-  const Result<ManifestPtr> next = apply_change(*last_, change);
-  if (!next || !check_pushable(change) || (*next)->site.level != last_->site.level) return false;
-  last_ = past_fence(*next);
+  const ManifestPtr next = version_after(*last_, change);
+  if (!next) return false;
+  // The candidates may already have a rival of this change.
+  branches_.push_back({std::exchange(last_, next), candidates_});
+  ids_.insert(change.id());
   changes_.push_back(change);
   return true;
+}
+
+bool QueuedRevocations::add_rival(const ManifestChange& change) {
+  const auto branch = std::ranges::find(branches_, change.parent,
+                                        [](const Branch& each) { return each.parent->digest; });
+  const ManifestPtr next =
+      branch == branches_.end() ? nullptr : version_after(*branch->parent, change);
+  if (!next || !ids_.insert(change.id()).second) return false;
+  branches_.push_back({next, branch->candidates});
+  rivals_.push_back(change);
+  return true;
+}
+
+Time QueuedRevocations::review_rivals(Time now) {
+  Time wake = Time::max();
+  for (Branch& branch : branches_) {
+    wake = std::min(wake, branch.candidates.review(*branch.parent, now));
+    for (const auto& [id, change] : branch.candidates.valid()) {
+      if (ids_.contains(id) || !add_rival(change)) continue;
+      ++edition_;
+      return now;
+    }
+  }
+  return wake;
 }
 
 // A node that catches up may log a change before it learns of the wait, or two in one step.
 void QueuedRevocations::note_logged(const Entry& entry) {
   candidates_.note_logged(entry);
+  for (Branch& branch : branches_) branch.candidates.note_logged(entry);
   step(now_);
 }
 
 Time QueuedRevocations::step(Time now) {
   now_ = now;
-  if (!last_ || candidates_.is_empty()) return Time::max();
-  const Time wake = candidates_.review(*last_, now);
+  Time wake = review_rivals(now);
+  if (!last_ || candidates_.is_empty()) return wake;
+  wake = std::min(wake, candidates_.review(*last_, now));
   for (const auto& [id, change] : candidates_.valid()) {
     if (!append(change)) continue;
     ++edition_;
@@ -60,15 +101,18 @@ Time QueuedRevocations::step(Time now) {
 }
 
 bool QueuedRevocations::revokes(Source source) const {
-  return std::ranges::any_of(changes_, [&](const ManifestChange& change) {
+  const auto revokes_it = [&](const ManifestChange& change) {
     return std::ranges::count(change.revoked, source, &Revocation::source) > 0;
-  });
+  };
+  return std::ranges::any_of(changes_, revokes_it) || std::ranges::any_of(rivals_, revokes_it);
 }
 
 Bytes QueuedRevocations::begin_saving() {
   saving_edition_ = edition_;
   Bytes file;
-  for (const ManifestChange& change : changes_) Writer{file}(ByteSpan(encode_change(change)));
+  for (const auto* list : {&changes_, &rivals_}) {
+    for (const ManifestChange& change : *list) Writer{file}(ByteSpan(encode_change(change)));
+  }
   return file;
 }
 

@@ -1,6 +1,9 @@
 // Revocations that are pushed while an earlier one waits for its fence.
 #pragma once
 
+#include <deque>
+#include <set>
+
 #include "reconfig/candidates.h"
 #include "reconfig/manifest_store.h"
 
@@ -10,6 +13,9 @@ namespace toruscast::reconfig {
 // meanwhile. So every node checks such a change as it logs it, stages nothing more for the
 // controllers that it revokes, and withholds their state. That needs no agreement: a neighbour may
 // always be slow, and a node may always withhold. It ends once that version is adopted, or a rival.
+//
+// Nodes may log two drafts of one version in either order, and cannot tell which will be certified.
+// So each queues the first, and obeys the revocations of both.
 class QueuedRevocations {
  public:
   static constexpr char kFileName[] = "queued-revocations";
@@ -34,11 +40,23 @@ class QueuedRevocations {
   void note_saved() { saved_edition_ = saving_edition_; }
 
  private:
+  // A version other than `last_` that a change may follow. Only site keys can add one.
+  struct Branch {
+    ManifestPtr parent;
+    Candidates candidates;
+  };
+
+  // Both return false unless the change is new, and follows a version that they know.
   bool append(const ManifestChange& change);
+  bool add_rival(const ManifestChange& change);
+  Time review_rivals(Time now);
 
   ManifestPtr last_;
   std::vector<ManifestChange> changes_;
   Candidates candidates_;
+  std::vector<ManifestChange> rivals_;  // each comes after any that it follows
+  std::set<Digest> ids_;                // of `changes_` and `rivals_`
+  std::deque<Branch> branches_;
   Time now_;
   uint64_t edition_ = 0;  // rises with each change that is queued
   uint64_t saving_edition_ = 0;
