@@ -11,7 +11,7 @@ Its successor counts as a new keeper. If it regained the role, it could meet a c
 
 The last entries before a fence may never have settled. So a keeper also waits until it has logged them, if a good seq may put them in force.
 
-A younger keeper still refuses a bare `KEY=0`, which 0.2.0 took. Every keeper could take it if each first raised a flag in its stamp, waited for that to settle, and then looked for the others' flags. A keeper that died with its flag up would block the rest, and a new keeper would have to wait for an entry of each older one. That has not been built.
+A younger keeper [still refuses a bare `KEY=0`](younger-keeper-refuses-absence.md).
 
 **Cost.** After a revocation, a bare `KEY=0` stays with the other keeper.
 

@@ -1,5 +1,7 @@
 #include "broadcast/standby_group.h"
 
+#include "wire/term_claims.h"
+
 namespace toruscast {
 namespace {
 
@@ -14,15 +16,31 @@ std::optional<Source> first_owner(std::string_view topic, const Manifest* parent
   return std::nullopt;
 }
 
-void join(StandbyGroup& group, Source source, ManifestVersion version, const StandbyGroups& all) {
-  if (group.members.contains(source)) return;
+size_t first_free_slot(Source source, const StandbyGroups& all) {
   size_t slot = 0;
   const auto uses_slot = [&](const StandbyGroup& other) {
     const auto member = other.members.find(source);
     return member != other.members.end() && member->second.claim_slot == slot;
   };
   while (std::ranges::any_of(all | std::views::values, uses_slot)) ++slot;
-  group.members[source] = {.joined_at = version, .claim_slot = slot};
+  return slot;
+}
+
+void join(StandbyGroup& group, Source source, ManifestVersion version, const StandbyGroups& all) {
+  if (group.members.contains(source)) return;
+  const size_t slot = first_free_slot(source, all);
+  group.members[source] = {.joined_at = version, .claim_slot = slot, .has_slot_since = version};
+}
+
+// A member whose slot is past the end of a stamp's claims has made no claim, so it loses none.
+void reassign_unusable_slots(StandbyGroups& groups, ManifestVersion version) {
+  for (StandbyGroup& group : groups | std::views::values) {
+    for (auto& [source, member] : group.members) {
+      if (member.claim_slot < kMaxTermClaims) continue;
+      member.claim_slot = first_free_slot(source, groups);
+      member.has_slot_since = version;
+    }
+  }
 }
 
 }  // namespace
@@ -35,6 +53,7 @@ void follow_standby_groups(StandbyGroups& groups, const Manifest* parent,
     std::erase_if(groups, [&](const auto& each) {
       return manifest.keepers_of(each.first).empty() && manifest.standbys_of(each.first).empty();
     });
+    reassign_unusable_slots(groups, manifest.version);
   }
   for (const auto& record : manifest.controllers) {
     for (const std::string& topic : record->policy.standby_topics) {

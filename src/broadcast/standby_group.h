@@ -15,8 +15,9 @@ struct StandbyGroup {
     // If a renumbering has dropped its stream, the version in which it lost the topic; else 0.
     ManifestVersion dropped_for;
     // Which of the member's TermClaims is for this topic. What an earlier group has left there is
-    // of a version before `joined_at`.
+    // of a version before `has_slot_since`.
     size_t claim_slot = 0;
+    ManifestVersion has_slot_since;
   };
   ManifestVersion formed_at;
   std::optional<Source> first_owner;  // It owns the topic until the first takeover.

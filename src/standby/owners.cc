@@ -82,7 +82,7 @@ Owners::Cache& Owners::cache_of(std::string_view topic) {
 
 Term Owners::highest_claim(std::string_view topic, Source member) const {
   const StandbyGroup& group = group_of(topic);
-  const auto& [joined_at, dropped_for, slot] = group.members.at(member);
+  const auto& [joined_at, dropped_for, slot, has_slot_since] = group.members.at(member);
   const bool has_term = member == group.first_owner || dropped_for > ManifestVersion();
   const Term given = has_term ? Term{dropped_for, 0, member} : Term();
 
@@ -91,7 +91,7 @@ Term Owners::highest_claim(std::string_view topic, Source member) const {
   const TermClaims claims = newest ? newest->term_claims() : TermClaims();
   if (slot >= claims.size() || claims[slot] == TermClaim()) return given;
   const Term claimed = within_fences(claims[slot], *controller);
-  return claimed.version < joined_at ? given : std::max(given, claimed);
+  return claimed.version < has_slot_since ? given : std::max(given, claimed);
 }
 
 // An owner writes its record anew whenever a member leaves. So that record may lie past a good seq

@@ -28,7 +28,8 @@ const std::optional<LoggedRecord>& donor_of(const Ownership& ownership, bool acc
 
 }  // namespace
 
-tl::expected<Seq, Refusal> Takeover::write(const TermRecord& record) {
+tl::expected<Seq, Refusal> Takeover::write(TermRecord record, bool accepts_risk) {
+  record.accepts_risk = {accepts_risk};
   const Bytes data = record.encode();
   auto seq = parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data});
   if (!seq) return seq;
@@ -40,7 +41,10 @@ Result<Ownership> Takeover::current_ownership() {
   if (parts_.node.is_recovering()) return fail("this controller cannot publish; see its status");
   if (parts_.keeper.table(parts_.own).last_seq() < written_)
     return fail("this controller waits for its neighbours to take its entries; see its status");
-  return parts_.owners.ownership(topic_);
+  Result<Ownership> ownership = parts_.owners.ownership(topic_);
+  if (ownership && !ownership->owner() && ownership->is_claimed_by(parts_.own))
+    accepts_risk_ |= (*parts_.owners.record_of(topic_, parts_.own))->accepts_risk.value;
+  return ownership;
 }
 
 tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
@@ -68,7 +72,8 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bo
   if (group.members.at(parts_.own).claim_slot >= kMaxTermClaims) {
     return refuse(Refusal::kInvalid,
                   fmt::format("this controller had {} other topics with standbys when it was given "
-                              "this one, counting those that it has lost, and that is the most",
+                              "this one, counting those that it has lost, and that is the most. "
+                              "From level 2 on, this one gets the place of any that is dropped",
                               kMaxTermClaims));
   }
   const Term& newest = ownership.newest;
@@ -89,7 +94,7 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bo
   if (const auto& donor = donor_of(ownership, accepts_risk); donor && donor->source() == parts_.own)
     record = static_cast<const TermRecord&>(*donor);
   record.claimed = term;
-  return write(record).map([&](Seq) {
+  return write(record, accepts_risk).map([&](Seq) {
     accepts_risk_ = accepts_risk;
     donor_.reset();
     return term;
@@ -151,12 +156,24 @@ Result<> Takeover::check_fences() const {
   return {};
 }
 
+// No withheld key is copied, but a controller that goes on with its own table keeps them.
+bool Takeover::takes_row(Source donor, const state::Row& row) const {
+  return donor == parts_.own || !state::is_withheld(*parts_.settings.controller(donor), row);
+}
+
+size_t Takeover::count_keys_from(Source donor) const {
+  const state::Slot term_slot = state::slot_of(topic_, kTermKey);
+  return std::ranges::count_if(parts_.keeper.table(donor).rows(), [&](const auto& each) {
+    const auto& [slot, row] = each;
+    return row.topic == topic_ && slot != term_slot && takes_row(donor, row);
+  });
+}
+
 Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
   const state::Table& own = parts_.keeper.table(parts_.own);
   const size_t of_other_topics =
       own.rows().size() - own.changed_after(topic_, Seq(), SIZE_MAX).size();
-  const size_t keys =
-      of_other_topics + 1 + (donor ? count_keys(parts_.keeper.table(donor->source()), topic_) : 0);
+  const size_t keys = of_other_topics + 1 + (donor ? count_keys_from(donor->source()) : 0);
   // What the donor keeps past a lowered limit may change hands, with a term record.
   const size_t donors = donor ? parts_.keeper.table(donor->source()).rows().size() : 0;
   const size_t limit = parts_.settings.max_state_keys;
@@ -177,7 +194,8 @@ Result<> Takeover::check_room_for_blobs(Source donor) const {
       const state::Rows& rows = parts_.keeper.table(source).rows();
       const auto row = rows.find(key.slot);
       return row != rows.end() && row->second.seq == key.seq &&
-             source == (row->second.topic == topic_ ? donor : parts_.own);
+             source == (row->second.topic == topic_ ? donor : parts_.own) &&
+             takes_row(source, row->second);
     };
     if (std::ranges::any_of(blob.keys, stays)) bytes += id.ref.size;
     if (id.source == donor && !blob.keys.empty()) donors_bytes += id.ref.size;
@@ -244,7 +262,7 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
     begun.lineage = {lineage_of(own, topic_, parts_.settings, parts_.owners)};
     if (loses_keys) inherit_only(begun.lineage.value, parts_.own, own.copied_after);
   }
-  const auto seq = write(begun);
+  const auto seq = write(begun, /*accepts_risk=*/false);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
 }
@@ -266,7 +284,8 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
     TermRecord copying = **parts_.owners.record_of(topic_, parts_.own);
     // planted: half-a-copy-passes-for-whole
     if (holder) copying = {term, TermRecord::kCopying, std::max(copying.held, holder->held)};
-    if (const auto seq = write(copying); !seq) return tl::unexpected(seq.error().reason);
+    if (const auto seq = write(copying, accepts_risk_); !seq)
+      return tl::unexpected(seq.error().reason);
     donor_ = donor;
     copy_.reset();
     return true;
@@ -296,7 +315,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
                    before.may_lack_keys || is_fenced || loses_keys,
                    loses_keys ? term : before.lost_keys_in};
   if (begun.lost_keys_in != Term()) begun.lineage = {lineage_of_copy(ownership, controller)};
-  const auto seq = write(begun);
+  const auto seq = write(begun, /*accepts_risk=*/false);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
 }

@@ -57,6 +57,8 @@ class Takeover {
   // A member whose keys a takeover would leave behind, to begin with none.
   std::optional<Source> find_member_with_keys(const std::optional<LoggedRecord>& holder) const;
   Result<> check_fences() const;
+  bool takes_row(Source donor, const state::Row& row) const;
+  size_t count_keys_from(Source donor) const;
   Result<> check_room(const std::optional<LoggedRecord>& donor) const;
   Result<> check_room_for_blobs(Source donor) const;
   bool must_renew(const Ownership& ownership, Time now) const;
@@ -64,7 +66,7 @@ class Takeover {
   Result<bool> advance(const Ownership& ownership, Time now);
   Lineage lineage_of_copy(const Ownership& ownership, const Controller* donor) const;
   Result<bool> copy_keys(const Ownership& ownership, Time now);
-  tl::expected<Seq, Refusal> write(const TermRecord& record);
+  tl::expected<Seq, Refusal> write(TermRecord record, bool accepts_risk);
 
   const ControllerParts parts_;
   const std::string topic_;

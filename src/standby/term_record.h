@@ -57,11 +57,14 @@ struct TermRecord {
   // The last term that began without some keys of the one before, which were not deleted; or 0.
   Term lost_keys_in;
   Extension<1, Lineage> lineage{};
+  // The operator has accepted the risk of the takeover that is under way, which a restart resumes.
+  Extension<2, bool> accepts_risk{};
 
   bool has_lost_keys() const { return held.number > 0 && lost_keys_in == held; }
   bool operator==(const TermRecord&) const = default;
   auto fields() {
-    return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in, lineage);
+    return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in, lineage,
+                    accepts_risk);
   }
 
   Bytes encode() const {

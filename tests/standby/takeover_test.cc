@@ -125,6 +125,23 @@ TEST_F(Standby, ACopyGoesOnAfterARestartOrElsewhere) {
   }
 }
 
+TEST_F(Standby, ARestartKeepsTheOperatorsConsentForThatTakeoverAlone) {
+  ASSERT_TRUE(world.put(a, "early", "1"));
+  add_ballast(a);
+  ASSERT_EQ(world.take_over(b), "");
+  slow_down(c);
+  revoke(b);
+  world.ask(c, /*accepts_risk=*/true);
+  ASSERT_TRUE(world.run_until([&] { return has_row(c, "early"); }, 5s));
+  world.kill(world.host(c));
+  world.controller(c).start();
+  EXPECT_EQ(read(), (Keys{{"early", "1"}}));
+
+  ASSERT_EQ(world.take_over(a), "");
+  revoke(a);
+  EXPECT_THAT(world.take_over(c), HasSubstr("--accept-risk"));
+}
+
 // The third must not take the first's rows for those of the first term.
 TEST_F(Standby, HalfACopyIsNoDonor) {
   ASSERT_TRUE(world.put(a, "early", "1"));
