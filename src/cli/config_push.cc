@@ -117,7 +117,7 @@ Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& no
     if (!kept.contains("unconfirmed_good_seq")) {
       if (!kept.contains("lost_topics")) continue;
       return fail(
-          "source {} is revoked, but its last stamp has dropped all keys of the topics {}, even "
+          "source {} is revoked, but its attacker has dropped all keys of the topics {}, even "
           "the good ones. Publish them again on a clean controller",
           source, kept.at("lost_topics").dump());
     }
@@ -133,6 +133,42 @@ Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& no
         "`toruscast good-state` says why. Set another seq, or withdraw this one, with `config sign "
         "--state-of`",
         source, kept.at("unconfirmed_good_seq").get<uint64_t>());
+  }
+  return {};
+}
+
+// A good seq that is set afterwards acts only on the keys in the revoked controller's own table.
+Result<> check_later_good_seqs_act(const ManifestChange& change, const NodeStatus& node) {
+  for (const Json& kept : node.json.at("kept")) {
+    const Source source(kept.at("source").get<uint32_t>());
+    const auto good = std::ranges::find(change.good_state, source, &GoodState::source);
+    if (good == change.good_state.end()) continue;
+    const Json taken_over = kept.value("taken_over", Json::object());
+    std::vector<std::string> topics;
+    for (const auto& [topic, takeover] : taken_over.items()) {
+      if (takeover.at("version") < change.version.value) topics.push_back(topic);
+    }
+    if (!topics.empty()) {
+      const std::string reason = fmt::format(
+          "source {}'s good seq is changed, but that restores and withholds no key of the topics "
+          "{}, "
+          "which have been taken over since the revocation. Publish or delete those keys on the "
+          "owner",
+          source, Json(topics).dump());
+      if (!good->receipt.empty()) return fail("{}", reason);
+      // As with a revocation after a takeover, the new owner vouches for what it has copied.
+      warn(reason);
+    }
+    const Index fence = parse_entry_id(kept.value("fence", "")).value_or(EntryId()).index;
+    const auto is_from_before = [&](const Json& since) { return since <= fence.value; };
+    const Json& kept_from = kept.at("kept_from");
+    if (!good->receipt.empty() &&
+        std::none_of(kept_from.begin(), kept_from.end(), is_from_before)) {
+      return fail(
+          "source {}'s good seq is set, but it restores nothing, since no keys from before the "
+          "revocation are left. Publish them again on a clean controller",
+          source);
+    }
   }
   return {};
 }
@@ -163,6 +199,7 @@ Result<> config_push(const ConfigPushOptions& options) {
       options.json
           ? Json{{"version", version.value}, {"changed", !*was_in_force}, {"late", late}}.dump()
           : fmt::format("version {} {} in force", version, *was_in_force ? "was already" : "is"));
+  TRY(check_later_good_seqs_act(*change, node));
   return check_good_seqs_hold(*change, node);
 }
 

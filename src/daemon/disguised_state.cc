@@ -26,4 +26,23 @@ std::map<std::string, std::string, std::less<>> disguised_topics(const Controlle
   return reasons;
 }
 
+bool has_restarted_topic(const Controller& controller, std::string_view topic, const Core& core) {
+  const Index since = core.keeper().table(controller.source).topics().find(topic)->second;
+  if (since <= Index(1) || since > controller.fence() || is_deposed(controller.source, topic, core))
+    return false;
+  Store& log = core.assembly().log();
+  const EntryPtr before = log.is_at_hand(controller.source, since - 1)
+                              ? log.read(controller.source, since - 1)
+                              : nullptr;
+  if (!before) return false;
+  const Header& header = before->header();
+  // A controller that lacks its table repeats the topics of an older version.
+  const ManifestVersion version =
+      state::decode_stamp(before->stamp()).chosen_under(header.manifest);
+  const Seq good = state::good_state_until(controller);
+  return good > Seq() && header.last_seq() >= good &&
+         controller.right_under(version, topic) == TopicRight::kState &&
+         !controller.has_dropped_state(topic, version);
+}
+
 }  // namespace toruscast

@@ -14,4 +14,8 @@ bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, con
 std::map<std::string, std::string, std::less<>> disguised_topics(const Controller& controller,
                                                                  const Core& core);
 
+// Whether a revoked controller has dropped a topic of its table unasked, and begun it again after
+// the good seq. False if the log no longer shows that.
+bool has_restarted_topic(const Controller& controller, std::string_view topic, const Core& core);
+
 }  // namespace toruscast

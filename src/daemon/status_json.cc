@@ -9,6 +9,7 @@
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/release.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast {
 namespace {
@@ -140,6 +141,27 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
   }
 }
 
+// A takeover copies the keys that are in force at the time, so no later good seq has a say in them.
+void add_taken_over(Json& kept, const Core& core, const Controller& controller,
+                    ManifestVersion fenced_in) {
+  const state::Table& table = core.keeper().table(controller.source);
+  for (const auto& [topic, group] : core.settings().standby_groups) {
+    if (!group.members.contains(controller.source)) continue;
+    const Result<standby::LoggedRecord> owner = core.assembly().owners().owner(topic);
+    if (!owner) continue;
+    const auto is_old_key = [&](const std::pair<Seq, state::Slot>& each) {
+      return each.second != state::slot_of(topic, kTermKey) &&
+             table.rows().at(each.second).index <= controller.fence();
+    };
+    const bool has_old_keys = std::ranges::any_of(table.changed_after(topic, Seq(), 2), is_old_key);
+    // The successor loses those keys if it takes the topic back.
+    const bool is_back = owner->source() == controller.source;
+    const ManifestVersion version = (is_back ? owner->lost_keys_in : owner->held).version;
+    if (has_old_keys != is_back && version >= fenced_in)
+      kept["taken_over"][topic] = {{"source", owner->source().value}, {"version", version.value}};
+  }
+}
+
 Json describe_state(const Core& core) {
   state::Keeper& keeper = core.keeper();
   const Settings& settings = core.settings();
@@ -164,14 +186,21 @@ Json describe_state(const Core& core) {
     }
     const auto controller = std::ranges::find(settings.controllers, source, &Controller::source);
     if (controller == settings.controllers.end()) continue;
-    for (const ControllerKey& key : controller->keys) {
-      if (key.starts_after) kept.back()["fence"] = to_string(*key.starts_after);
+    for (const ControllerKey& key : controller->keys | std::views::reverse) {
+      if (!key.starts_after) continue;
+      kept.back()["fence"] = to_string(*key.starts_after);
+      add_taken_over(kept.back(), core, *controller, key.first_version);
+      break;
     }
     if (const Seq named = state::named_good_seq(*controller);
         named > state::good_state_until(*controller))
       kept.back()["unconfirmed_good_seq"] = named.value;
     if (state::has_false_stamp(*controller)) kept.back()["has_false_stamp"] = true;
     add_withheld(kept.back(), core, *controller);
+    for (const auto& [topic, since] : table.topics()) {
+      if (has_restarted_topic(*controller, topic, core))
+        kept.back()["lost_topics"].push_back(topic);
+    }
     for (const auto& [topic, reason] : disguised_topics(*controller, core)) {
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
       // An honest stamp lacks only the topics that the controller was given later.

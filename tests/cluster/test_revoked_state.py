@@ -126,6 +126,21 @@ class RevokedState(KeysTest):
         self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
                           'dropped all keys of the topics ["policy"]')
 
+    def test_also_if_a_later_stamp_keeps_that_topic_again(self) -> None:
+        self.controller.stop(signal.SIGTERM)
+        start_rogue(self.controller, {"kind": "disguise"})
+        for node in self.rest:
+            node.wait_delivered(0, 5)
+        self.controller.stop()
+        wipe(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.controller.publish(b"", "--wait", "all")
+        self.switch_the_attacker_off()
+        change = sign(self, options=["--revoke", "cn0", "--good-state-until", 2])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
+                          'dropped all keys of the topics ["policy"]')
+
     def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
         unsure = self.nodes[4]
         self.make_believe_the_last_stamp(unsure)

@@ -1,0 +1,16 @@
+# `--state-of` exited 0 after a takeover, and restored nothing
+
+**How it showed.** A standby had taken a topic over from a revoked owner, and left out the keys after the good seq. The operator then set a later good seq. `config push` reported plain success, and the keys stayed missing.
+
+**Found by** a review of the fixes for revoked owners, and repeated on real daemons.
+
+**Cause.** A good seq acts on the revoked controller's own table, which nobody reads after a takeover. The same silence followed once a successor had begun empty.
+
+**Fix.** The push exits 1, names the topics, and says to publish those keys on the owner. A withdrawal only warns, as the new owner vouches for what it has copied.
+
+The change is still put in force, since it may restore the keys of other topics, and later signed changes build on it.
+The owner does not copy the keys afterwards: it may have deleted one since and forgotten that, and no deleted key may come back.
+
+**Cost.** A script that set a good seq to no effect now sees exit 1.
+
+**Test.** The last three tests of `tests/cluster/test_revoked_owner.py`.
