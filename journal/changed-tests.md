@@ -274,3 +274,7 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 - The two tests of `apply` on a node that is alone keep `--from-start`. For a cursor that exists, that option only spares the wait for its witnesses, and their assertions are unchanged.
   Without it they would ask for what `test_nor_does_one_that_starts_while_it_is_cut_off` forbids, since such a node cannot tell a restart from a restore.
 - The tests of a canary in a revocation have moved to `test_void_way_back.py`, with the same steps.
+## An order that has run without settling
+
+`tests/independent/queries.py` took every answer with a seq for a settled one. But `--wait applied` [succeeds without a quorum](bugs/applied-failed-without-a-quorum.md), and says `"settled": false`. Such an answer is now recorded as an early one, and is judged as those are.
+One run of repeated plane cuts had flagged three acknowledgements by a controller that was cut off. Its record was not kept, so this explanation is by reading.

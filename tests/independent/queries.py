@@ -51,7 +51,8 @@ def publish(recorder, node, message, *options, wait_s):
     code, answer = ask(node, "publish", "--topic", message["topic"], "--key", key, "--timeout", str(wait_s), *options,
                        *["--id", message["key"]] * message["retry_id"], data=data, wait_s=wait_s + 5)
     if "seq" in answer:
-        recorder.note("ack", node=node.id, since=since, fingerprint=mark, source=node.id, seq=answer["seq"])
+        recorder.note("ack", node=node.id, since=since, fingerprint=mark, source=node.id, seq=answer["seq"],
+                      early=answer.get("settled") is False)
     elif answer:
         recorder.note(answer["outcome"], node=node.id, since=since, fingerprint=mark, error=answer["error"])
     return code, answer
