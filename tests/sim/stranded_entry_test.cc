@@ -1,5 +1,7 @@
 // Some sentinels have entries that cannot reach the rest. That is no reason for the rest to be
 // unready.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
@@ -80,6 +82,23 @@ TEST_F(KnownIssueOfAStrandedEntry, OnlyItsHoldersAreReadyAfterAPowerCut) {
     world.run_for(kCatchUpBound);
   }
   EXPECT_EQ(nodes_where(std::not_fn(is_unready)).size(), holders.size());
+}
+
+// See journal/bugs/plane-strands-an-entry.md.
+struct KnownIssueOfAnEntryStrandedByAPlane : StrandedEntry {
+  KnownIssueOfAnEntryStrandedByAPlane() : StrandedEntry("3x3x3") {}
+};
+
+TEST_F(KnownIssueOfAnEntryStrandedByAPlane, TheOthersStayReady) {
+  ASSERT_NO_FATAL_FAILURE(strand_on_three_sentinels());
+  const auto is_inside = [&](NodeId node) { return world.shape().coordinates(node)[2] == 0; };
+  for (NodeId node : world.nodes()) {
+    if (is_inside(node) && node != kController) world.machine(node).lose_power();
+  }
+  world.run_for(kCatchUpBound);
+  const auto unready =
+      nodes_where([&](Machine& each) { return !is_inside(each.id()) && is_unready(each); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unready, IsEmpty()), "unready");
 }
 
 // The parameters are the shape, and the axis that the controller's plane lies across.
