@@ -8,6 +8,8 @@
 
 **Found by** an independent review of renumbering, by reading. The first two cases were then shown on real daemons, but for the former host, and the rest in unit tests.
 
+Later, `check` and `force-recovery --if-stalled` were found to take that node for the retired source's controller too. `RecoveringRoot` in the first of the tests below shows the latter.
+
 **Cause.** `Controller::node` meant both the root of the trees and the host.
 
 **Fix.** `Controller::host()` follows a retired source's host through renumberings by its node key, and the witnesses leave that node out. A removed source's root needs consent to skip. A roll call adds up the sources of one root.

@@ -57,5 +57,21 @@ class RootOfARetiredSource(RetiredSourceTest):
             self.assertEqual(wait_until(lambda: node.try_command("get", "locks", "k").stdout, "it serves"), b"held")
 
 
+class RecoveringRoot(RetiredSourceTest):
+    def test_its_own_restart_is_not_taken_for_the_retired_sources(self) -> None:
+        self.nodes[RETIRED].publish(b"last", "--wait", "all")
+        self.remove(self.nodes)
+        self.stop_for_renumbering(self.nodes, list(range(27)))
+        self.start_next_epoch(self.nodes)
+        root = self.nodes[0]
+        stop(self.at(0, 1, 3, 9))
+        root.start()
+        status = wait_status(root, lambda status: status["state"] == "recovering", "it waits for its neighbours")
+        self.assertEqual(stream(status, RETIRED)["node"], 0)
+        force = ("force-recovery", "--accept-risk", "--if-stalled", "--timeout", 1, "--source")
+        self.assert_fails(root.try_command(*force, 0), "not forced")
+        root.command(*force, RETIRED)
+
+
 if __name__ == "__main__":
     unittest.main()
