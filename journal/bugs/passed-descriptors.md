@@ -17,14 +17,20 @@ Receiving the descriptors and closing them elsewhere would not do: the kernel dr
 
 **Test.** `tests/cluster/test_passed_descriptors.py` has a case for each place, with `SO_PASSRIGHTS` taken away by a preloaded library. It has not been run on a real Linux 6.1.
 
-**Still open, on kernels before 6.16.** A reader can keep *new* clients out, and delay the process's exit. It cannot hold up the links or the clients that are connected.
-A `splice` to a full socket keeps its pipe locked, and no signal ends a close that waits for that lock. With 64 such descriptors the reader holds every closing thread. Its further
-connections then wait to be closed, until they have taken all the places for clients. It ends when the reader's process does. `test_closes_that_no_signal_interrupts_keep_no_new_client_out` shows it, and is expected to fail.
+**Closes that no signal ends.** A `splice` to a full socket keeps its pipe locked, and a close waits for that lock. With 64 such descriptors a reader held every closing thread. Its further
+connections then waited to be closed, until they had taken all the places for clients. Each such connection costs something that cannot be had back, so the fix has two parts: stop them coming, and make those that have come cheap.
 
-**It no longer keeps the operator out.** Once the places are taken, the daemon also listens at `operator.client.sock`, which only root and its own user may open, with eight places of its own.
+- Once 32 threads are held, the users whose sockets have to wait are barred from the socket by its access list, until every close has ended.
+- A thread sends all the waiting sockets into one new socket, and closes that. The other 32 threads are spent only on half of all the places or more, for which idle clients are evicted.
+
+With the default of 1,024 places, that is more than the 4,096 connections that can be queued before the bar. In one run by hand, a new client was answered at once behind 4,000. Our first form evicted a client whenever any socket waited for a moment, which an existing test caught.
+`test_closes_that_no_signal_interrupts_keep_no_new_client_out` and `test_their_user_may_not_connect_until_they_have_ended` show the two parts.
+
+**Still open, on kernels before 6.16.** The daemon's exit waits for the held threads, until the reader's process ends. And new clients can still be kept out by a reader that cannot be barred: it has many user ids, or is root or the daemon's own user,
+or the socket's filesystem has no access lists, or the socket has a list of its own. A low limit on open files leaves too few places for the queue. `test_nor_do_any_number_of_them_from_a_user_who_cannot_be_barred` is expected to fail.
+
+**It no longer keeps the operator out.** Once the places and the threads are taken, the daemon also listens at `operator.client.sock`, which only root and its own user may open, with eight places of its own.
 The operator's commands, such as `config push` and `status`, try that socket first. It does not exist until then, so a healthy node has one socket and one queue of callers. An operator who has only a grant must use `sudo` meanwhile.
 `test_closes_that_no_signal_interrupts_keep_no_operator_out` shows that.
 
-For all other clients, these ways out were considered, and none was built. A caller's user is known only once it has been accepted, and by then the connection may hold descriptors. So each connection of such a reader costs either a descriptor, for as long as it stays
-open, or a thread. More threads only raise the reader's price, and could leave none for the log. Parking the connections in a socket of the daemon's own meets the kernel's limit on descriptors in flight.
-Sending them back fails once the reader has hung up. What works is the kernel's refusal from 6.16 on, or `socket_mode` and the socket's group, which decide who may connect at all.
+More threads only raise the reader's price, and could leave none for the log. Sending the connections back fails once the reader has hung up. What closes the rest is the kernel's refusal from 6.16 on, or `socket_mode` and the socket's group.

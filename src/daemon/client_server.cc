@@ -85,6 +85,18 @@ void ClientServer::open_operator_socket(Time now) {
   }
 }
 
+// Each connection of such a user takes something that cannot be had back, so they must stop coming.
+void ClientServer::bar_culprits() {
+  std::set<uid_t> culprits = closer_.culprits();
+  if (culprits == barred_) return;
+  if (barred_.empty()) socket_mode_ = plain_mode_of(socket_file_);
+  barred_ = std::move(culprits);
+  if (socket_mode_ && bar_users(socket_file_, *socket_mode_, barred_) && !barred_.empty()) {
+    spdlog::warn("user {} may not connect until the descriptors that it has passed are closed",
+                 fmt::join(barred_, ", "));
+  }
+}
+
 Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) {
   TRY(open(listener_, file, mode));
   socket_file_ = file;
@@ -122,6 +134,7 @@ void ClientServer::feed_after_large_commit() {
 
 Time ClientServer::serve(Time now) {
   if (listener_.has_callers) take_last_reports(now);
+  if (!barred_.empty()) bar_culprits();
   Time wake = accept_clients(listener_, max_clients_, now);
   wake = std::min(wake, accept_clients(operator_listener_, max_clients_ + kOperatorPlaces, now));
   find_awake_sessions();
@@ -175,7 +188,14 @@ Time ClientServer::accept_clients(Listener& listener, size_t places, Time now) {
   for (size_t accepted = 0; listener.has_callers && accepted < kAcceptsPerTurn; ++accepted) {
     if (const size_t closing = closer_.waiting();
         closing > 0 && sessions_.size() + closing >= places) {
-      open_operator_socket(now);
+      bar_culprits();
+      // Few threads are left once a user is barred, so each must be given many sockets. Idle
+      // connections would otherwise leave room for only one.
+      if (!barred_.empty() && closing < max_clients_ / 2 && !sessions_.empty()) {
+        evict(choose_victim_for_connection(profiles()), "the node is short of descriptors", now);
+        continue;
+      }
+      if (!closer_.close_all_waiting()) open_operator_socket(now);
       pause_accepting(listener, now + kCloserPatience);
       break;
     }

@@ -42,6 +42,7 @@ class ClientServer {
 
   Result<> open(Listener& listener, const std::filesystem::path& file, uint32_t mode);
   void open_operator_socket(Time now);
+  void bar_culprits();
   // It leaves callers waiting while the sessions and the unclosed sockets come to `places`.
   Time accept_clients(Listener& listener, size_t places, Time now);
   void pause_accepting(Listener& listener, Time until);
@@ -67,6 +68,8 @@ class ClientServer {
   AccessPolicy policy_;
   const size_t max_clients_;
   std::filesystem::path socket_file_;
+  std::optional<uint32_t> socket_mode_;  // from before anybody was barred
+  std::set<uid_t> barred_;               // the users who may not connect to it for now
   Listener listener_;
   Listener operator_listener_;
   SocketCloser closer_;

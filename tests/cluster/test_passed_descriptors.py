@@ -2,6 +2,7 @@
 
 import array
 import contextlib
+import errno
 import fcntl
 import os
 import resource
@@ -15,10 +16,22 @@ import unittest
 from pathlib import Path
 
 import raw_client as raw
+from faults import configure
 from harness import BIN, PATIENCE_S, ClusterTest, known_issue, wait_until
 from raw_client import RawClient
 
 MAX_CLIENTS = 16  # under a limit of 128 open files
+MORE_THAN_THE_THREADS_TAKE = 1100  # connections, since each of 64 takes no more than MAX_CLIENTS
+USER = 61201  # it needs no account
+
+
+def has_stopped(thread: Path) -> bool:
+    """One that hangs in a close never takes the signal, and does nothing either."""
+    try:
+        status = (thread / "status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tT" in status or ("State:\tD" in status and f"Tgid:\t{thread.name}\n" not in status)
 
 
 class PassedDescriptors(ClusterTest):
@@ -28,12 +41,16 @@ class PassedDescriptors(ClusterTest):
     def setUp(self):
         super().setUp()
         self.node = self.nodes[0]
+        self.splicers: list[subprocess.Popen[bytes]] = []
         self.node.stop()
+        self.start_on_an_old_kernel()
+        self.never_reads = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=256))
+        self.never_reads.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+
+    def start_on_an_old_kernel(self) -> None:
         self.node.start(env=os.environ | {"LD_PRELOAD": BIN / "libold_kernel.so"},
                         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
         self.node.wait_ready()
-        self.never_reads = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=256))
-        self.never_reads.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
 
     def threads(self):
         return list(Path(f"/proc/{self.node.pid()}/task").iterdir())
@@ -42,10 +59,11 @@ class PassedDescriptors(ClusterTest):
     def paused(self):
         """So that the daemon, and not the test, is left with the last reference."""
         self.node.send_signal(signal.SIGSTOP)
-        wait_until(lambda: all("State:\tT" in (thread / "status").read_text() for thread in self.threads()),
-                   "the daemon has stopped")
-        yield
-        self.node.send_signal(signal.SIGCONT)
+        wait_until(lambda: all(map(has_stopped, self.threads())), "the daemon has stopped")
+        try:
+            yield
+        finally:
+            self.node.send_signal(signal.SIGCONT)
 
     def pass_lingering_socket(self, client, flags=0):
         with socket.create_connection(self.never_reads.getsockname()) as lingering:
@@ -136,33 +154,80 @@ class PassedDescriptors(ClusterTest):
         self.enterContext(unread)
         self.enterContext(splicer)
         self.addCleanup(splicer.kill)
+        self.splicers.append(splicer)
         splicer.stdout.readline()
         wait_until(lambda: "State:\tS" in Path(f"/proc/{splicer.pid}/status").read_text(), "it holds the pipe")
         return ends
 
-    def pass_what_cannot_be_closed(self):
-        ends = self.pipe_ends_that_cannot_be_closed(100)
-        with self.paused():
-            for end in ends:
-                rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [end])
-                self.enterContext(RawClient(self.node)).socket.sendmsg([b"\0"], [rights])
-                os.close(end)
+    def connect_as(self, user: int) -> socket.socket:
+        client = socket.socket(socket.AF_UNIX)
+        os.seteuid(user)
+        try:
+            client.connect(str(self.node.socket))
+        except OSError:
+            client.close()
+            raise
+        finally:
+            os.seteuid(os.getuid())
+        return client
+
+    def may_connect(self, user: int) -> bool:
+        with contextlib.suppress(PermissionError), self.connect_as(user):
+            return True
+        return False
+
+    def pass_what_cannot_be_closed(self, count: int = 100, user: int = os.getuid()) -> None:
+        for _ in range(count // 100):
+            with self.paused():
+                if not self.may_connect(user):
+                    return
+                for end in self.pipe_ends_that_cannot_be_closed(100):
+                    with self.connect_as(user) as client:
+                        client.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [end]))])
+                    os.close(end)
+
+    def ask_as_a_plain_client(self) -> None:
+        # No operator's socket is beside this link, so the command comes in as any other client does.
+        (self.dir / "link.sock").symlink_to(self.node.socket)
+        self.node.socket = self.dir / "link.sock"
+        self.node.status()
 
     def test_closes_that_no_signal_interrupts_keep_no_operator_out(self):
-        self.pass_what_cannot_be_closed()
+        self.pass_what_cannot_be_closed(MORE_THAN_THE_THREADS_TAKE)
         operators = self.node.folder / "operator.client.sock"
         wait_until(lambda: self.node.try_command("status").returncode == 0, "the operator is answered")
         self.assertEqual(operators.stat().st_mode & 0o777, 0o600)
         for _ in range(MAX_CLIENTS):
             self.node.command("last-entry", "--source", 0)
 
-    @known_issue("no answer from")
     def test_closes_that_no_signal_interrupts_keep_no_new_client_out(self):
         self.pass_what_cannot_be_closed()
-        # No operator's socket is beside this link, so the command comes in as any other client does.
-        (self.dir / "link.sock").symlink_to(self.node.socket)
-        self.node.socket = self.dir / "link.sock"
-        self.node.status()
+        self.ask_as_a_plain_client()
+
+    @unittest.skipUnless(os.getuid() == 0, "it acts as other users")
+    def test_their_user_may_not_connect_until_they_have_ended(self) -> None:
+        self.node.stop()
+        configure(self.node, socket_mode=0o666)
+        self.start_on_an_old_kernel()
+        for folder in (self.dir, self.dir / "nodes", self.node.folder):
+            folder.chmod(0o755)
+        try:
+            os.removexattr(self.node.socket, "system.posix_acl_access")
+        except OSError as error:
+            if error.errno == errno.EOPNOTSUPP:
+                self.skipTest("the filesystem has no access lists")
+        self.pass_what_cannot_be_closed(MORE_THAN_THE_THREADS_TAKE, USER)
+        wait_until(lambda: not self.may_connect(USER), "it is barred")
+        self.assertTrue(self.may_connect(USER + 1))
+        for splicer in self.splicers:
+            splicer.kill()
+        wait_until(lambda: self.may_connect(USER), "it may connect again")
+        self.assertEqual(self.node.socket.stat().st_mode & 0o777, 0o666)
+
+    @known_issue("no answer from")
+    def test_nor_do_any_number_of_them_from_a_user_who_cannot_be_barred(self) -> None:
+        self.pass_what_cannot_be_closed(MORE_THAN_THE_THREADS_TAKE)
+        self.ask_as_a_plain_client()
 
 
 if __name__ == "__main__":
