@@ -22,8 +22,10 @@ The same change closes a race. The controller could acknowledge while it still r
 - A few retries are *unknown* although their orders had settled. Those orders have left the logs, and were sent just before the controller stopped, or between two such outages before a reimage.
 
 **At level 1** an entry must keep the format of 0.2.0, so the file is all there is. That stayed open at first, and an independent test then showed the same wrong answer after a plain restart: the controller died before it had noticed the outage, so its file was silent.
-The mistake was that a silent file meant that all was well. The file now says how far the controller has seen the stream settle, and a start doubts every later message that has been trimmed. A lost or old file says less, which only adds doubt.
+The mistake was that a silent file meant that all was well. The file now says how far the controller has seen the stream settle, and a start doubts every later message that has been trimmed. An old file says less, which only adds doubt. A controller that starts on an empty log begins the file at seq 0, and a renumbering keeps it.
 
-That costs a controller at level 1 one small write a second while its stream moves, off the loop's thread. After a reimage, a renumbering or the upgrade from 0.2.0, the retry of an order that has already left the logs is *unknown*, and is not sent again.
+Our first form doubted everything if there was no file. The test of the upgrade then got *unknown* for ids that 0.2.0 had acknowledged, which no site should pay for. That release promised no quorum, so a log without the file is taken as it is.
+
+That costs a controller at level 1 one small write a second while its stream moves, off the loop's thread. After a reimage, the retry of an order that has already left the logs is *unknown*, and is not sent again.
 
 **Test.** `tests/cluster/test_trimmed_unsettled.py`, at both levels, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.

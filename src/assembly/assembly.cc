@@ -104,9 +104,13 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   version_marks_file_ = std::make_unique<results::ResultFile>(
       disk_, version_marks_, settings_,
       results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
-  unsettled_trims_file_ = std::make_unique<results::ResultFile>(
-      disk_, unsettled_trims_, settings_,
-      results::ResultFile::Options{"unsettled-trims", 0, /*syncs_per_s=*/1});
+  results::ResultFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
+  if (options_.manifests) {
+    of_trims.former_ids =
+        former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
+  }
+  unsettled_trims_file_ =
+      std::make_unique<results::ResultFile>(disk_, unsettled_trims_, settings_, of_trims);
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);

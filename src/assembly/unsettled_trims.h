@@ -29,11 +29,11 @@ class UnsettledTrims final : public results::RecordStore {
     ++version_;
   }
 
-  // Each message up to this seq has been seen to settle, or is among the ranges. An old file or a
-  // lost one gives a lower seq, which only adds doubt.
-  Seq accounted(Source source) const {
+  // Each message up to this seq has been seen to settle, or is among the ranges. An old file gives
+  // a lower seq, which only adds doubt. Nothing if only release 0.2.0 has run the stream here.
+  std::optional<Seq> accounted(Source source) const {
     const auto found = streams_.find(source);
-    return found == streams_.end() ? Seq() : found->second.settled;
+    return found == streams_.end() ? std::nullopt : std::optional(found->second.settled);
   }
 
   // It does nothing during an outage, whose start must be kept.

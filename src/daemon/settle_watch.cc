@@ -7,6 +7,9 @@ namespace {
 constexpr Duration kAwayAfter = 2 * kHeartbeatInterval;
 // Sentinels that catch up after an outage may settle old messages for any length of time.
 constexpr Duration kLongestLag = 13s;
+// With this much history the SettleWindow keeps the logs from trimming what has not settled, so any
+// such trim is suspect. Shorter logs turn over during a burst while every sentinel gets it all.
+constexpr uint64_t kLeastGuardedHistoryBytes = 4 * kMaxUnsettledBytes;
 
 constexpr std::string_view kNoQuorum =
     "the message is sent, but is not settled, because this controller hears no quorum of the "
@@ -23,7 +26,7 @@ constexpr std::string_view kStalled =
 void SettleWatch::step(Time now) {
   Node& node = assembly_.node();
   if (now > std::exchange(stepped_at_, now) + kAwayAfter) away_at_ = now;
-  if (run_.source != node.own_source()) run_ = {node.own_source()};
+  if (run_.source != node.own_source()) begin_run(node.own_source());
   if (!run_.source) return;
   node.set_note_writer(*this);  // A change of the manifest may have begun the stream anew.
 
@@ -41,6 +44,13 @@ void SettleWatch::step(Time now) {
   if (run_.has_resumed) watch_trims(*run_.source, now);
 }
 
+// A controller with an empty log may have lost its disk, and has seen nothing settle.
+void SettleWatch::begin_run(std::optional<Source> source) {
+  run_ = {source};
+  if (source && !assembly_.settings().notes_since && assembly_.log().delivered(*source) == Seq())
+    assembly_.unsettled_trims().set_accounted(*source, Seq());
+}
+
 // The last entry's own messages need no watch, since every log keeps a stream's newest entry. The
 // note is bounded by that entry's seqs, in case an attacker has written it.
 void SettleWatch::resume(const Header* last) {
@@ -54,7 +64,7 @@ void SettleWatch::resume(const Header* last) {
   const SettleNote& note = last->note;
   run_.accounted = run_.watched = last->first_seq - 1;
   if (!assembly_.settings().may_have_note(*last))
-    run_.accounted = std::min(run_.accounted, trims.accounted(source));
+    run_.accounted = std::min(run_.accounted, trims.accounted(source).value_or(run_.accounted));
   if (note.first_unsettled > Seq())
     run_.accounted = std::min(run_.accounted, note.first_unsettled - 1);
   if (const Seq end = std::min(note.last_trimmed, run_.watched); end > Seq())
@@ -79,11 +89,15 @@ void SettleWatch::watch_trims(Source source, Time now) {
     if (!trims.outage_after(source)) trims.set_outage_after(source, run_.accounted);
   }
   // What has settled in this very step may have done so by being skipped.
-  if (run_.accounted < run_.watched) {
+  // An outage can be too short to be noticed.
+  const bool doubts_all = settled > run_.accounted &&
+                          assembly_.log().least_history_bytes() >= kLeastGuardedHistoryBytes;
+  const Seq watched = doubts_all ? std::max(run_.watched, run_.admitted) : run_.watched;
+  if (run_.accounted < watched) {
     std::optional<Seq> gone = last_trimmed(source, run_.accounted);
     run_.is_looking = !gone;
     if (!gone) return;
-    if (!trims.outage_after(source)) gone = std::min(*gone, run_.watched);
+    if (!trims.outage_after(source)) gone = std::min(*gone, watched);
     if (*gone > run_.accounted) trims.add(source, run_.accounted + 1, *gone);
   }
   run_.accounted = settled;

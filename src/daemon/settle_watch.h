@@ -50,6 +50,7 @@ class SettleWatch final : public SettleNoteWriter {
     Index trimmed_elsewhere{};  // the last such entry whose seq has been looked up
   };
 
+  void begin_run(std::optional<Source> source);
   void watch_trims(Source source, Time now);
   std::optional<Seq> last_trimmed(Source source, Seq after);
 

@@ -4,10 +4,14 @@ import os
 import signal
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from faults import begin_again, configure, start, stop, wipe
 from harness import ClusterTest, Node, json_lines, message_line, run, wait_until
 from manifests import setting
+from test_retired_sources import RetiredSourceTest
+
+SHORT_LOG = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
 
 
 class TrimmedUnsettled(ClusterTest):
@@ -17,7 +21,7 @@ class TrimmedUnsettled(ClusterTest):
     def setUp(self):
         super().setUp()
         # The logs are small, so that they turn over soon.
-        begin_again(self, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
+        begin_again(self, skip_gaps=True, log=SHORT_LOG)
         self.controller = self.nodes[0]
 
     def trim_an_order_without_a_quorum(self, meanwhile=lambda: None):
@@ -86,7 +90,11 @@ class TrimmedUnsettled(ClusterTest):
         while any(line["seq"] == first["seq"] for node in self.nodes for line in node.dump()):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
-        wait_until((self.controller.data / "unsettled-trims").exists, "it has saved how far the stream has settled")
+        record = self.controller.data / "unsettled-trims"
+        for _ in range(2):  # The first of these writes may have begun before the order settled.
+            before = wait_until(lambda: record.exists() and record.read_bytes(), "it has a record")
+            self.await_settling()
+            wait_until(lambda before=before: record.read_bytes() != before, "it has saved what has settled")
         self.controller.stop()
         self.controller.start()
         self.await_settling()
@@ -138,6 +146,59 @@ class AbsentController(ClusterTest):
 
         begin_again(self, setting(level=1), skip_gaps=True, log=self.LOG)
         self.assert_retry_is_unknown_after(self.nodes[0].stop, restart)
+
+
+class ShortOutage(ClusterTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0,)
+
+    def test_an_order_that_the_neighbours_shorter_logs_have_trimmed_is_not_acknowledged(self) -> None:
+        """The quorum is away only for as long as the short logs take to turn over."""
+        def has_the_order(node: Node) -> bool:
+            dump = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
+            return dump.returncode != 0 or any(line["seq"] == 2 for line in json_lines(dump.stdout))
+
+        begin_again(self, skip_gaps=True, log=SHORT_LOG)
+        controller, near = self.nodes[0], [*self.nodes[1:10], self.nodes[18]]
+        far = [node for node in self.nodes[1:] if node not in near]
+        controller.stop()
+        configure(controller, log={"retain_bytes": 1 << 30})
+        controller.start()
+        controller.wait_ready()
+        filler = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
+        controller.publish(b"", "--wait", "all")
+        stop(far)
+        controller.publish(b"", "--id", "first", "--wait", "early")
+        controller.command("publish", "--jsonl", "--wait", "early", input=filler)
+        while any(map(has_the_order, near)):
+            controller.command("publish", "--jsonl", "--wait", "early", input=filler)
+        with ThreadPoolExecutor(len(far)) as pool:
+            list(pool.map(Node.start, far))
+        order = ("publish", "--topic", "launch", "--key", "k")
+        wait_until(lambda: controller.try_command(*order).returncode == 0, "the stream settles")
+        done = controller.try_command(*order, "--id", "first")
+        self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
+        self.assert_fails(done, "trimmed it before a quorum")
+
+
+class Renumbered(RetiredSourceTest):
+    INVENTORY = ("level = 1\nskip_gaps = true\n" + RetiredSourceTest.INVENTORY +
+                 "[log]\nsegment_bytes = 131072\nretain_bytes = 1048576\n")
+
+    def test_the_retry_is_still_unknown_at_level_1(self) -> None:
+        controller, far = self.nodes[0], self.nodes[9:]
+        order = ("publish", "--topic", "launch", "--key", "k")
+        self.assertEqual(controller.status()["manifest"]["level"], 1)
+        stop(far)
+        self.assert_fails(controller.try_command(*order, "--id", "first"), "is not settled")
+        while any(line["seq"] == 1 for node in self.nodes[1:9] for line in node.dump()):
+            lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
+            controller.command("publish", "--jsonl", "--wait", "early", input=lines)
+        start(far)
+        wait_until(lambda: controller.try_command(*order).returncode == 0, "the stream settles")
+        self.stop_for_renumbering(self.nodes, list(range(27)), sources=(0, 26))
+        self.start_next_epoch(self.nodes)
+        self.assert_fails(controller.try_command(*order, "--id", "first"), "trimmed it before a quorum")
 
 
 if __name__ == "__main__":
