@@ -278,3 +278,8 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 
 `tests/independent/queries.py` took every answer with a seq for a settled one. But `--wait applied` [succeeds without a quorum](bugs/applied-failed-without-a-quorum.md), and says `"settled": false`. Such an answer is now recorded as an early one, and is judged as those are.
 One run of repeated plane cuts had flagged three acknowledgements by a controller that was cut off. Its record was not kept, so this explanation is by reading.
+
+## Passed descriptors
+
+- `test_closes_that_no_signal_interrupts_keep_no_new_client_out` was expected to fail, and must now pass with the same 100 connections. The new expected failure, and the test of the operator's socket, make 1,100, since it now takes that many to use up the threads.
+- Those connections are now closed at once by their client. A daemon counts as paused although a thread hangs in a close.
