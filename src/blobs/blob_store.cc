@@ -47,6 +47,19 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
                                     uint64_t spare_bytes) {
   sweep();
   EvictionQueue queue(blobs_);
+  // The log shows an offer again, but the controller counts this node's word on it no longer.
+  const auto stale = std::ranges::find_if(blobs_, [&](const auto& each) {
+    const auto& [id, blob] = each;
+    return blob.ticket != 0 && says_unnamed(blob.saved_seq) && !blob.is_named() &&
+           !is_young(blob) && blob.used_at + kOfferLifetime <= now_ &&
+           queue.bytes() + id.ref.size > spare_bytes;
+  });
+  if (stale != blobs_.end()) {
+    stale->second.ticket = 0;
+    discard(BlobId(stale->first));
+    disk_.flush();
+    return true;
+  }
   if (queue.bytes() <= spare_bytes) return false;
   const auto is_owed = [this](const Blob& blob) {
     return is_young(blob) && (blob.is_named() || !blob.is_seq_known);
@@ -142,6 +155,11 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
       // rotted. Only the controller has just written its own.
       blob.refusal.clear();
       blob.is_suspect |= has_started_ && blob.phase == Blob::kStored && blob.holds == 0;
+      // The node is about to vouch for the file again, so a start must not take it for stale.
+      if (has_started_ && blob.phase == Blob::kStored && !blob.is_named()) {
+        blob.young_until = now_ + kOfferLifetime;
+        save_seq(found->first, blob);
+      }
     }
     // The controller may have forgotten a message, and a power cut may have undone its record here.
     blob.is_seq_known |= !has_started_ && offer.is_new && says_unnamed(blob.saved_seq);
@@ -151,17 +169,22 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
 
 bool BlobStore::has_recent_offers(Source source) const { return offered_at_.contains(source); }
 
-// A staged entry may have the message, and that may have had the early answer.
+// A staged entry may have the message, and that may have had the early answer. Such a blob stays
+// young, which is how a start knows to keep it.
 void BlobStore::lapse_offers() {
   std::erase_if(offered_at_,
                 [this](const auto& each) { return now_ >= each.second + kOfferLifetime; });
   for (const auto& [source, offers] : offers_) {
-    if (has_recent_offers(source)) continue;
     for (const BlobOffer& offer : offers) {
       const auto found = blobs_.find({source, offer.ref});
       if (found == blobs_.end()) continue;
       Blob& blob = found->second;
-      if (blob.ticket == 0 || blob.holds > 0 || host_.is_staged(found->first)) continue;
+      if (blob.ticket == 0) continue;
+      if (host_.is_staged(found->first)) {
+        blob.young_until = std::max(blob.young_until, now_ + kLeastRetention);
+        continue;
+      }
+      if (blob.holds > 0 || has_recent_offers(source)) continue;
       blob.ticket = 0;
       blob.is_lapsed = blob.phase == Blob::kStored && !blob.is_named();
       update(found);

@@ -77,6 +77,24 @@ TEST_F(LapsedOffer, StaysForItsMessageIfTheNodeHasVouchedForIt) {
   EXPECT_TRUE(torus[4].holds(id));
 }
 
+TEST_F(LapsedOffer, GivesWayToAStartOnAFullDiskButARenewedOneDoesNot) {
+  const auto gives_way = [&] {
+    MemoryDisk disk;
+    BlobStore store({}, disk, torus[4].host);
+    const Files& files = torus[4].disk.files.at(id);
+    store.restore({id, files.seq, 1min, files.is_young});
+    store.note_offers(id.source, {{id.ref, 1, /*is_new=*/true}});
+    return store.make_room_for_start([](Source) { return Seq(); }, 0) && !store.find(id);
+  };
+  offer_until(Blob::kStored);
+  EXPECT_FALSE(gives_way());
+  torus.run(1min);
+  EXPECT_TRUE(gives_way());
+  torus.log_offers(id.source, {{id.ref, 2}});
+  torus.run(25s);
+  EXPECT_FALSE(gives_way());
+}
+
 TEST_F(LapsedOffer, EndsWithTheControllersNextOffers) {
   offer_until(Blob::kStored);
   torus.run(1min);
