@@ -2,7 +2,6 @@
 #include "client/connection.h"
 #include "client/state_keys.h"
 #include "client/versioned_key.h"
-#include "state/value.h"
 
 namespace toruscast::client {
 namespace {
@@ -204,12 +203,7 @@ bool may_have_been_published(const VersionedKey& key, Seq after, const rollout::
   const Seq unseen = read_log(key, after, kEnd, [&](const Unopened& each) {
     is_found |= each.value.message.id != trial.keep_id();
   });
-  if (is_found || unseen == Seq()) return is_found;
-  // A value in the gap has since been deleted, and the table remembers deletions for longer.
-  const auto newest =
-      get_slot(key.socket, key.topic, key.source, state::slot_of(key.topic, key.key));
-  if (newest && newest->seq > after.value) return newest->message.id != trial.keep_id();
-  return list_keys(key.socket, key.topic, key.source, unseen).forgotten > after;
+  return is_found || unseen > Seq();
 }
 
 std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
