@@ -283,3 +283,17 @@ One run of repeated plane cuts had flagged three acknowledgements by a controlle
 
 - `test_closes_that_no_signal_interrupts_keep_no_new_client_out` was expected to fail, and must now pass with the same 100 connections. The new expected failure, and the test of the operator's socket, make 1,100, since it now takes that many to use up the threads.
 - Those connections are now closed at once by their client. A daemon counts as paused although a thread hangs in a close.
+
+## Four older weakenings, read again
+
+The tests were read, and none was changed for this.
+
+| what | verdict |
+|---|---|
+| The bounds on staleness | **Partly restored.** Every test of `staleness_test.cc` now bounds, from its first moment, how long a `ready` node lacks an acknowledged message, by 2,000 ms. The old tests counted from the controller's own delivery, which was then the acknowledgement. It no longer is, and `ready` cannot cover what only one plane has, [as shown here](bugs/stranded-on-three-sentinels.md#can-ready-cover-every-acknowledged-order). The bound of 1,000 ms is kept, but from settlement. From the controller's delivery the tests of a lull are still looser than at 0cfc4eb: 2,000 or 2,500 ms, and not in the first seconds. |
+| The seed of `sim_known_issue` | **A seed was the wrong test.** Each change of timing makes it another run. The two earlier seeds must pass, and what they had shown has scripted tests: `Gap.RestartedNeighboursThatAreCorneredLeap`, and `TrimmedBeforeSettling.TheRestartSettlesAlthoughADeadNeighbourMightHaveTheEntries`. The seed list says that the second had another cause too, for which we know of no test. The present seed shows known issue 13. |
+| The storm asks for no readiness without a quorum | **The old form was wrong** once `ready` rested on the quorum: it asked a node to say `ready` where it must not. |
+| The storm waits out a wiped sentinel's doubt | **The old form was wrong.** A sentinel in doubt is not `ready`, and is still a fault, so the next faults came on top of the budget. The wait is itself a check that the doubt ends within the bound. |
+| The storm waits for an empty entry | **As strict.** Such an entry did not exist before, and it is held to the usual bound. |
+| Longer bounds for rival drafts and live revocations | **No old check is looser,** since the old storm had neither. |
+| Four planted bugs of readiness | **They cannot be planted any more.** They broke the heads that trees passed on, their hearsay, their sum of delays, and a neighbour's doubt about staged entries. The quorum replaced that code. Its rules have `old-statements-keep-a-node-ready`, `late-statements-go-unnoticed`, `a-stopped-stream-keeps-nodes-unready` and `a-cut-off-plane-keeps-nodes-unready`, which makes four again. |

@@ -30,4 +30,4 @@ A promise that carried the controller's signature could be inherited from one pe
 
 An honest controller can leave the same state if only a bare majority noted its bid, and too many of those are then reimaged or dead: two of the four, or with five links one of the three. What is left is again the word of as many as may lie.
 
-**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid`, beside them, is expected to fail, and so are seeds 2071 and 4663.
+**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid`, beside them, is expected to fail. Seeds 2071 and 4663 no longer show it, since `ready` does not depend on a neighbour's abstention any more.

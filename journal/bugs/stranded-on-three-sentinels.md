@@ -28,7 +28,7 @@ This costs a byte in each statement, and one more statement after each start.
 After a power cut, or a restart of six other sentinels within about 3 s, the nodes that hear the three holders wait until the entry can spread. Bring the controller back, or stop one of the holders.
 
 No rule avoids both that wait and the old values. In one history the entry reaches three sentinels and the power fails. In another it settles and is acknowledged, the power fails before the three have heard so, and all others are restored.
-The disks are the same in both. `KnownIssueOfAStrandedEntry` shows the wait.
+The disks are the same in both. `KnownIssueOfAStrandedEntry` shows the wait, and `Block.NoNodeIsReadyWithoutASettledEntryThatOnlyThreeSentinelsHaveKept` shows what it protects.
 
 ## Can `ready` cover every acknowledged order?
 
