@@ -20,4 +20,6 @@ Nine daemons with logs of 16 MiB took a flood at 35 MB/s, against 44 before, in 
 
 **Still open.** A segment may always take 512 KiB, and one and a half times its opening. Otherwise every few entries would wait for several syncs. So a log of under 16 MiB may still pass its limit.
 
+We tried lowering that 512 KiB to an eighth of the limit. The test's log of 1 MiB then kept its limit. That was not merged: it does nothing about the staged entries in each opening, it makes a log of under 4 MiB wait for a new segment as often as every second large entry, and it was not run through the simulator or the fault tests, which have such logs.
+
 **Test.** `SmallDisk.UnsavedStateDoesNotTakeALogPastItsLimit` and `LargeCommits.DoNotTakeALogPastItsLimit`. `LargeCommits.KnownIssueOfATinyLog` is expected to fail.

@@ -11,4 +11,6 @@ On its controller the publish is refused, and an upload stops writing to a file 
 
 **Cost.** The pieces are fetched twice. An upload calls `fstat` for each 64 KiB, which has not been timed.
 
+By reading, a neighbour that runs short of room just between staging a value's message and deciding it may still wait until it is given room. It keeps the value, since that message may have had the early answer. No run has shown this.
+
 **Test.** `LowDisk.GivesUpThePiecesOfAnOrderAndFetchesItOnceThereIsRoom` and `LowDisk.RefusesAPublishWhoseUploadIsUnfinished`.
