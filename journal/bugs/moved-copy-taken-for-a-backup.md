@@ -6,6 +6,7 @@
 
 **Cause.** Under a new name it asked about all its former names. Those from before the copy hold the original's versions, or its own fork mark.
 
-**Fix.** It asks only about the names since it was last copied. It leaves a fork mark under all the earlier ones, where it used to raise those that the original had left by a move.
+**Fix.** A cursor is judged only by its present name and the one that it used last. It leaves a fork mark under all the names from before a copy.
+Whether it has left a name by a move or as a copy is decided once. A second independent test found that a copy took the later rename of its original for its own move, and made that pass for a backup.
 
-**Test.** `Copies` in `tests/cluster/test_cursor_lineage.py`.
+**Test.** `Copies` and `Pairs` in `tests/cluster/test_cursor_lineage.py`.

@@ -202,8 +202,8 @@ Result<> CursorFile::load() try {
     Reader{as_bytes(bytes)}(parting_mark_.emplace());
   }
   load_outcomes(json, *this);
-  // Release 0.2.0 kept only a hash of its name, so nobody can be asked whether this is a backup.
-  if (is_of_earlier_release_ && !is_of_earlier_epoch_ && !is_witnessed &&
+  // Release 0.2.0 gave it no name, so nobody can be asked whether this is a backup from elsewhere.
+  if (names_.is_empty() && !is_of_earlier_epoch_ && !is_witnessed &&
       !json.value("witnessed_as", "").empty()) {
     for (auto& [source, place] : places) place.in_doubt_until = Place::kThePresent;
   }
@@ -281,12 +281,6 @@ request::RegisterCursor CursorFile::registration() const {
           /*is_trusted=*/false,
           /*is_last=*/false,
           {saved_names_.to_report(saved_version_)}};
-}
-
-request::RegisterCursor CursorFile::question() const {
-  request::RegisterCursor request = registration();
-  request.known_as = {saved_names_.to_ask_about()};
-  return request;
 }
 
 // The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.

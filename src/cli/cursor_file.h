@@ -121,8 +121,6 @@ class CursorFile {
   void note_name(const Digest& name) { names_.add(file_, secret_, name, loaded_version_); }
   // What the node is told of the file, as it was last saved.
   request::RegisterCursor registration() const;
-  // The same for the check at the start.
-  request::RegisterCursor question() const;
   // For the start: it has been copied here from a file that is still in its place.
   bool is_new_copy() const { return names_.has_left_its_original(file_, secret_); }
   // For the start. A copy in another container may have the very name of its original, which its

@@ -64,8 +64,9 @@ void CursorNames::add(const fs::path& file, const std::string& secret, const Dig
                       uint64_t loaded_version) {
   std::erase_if(names_, [&](const Name& each) { return each.digest == name; });
   for (Name& former : names_) {
-    if (former.left_at == 0) former.left_at = loaded_version;
-    if (former.has_moved) continue;
+    // This is judged once. An original that goes later may only have been moved itself.
+    if (former.left_at > 0) continue;
+    former.left_at = loaded_version;
     const bool is_in_sight =
         former.folder == folder_of(former.path) || former.folder == folder_of(file);
     // Another container may have the same folder under another path.
@@ -96,14 +97,6 @@ std::vector<std::pair<Digest, uint64_t>> CursorNames::to_report(uint64_t version
     versions[i] = {name.digest, is_last ? 0 : version};
   }
   return versions;
-}
-
-std::vector<std::pair<Digest, uint64_t>> CursorNames::to_ask_about() const {
-  size_t first = names_.empty() ? 0 : names_.size() - 1;
-  while (first > 0 && names_[first - 1].has_moved) --first;
-  std::vector<std::pair<Digest, uint64_t>> names;
-  for (size_t i = first; i < names_.size(); ++i) names.emplace_back(names_[i].digest, 0);
-  return names;
 }
 
 }  // namespace toruscast::cli

@@ -32,8 +32,7 @@ class CursorNames {
   // Each name with the version to store under it. After a move that is the cursor's own. If the
   // original may still be in use, it is a fork mark.
   std::vector<std::pair<Digest, uint64_t>> to_report(uint64_t version) const;
-  // The names since it was last copied. The records of the others are its original's.
-  std::vector<std::pair<Digest, uint64_t>> to_ask_about() const;
+  bool is_empty() const { return names_.empty(); }
 
   // These two are for the start, before add().
   // The file was last used at another path, where there still is one with its secret.
@@ -48,7 +47,7 @@ class CursorNames {
     // The device and inode of the path's folder. Another container has another folder there.
     std::pair<uint64_t, uint64_t> folder;
     uint64_t left_at = 0;    // the version at which the cursor took another name, or 0
-    bool has_moved = false;  // It has been seen to have left no file behind.
+    bool has_moved = false;  // It had left no file behind by then.
     auto fields() { return std::tie(path, digest, folder, left_at, has_moved); }
   };
 

@@ -38,7 +38,7 @@ Result<> RestoreCheck::advance() {
   const bool is_chosen = options_.from_start || cursor_.origin() == CursorFile::Origin::kEdited ||
                          (options_.from_now && cursor_.is_new());
   const reply::CursorRegistered known =
-      client::register_cursor(options_.socket, cursor_.question());
+      client::register_cursor(options_.socket, cursor_.registration());
   if (is_chosen) {
     for (auto& [source, place] : cursor_.places) place.in_doubt_until = Seq();
   } else if (known.evidence == kAwaited) {
@@ -58,9 +58,7 @@ Result<> RestoreCheck::advance() {
       cursor_.part_from_any_original(is_behind ? known.version : cursor_.version);
   // Later backups of this path may have another secret, and only its generation can outdate those.
   const bool follows_a_restore = !is_chosen && !is_confirmed_ && (has_parted || is_behind);
-  if (!is_confirmed_)
-    cursor_.version =
-        leap_past(std::max({cursor_.version, known.version, known.former_version.value}));
+  if (!is_confirmed_) cursor_.version = leap_past(std::max(cursor_.version, known.version));
   if (!cursor_.has_secret() || known.generation > cursor_.generation || follows_a_restore) {
     // The clock stands in for witnesses that have not been waited for.
     const uint64_t clock = std::chrono::system_clock::now().time_since_epoch() / 1ms;
@@ -86,9 +84,7 @@ bool RestoreCheck::confirm(const reply::CursorRegistered& known) {
     cursor_.discard_restored();
     return false;
   }
-  // A backup from before a move has gone on, either in this file's place or beside it.
-  const bool has_rival = known.former_version.value > cursor_.version;
-  if (!is_replaced && !has_forked && !has_rival && known.evidence == kComplete) return true;
+  if (!is_replaced && !has_forked && known.evidence == kComplete) return true;
   for (auto& [source, place] : cursor_.places) place.in_doubt_until = Place::kThePresent;
   return false;
 }

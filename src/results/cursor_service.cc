@@ -31,7 +31,7 @@ std::optional<Port> pop_port(RoutedExchange& reply) {
 }
 
 // A cursor goes on raising the records of its former names, or they would vouch for its backups. It
-// asks about them at each start, since it may be such a backup itself.
+// is judged only by its present name and the one that it used last, since a copy shares the others.
 auto former_names_of(const request::RegisterCursor& request) {
   auto names = request.known_as.value;
   // Without a secret, the records would be those of paths, which may be another user's.
@@ -79,11 +79,10 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
   reply::CursorRegistered reply = tracker_.judge(request.name, request.secret, request.is_witnessed,
                                                  heard, environment_.quorum(), now);
   reply.known_as = {request.name};
-  for (const auto& [name, its_version] : former_names) {
-    if (request.is_trusted) break;
-    const bool is_last_used = name == request.known_as.value.back().first;
-    uint64_t& highest = is_last_used ? reply.version : reply.former_version.value;
-    highest = std::max(highest, tracker_.known_version(name, request.secret));
+  if (!request.is_trusted && !former_names.empty() &&
+      former_names.back().first == request.known_as.value.back().first) {
+    reply.version =
+        std::max(reply.version, tracker_.known_version(former_names.back().first, request.secret));
   }
   tracker_.evict_excess();
   if (news == News::kUrgent) store_.merge(kOwnPlaces, tracker_.places());

@@ -135,11 +135,8 @@ struct CursorRegistered {
   uint8_t evidence = kAwaited;
   bool is_witnessed = false;        // a quorum of the sentinels have its record on disk
   Extension<1, Digest> known_as{};  // to the witnesses, who go by its name and its user
-  // The highest under the request's other names. That which it used last counts towards `version`.
-  Extension<2, uint64_t> former_version{};
   auto fields() {
-    return std::tie(is_first_use, version, generation, evidence, is_witnessed, known_as,
-                    former_version);
+    return std::tie(is_first_use, version, generation, evidence, is_witnessed, known_as);
   }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the

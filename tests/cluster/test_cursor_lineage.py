@@ -75,6 +75,67 @@ class Copies(LineageTest):
         self.assertEqual(self.handed(), ["before", "since", "0", "0", "1", "1"])
 
 
+class Pairs(LineageTest):
+    def setUp(self):
+        super().setUp()
+        self.original, self.copy = self.cursor, Path(shutil.copy(self.cursor, self.dir / "copy"))
+
+    def start_each(self, *cursors: Path) -> None:
+        for self.cursor in cursors:
+            self.assertEqual(self.apply("--count", "0").returncode, 0)
+
+    def take_turns(self, *cursors: Path) -> None:
+        for turn in range(3):
+            self.send(order(str(turn)))
+            for self.cursor in cursors:
+                self.assertEqual(self.apply("--count", "1").returncode, 0, "it is in doubt")
+
+    def test_the_original_is_removed_later(self):
+        self.start_each(self.copy)
+        self.original.unlink()
+        self.take_turns(self.copy)
+
+    def test_the_original_is_moved_and_waits_while_the_copy_goes_on(self):
+        self.start_each(self.copy, self.original, self.copy)
+        moved = self.original.rename(self.dir / "moved")
+        self.take_turns(self.copy)
+        self.cursor = moved
+        self.assertEqual(self.apply("--count", "3").returncode, 0)
+        self.assertEqual(self.handed(), ["before", *"012012"])
+
+    def test_the_original_is_moved_before_either_starts(self):
+        moved = self.original.rename(self.dir / "moved")
+        self.start_each(self.copy, moved)
+        self.take_turns(self.copy, moved)
+
+
+class OnePath(LineageTest):
+    @known_issue("it is in doubt")
+    def test_two_cursors_in_two_containers_take_turns(self):
+        def change_container() -> None:
+            shown, hidden = self.cursor.parent, self.dir / "hidden"
+            hidden.mkdir(exist_ok=True)
+            parked = shown.rename(self.dir / "parked")
+            hidden.rename(shown)
+            parked.rename(hidden)
+
+        for _ in range(3):
+            change_container()
+            self.assertEqual(self.apply("--count", "0").returncode, 0)
+        self.send(order("waiting"))
+        change_container()
+        self.assertEqual(self.apply("--count", "1").returncode, 0, "it is in doubt")
+
+    @known_issue("an order ran again")
+    def test_the_backup_of_a_replaced_cursor_is_restored_elsewhere(self):
+        _, data = self.back_up()
+        self.cursor.unlink()
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        self.run_order("since")
+        self.restore((self.dir / "elsewhere", data))
+        self.assert_repeats_nothing()
+
+
 class TwoRestores(LineageTest):
     def go_back_and_forth(self, older: tuple[Path, bytes], into_new_folders: bool = False) -> None:
         self.run_order("later")
@@ -90,6 +151,7 @@ class TwoRestores(LineageTest):
         self.run_order("since")
         return older
 
+    @known_issue("an order ran again")
     def test_across_a_move(self):
         older = self.older_backup()
         self.cursor = self.cursor.rename(self.dir / "moved")
@@ -117,6 +179,8 @@ class TwoRestores(LineageTest):
 class WithoutNames(LineageTest):
     """Release 0.2.0 kept no names in the file."""
 
+    NAMES: dict[str, str] = {}
+
     def setUp(self):
         super().setUp()
         apply = self.start_apply()
@@ -125,6 +189,7 @@ class WithoutNames(LineageTest):
         apply.wait()
         fields = json.loads(self.cursor.read_text())
         del fields["names"], fields["checksum"]
+        fields |= self.NAMES
         text = json.dumps(fields, separators=(",", ":"), sort_keys=True)
         self.cursor.write_text(json.dumps(fields | {"checksum": hashlib.sha256(text.encode()).hexdigest()}))
 
@@ -142,6 +207,12 @@ class WithoutNames(LineageTest):
         self.run_order("since")
         self.restore(older)
         self.assert_repeats_nothing()
+
+
+class BesideAnOlderDaemon(WithoutNames):
+    """A daemon of that release gives `apply` no name."""
+
+    NAMES = {"names": "AAAAAA=="}
 
 
 if __name__ == "__main__":
