@@ -189,7 +189,7 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
   const HeldValue held = get->wants_deletion.value.second;
   const auto find_deletion = [&](Index outlasted) {
     return state::find_deletion(controller, core.keeper().table(get->source), get->topic, get->slot,
-                                held, outlasted);
+                                held, outlasted, get->outlasted_fence.value.first);
   };
   const auto [takes_doubt, outlasted] = get->outlasted_fence.value;
   const bool was_copied =

@@ -7,12 +7,13 @@ namespace {
 
 // For a value that has gone at a place that the node no longer knows.
 bool may_have_gone_in_attack(const Controller& controller, const Table& table, const Slot& slot,
-                             HeldValue held) {
+                             HeldValue held, bool notes_fences) {
   const auto deleted = attackers_deletions(controller, held.kept_from);
   if (deleted && !deleted->contains(short_slot(slot))) return false;
   if (table.at() == controller.fence()) return true;
   const Seq good = good_state_until(controller);
-  return (good == Seq() || held.seq <= good) &&
+  // A later value may be the successor's or not. Only a client that notes fences can tell.
+  return (notes_fences || good == Seq() || held.seq <= good) &&
          is_distrusted(controller, held.kept_from, table.tombstones().forgotten_seq());
 }
 
@@ -34,7 +35,7 @@ Changes with_deletions(Changes rows, const Table& table, std::string_view topic,
 
 std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
                                        std::string_view topic, const Slot& slot, HeldValue held,
-                                       Index outlasted) {
+                                       Index outlasted, bool notes_fences) {
   const auto kept = table.topics().find(topic);
   if (kept == table.topics().end() || table.rows().contains(slot)) return std::nullopt;
   if (kept->second <= controller.fence() &&
@@ -44,7 +45,8 @@ std::optional<Tombstone> find_deletion(const Controller& controller, const Table
     return is_distrusted(controller, known->index, known->seq) ? std::nullopt
                                                                : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
-  if (outlasted != controller.fence() && may_have_gone_in_attack(controller, table, slot, held))
+  if (outlasted != controller.fence() &&
+      may_have_gone_in_attack(controller, table, slot, held, notes_fences))
     return std::nullopt;
   return Tombstone{.slot = slot, .topic = std::string(topic)};
 }

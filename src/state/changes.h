@@ -19,10 +19,10 @@ Changes with_deletions(Changes rows, const Table& table, std::string_view topic,
 //
 // A key that has gone with its topic, or by a revoked controller's doing, has not been deleted, and
 // no program must be told to undo it. `outlasted` is a fence after which the key is known to have
-// been in the table, or 0.
+// been in the table, or 0. With `notes_fences`, it is set for every value from after that fence.
 std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
                                        std::string_view topic, const Slot& slot, HeldValue held,
-                                       Index outlasted = {});
+                                       Index outlasted = {}, bool notes_fences = false);
 
 // The entry that must be settled before a node may say that the table has no row for that key.
 Index absent_since(const Table& table, const Slot& slot);

@@ -113,7 +113,7 @@ foreach(group Commands Apply DroppedOwner Faults)
   toruscast_python_test(standby/${group} ${group})
 endforeach()
 foreach(group RevokedOwner RevokedOwnerAtTheFirstLevel RevokedOwnerWithALaterGoodSeq RevokedStandby
-              TakeoverFromARevokedOwner LeftOutKey)
+              TakeoverFromARevokedOwner ValueAfterTheGoodSeq LeftOutKey)
   toruscast_python_test(deletions_after_a_fence/${group} ${group})
 endforeach()
 

@@ -108,7 +108,7 @@ class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
 
 
 class RevokedOwnerWithALaterGoodSeq(RevokedOwnerAtTheFirstLevel):
-    """The same at the newest level, where `--state-of` has lowered the good seq for a while, and so discarded that list."""
+    """The same at the newest level, where a good seq that was lowered for a while has discarded that list."""
 
     INVENTORY = RevokedOwnerTest.INVENTORY
 
@@ -169,6 +169,38 @@ class TakeoverFromARevokedOwner(FenceTest):
         self.reader.command("take-over", TOPIC)
         self.start_apply()
         self.wait_applied(removed="1", last="1")
+
+
+class ValueAfterTheGoodSeq(FenceTest):
+    INVENTORY = RevokedOwnerTest.INVENTORY
+
+    def test_the_attackers_deletion_of_it_is_not_handed_over(self) -> None:
+        good, _ = (self.put(self.revoked, key) for key in ("untouched", "removed"))
+        apply = self.start_apply()
+        self.wait_applied(untouched="1", removed="1")
+        self.end(apply)
+        self.revoked.command("delete", TOPIC, "removed")
+        self.revoke(good)
+        self.forget_up_to(self.put(self.revoked, "last"))
+        self.start_apply()
+        removed = self.folder / "removed"
+        wait_status(self.reader, lambda status: not removed.exists() or
+                    any(each["state"] == "failing" for each in status["appliers"]), "it has dealt with the key")
+        self.assertTrue(removed.exists(), "the attacker's deletion was handed over")
+
+    def test_the_successors_deletion_of_its_own_value_is(self) -> None:
+        good, _ = (self.put(self.revoked, key) for key in ("untouched", "again"))
+        self.revoked.command("delete", TOPIC, "again")
+        self.revoke(good)
+        apply = self.start_apply()
+        self.put(self.revoked, "again")
+        self.put(self.revoked, "new")
+        self.wait_applied(untouched="1", again="1", new="1")
+        self.end(apply)
+        self.revoked.command("delete", TOPIC, "again", "new")
+        self.forget_up_to(self.put(self.revoked, "last"))
+        self.start_apply()
+        self.wait_applied(untouched="1", last="1")
 
 
 class LeftOutKey(FenceTest):
