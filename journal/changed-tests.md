@@ -266,7 +266,7 @@ Two tests of `test_deletions_after_a_fence.py` are about a fence that lists no d
 
 ## Trimmed orders at level 1
 
-- `test_so_it_is_at_level_1` in `test_trimmed_unsettled.py` was expected to fail, and must now pass. The test of a paused controller has its steps in a helper, which a restart at level 1 shares. The file's two classes run as two tests.
+- `test_so_it_is_at_level_1` in `test_trimmed_unsettled.py` was expected to fail, and must now pass, as the first test of `AtTheFirstLevel`. The test of a paused controller has its steps in a helper, which a restart at level 1 shares. Each class of the file runs as one test.
 
 ## The clients' tests, read again
 

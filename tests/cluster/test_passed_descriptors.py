@@ -40,6 +40,9 @@ class PassedDescriptors(ClusterTest):
 
     def setUp(self):
         super().setUp()
+        # The limit on open files also bounds the descriptors that a user has in flight.
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.node = self.nodes[0]
         self.splicers: list[subprocess.Popen[bytes]] = []
         self.node.stop()

@@ -14,7 +14,13 @@ from test_retired_sources import RetiredSourceTest
 SHORT_LOG = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
 
 
-class TrimmedUnsettled(ClusterTest):
+def may_hold(nodes: list[Node], seq: int) -> bool:
+    """A dump fails while its log has a gap, which the next trims take away."""
+    dumps = (run("toruscast", "log", "dump", "--data", node.data, "--jsonl") for node in nodes)
+    return any(dump.returncode != 0 or any(line["seq"] == seq for line in json_lines(dump.stdout)) for dump in dumps)
+
+
+class ShortLogsTest(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
 
@@ -28,7 +34,7 @@ class TrimmedUnsettled(ClusterTest):
         far = self.nodes[9:]  # the controller's plane is enough to deliver
         stop(far)
         self.assert_fails(self.try_order("--id", "first"), "is not settled")
-        while any(line["seq"] == 1 for node in self.nodes[1:9] for line in node.dump()):
+        while may_hold(self.nodes[1:9], 1):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
         meanwhile()
@@ -51,6 +57,8 @@ class TrimmedUnsettled(ClusterTest):
         self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
         self.assert_fails(done, "trimmed it before a quorum")
 
+
+class TrimmedUnsettled(ShortLogsTest):
     def test_the_retry_is_unknown_also_after_a_restart_and_though_the_controller_still_has_the_order(self):
         self.controller.stop()
         configure(self.controller, log={"retain_bytes": 1 << 30})
@@ -79,15 +87,17 @@ class TrimmedUnsettled(ClusterTest):
         self.assert_retry_is_unknown()
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
-    def test_so_it_is_at_level_1(self) -> None:
+
+class AtTheFirstLevel(ShortLogsTest):
+    def test_the_retry_is_unknown_after_a_reimage_during_the_outage(self) -> None:
         begin_again(self, setting(level=1))
         self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
         self.assert_retry_is_unknown()
 
-    def test_at_level_1_a_restart_doubts_no_settled_order_and_a_reimage_none_that_the_logs_hold(self) -> None:
+    def test_a_restart_doubts_no_settled_order_and_a_reimage_none_that_the_logs_hold(self) -> None:
         begin_again(self, setting(level=1))
         first = self.controller.publish(b"", "--id", "first")
-        while any(line["seq"] == first["seq"] for node in self.nodes for line in node.dump()):
+        while may_hold(self.nodes, first["seq"]):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
         record = self.controller.data / "unsettled-trims"
@@ -114,10 +124,6 @@ class AbsentController(ClusterTest):
 
     def assert_retry_is_unknown_after(self, leave: Callable[[], None], come_back: Callable[[], None]) -> None:
         """The controller leaves before it can notice the outage, and is back only once that is over."""
-        def has_the_order(node: Node) -> bool:
-            dump = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
-            return dump.returncode != 0 or any(line["seq"] == 1 for line in json_lines(dump.stdout))
-
         controller, near, far = self.nodes[0], self.nodes[1:9], self.nodes[9:]
         stop(far)
         controller.publish(b"", "--id", "first", "--wait", "early")
@@ -125,7 +131,7 @@ class AbsentController(ClusterTest):
         leave()
         for node in near:
             node.wait_delivered(0, 2)
-        wait_until(lambda: not any(map(has_the_order, near)), "the logs have trimmed it")
+        wait_until(lambda: not may_hold(near, 1), "the logs have trimmed it")
         start(far)
         wait_until(lambda: near[0].status()["sources"][0]["settled"] == 2, "the stream settles")
         come_back()
@@ -154,10 +160,6 @@ class ShortOutage(ClusterTest):
 
     def test_an_order_that_the_neighbours_shorter_logs_have_trimmed_is_not_acknowledged(self) -> None:
         """The quorum is away only for as long as the short logs take to turn over."""
-        def has_the_order(node: Node) -> bool:
-            dump = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
-            return dump.returncode != 0 or any(line["seq"] == 2 for line in json_lines(dump.stdout))
-
         begin_again(self, skip_gaps=True, log=SHORT_LOG)
         controller, near = self.nodes[0], [*self.nodes[1:10], self.nodes[18]]
         far = [node for node in self.nodes[1:] if node not in near]
@@ -170,7 +172,7 @@ class ShortOutage(ClusterTest):
         stop(far)
         controller.publish(b"", "--id", "first", "--wait", "early")
         controller.command("publish", "--jsonl", "--wait", "early", input=filler)
-        while any(map(has_the_order, near)):
+        while may_hold(near, 2):
             controller.command("publish", "--jsonl", "--wait", "early", input=filler)
         with ThreadPoolExecutor(len(far)) as pool:
             list(pool.map(Node.start, far))
@@ -191,7 +193,7 @@ class Renumbered(RetiredSourceTest):
         self.assertEqual(controller.status()["manifest"]["level"], 1)
         stop(far)
         self.assert_fails(controller.try_command(*order, "--id", "first"), "is not settled")
-        while any(line["seq"] == 1 for node in self.nodes[1:9] for line in node.dump()):
+        while may_hold(self.nodes[1:9], 1):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             controller.command("publish", "--jsonl", "--wait", "early", input=lines)
         start(far)
