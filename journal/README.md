@@ -148,6 +148,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 **Open, wholly or in part**
 
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
+- [containers-doubt-each-other.md](bugs/containers-doubt-each-other.md): Two containers with one cursor path put each other in doubt (open)
+- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 - [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation (partly open)
 - [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
@@ -155,25 +157,28 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
 - [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
-- [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
-- [lock-across-the-controller.md](bugs/lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
 - [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
 - [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
-- [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
+- [plane-strands-an-entry.md](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready (open)
 - [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [restart-among-rival-locks.md](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
+- [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
+- [second-restore-ran-orders-again.md](bugs/second-restore-ran-orders-again.md): A second restore ran orders again (partly open)
 - [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one.md](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
 - [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
 - [statements-starved-slow-links.md](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
+- [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
+- [waiting-orders-held-evicted-values.md](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room (open)
+- [younger-keeper-refuses-absence.md.md](bugs/younger-keeper-refuses-absence.md.md): A younger keeper of a shared topic refuses a bare `KEY=0` (open)
 
 **Fixed**
 
@@ -202,6 +207,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [apply-stream-anew.md](bugs/apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
 - [apply-unheard-standby.md](bugs/apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
 - [apply-without-its-grant-was-dead.md](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
+- [attackers-deletion-of-a-later-value.md](bugs/attackers-deletion-of-a-later-value.md): `apply` handed over an attacker's deletion of a value from after the good seq
 - [backlog-of-large-orders-stopped-jobs.md](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
 - [backstop-ignores-small-disks.md](bugs/backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [backstop-small-entries.md](bugs/backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
@@ -214,6 +220,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [burst-passed-retain-age.md](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
 - [canary-went-back-to-a-rejected-value.md](bugs/canary-went-back-to-a-rejected-value.md): A canary that had rejected the current value kept a failed rollout's
 - [canary-went-back-too-far.md](bugs/canary-went-back-too-far.md): A canary went back too far, or declined every rollout
+- [cancelled-job-left-its-order.md](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind
 - [catching-up-trims-new-orders.md](bugs/catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [check-ok-while-a-job-blocked-apply.md](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
 - [check-ok-while-apply-could-not-start.md](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
@@ -232,16 +239,18 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [crowd-starves-a-subscriber.md](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [crowds-of-clients.md](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
-- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
 - [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
 - [damaged-manifest-gave-up-entries.md](bugs/damaged-manifest-gave-up-entries.md): A damaged entry was given up if the version that added its controller was damaged too
+- [dead-controllers-offer.md](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
 - [dead-plane-hides-slow-nodes.md](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
 - [deletion-applied-before-the-rival-ran.md](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
 - [deletion-missed-across-owners.md](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
+- [deletion-of-a-left-out-key-counted-as-applied.md](bugs/deletion-of-a-left-out-key-counted-as-applied.md): The deletion of a key that a takeover had left out counted as applied
 - [dropped-keys-came-back-through-history.md](bugs/dropped-keys-came-back-through-history.md): A dropped topic's keys came back through `history` and `rollback`
 - [dropped-stream-runs-again.md](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
 - [dropped-topic-was-acknowledged.md](bugs/dropped-topic-was-acknowledged.md): A controller acknowledged state on a topic that it had already lost
+- [dump-called-a-hole-damage.md](bugs/dump-called-a-hole-damage.md): `log dump` called a sound log damaged
 - [each-kill-let-a-slow-node-fall-further.md](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind
 - [emptied-owner-stopped-answering.md](bugs/emptied-owner-stopped-answering.md): An owner without keys stopped answering once it had lost its topic
 - [empty-option.md](bugs/empty-option.md): `publish --id= FILE` sent standard input instead of the file
@@ -264,6 +273,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [force-recovery-refused.md](bugs/force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
 - [forced-quorum-of-one.md](bugs/forced-quorum-of-one.md): A forced quorum of one
 - [foreign-topic-acknowledged.md](bugs/foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
+- [forgotten-deletion-stayed-failed.md](bugs/forgotten-deletion-stayed-failed.md): A deletion stayed failed after it had run
 - [forgotten-source-again.md](bugs/forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
 - [forgotten-source-damage.md](bugs/forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
 - [forgotten-state-topic.md](bugs/forgotten-state-topic.md): A state topic that was forgotten as `init` advised left no node ready
@@ -282,6 +292,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [giving-up-a-lost-order-took-another.md](bugs/giving-up-a-lost-order-took-another.md): Giving up an order that the log had lost used up the next
 - [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
 - [good-deletion-waited-for-a-successor.md](bugs/good-deletion-waited-for-a-successor.md): A deletion up to the good seq was hidden until a successor ran
+- [good-seq-after-a-takeover-passed.md.md](bugs/good-seq-after-a-takeover-passed.md.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
 - [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
@@ -304,8 +315,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [invented-state.md](bugs/invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
 - [inventory-refuses-ipv6.md](bugs/inventory-refuses-ipv6.md): `init` refused IPv6 addresses
 - [inventory-slips-accepted.md](bugs/inventory-slips-accepted.md): `init` accepted values that could not have been meant
+- [job-killed-its-guard.md](bugs/job-killed-its-guard.md): A job that killed its own session stopped `apply`
 - [job-signalled-applys-group.md](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
 - [keys-that-print-alike.md](bugs/keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [killed-controller-kept-its-value.md](bugs/killed-controller-kept-its-value.md): A controller that was killed as it began to send a value kept the file
 - [lacked-entries-outlive-their-age.md](bugs/lacked-entries-outlive-their-age.md): Entries that a stuck neighbour lacked outlived `retain_age_s`
 - [large-order-through-dev-stdin.md](bugs/large-order-through-dev-stdin.md): A program that opened `/dev/stdin` failed every large order
 - [large-orders-escaped-back-pressure.md](bugs/large-orders-escaped-back-pressure.md): Large orders escaped back-pressure, so a slow node lost them
@@ -318,12 +331,14 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [leap-drops-staged-entries.md](bugs/leap-drops-staged-entries.md): Two liars made a controller's neighbours leap over acknowledged entries that only they had, and those were lost
 - [left-out-line-deletes-state.md](bugs/left-out-line-deletes-state.md): A line that was left out of the inventory deleted a topic's keys
 - [left-out-or-deleted.md](bugs/left-out-or-deleted.md): After a revocation, `apply` could not tell a key that was left out from one that was deleted
+- [liar-fills-a-slow-link.md](bugs/liar-fills-a-slow-link.md): On slow links, one liar kept a controller `recovering` by asking two of its neighbours for an old entry
 - [liar-spends-the-detour.md](bugs/liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
 - [liar-steers-the-turns.md](bugs/liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
 - [liar-takes-every-turn.md](bugs/liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
 - [liar-trickles-its-turn.md](bugs/liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
 - [links-turn-slow-in-a-flood.md](bugs/links-turn-slow-in-a-flood.md): A node whose links turn slow in a flood falls past retention
 - [lists-pin-the-memory.md](bugs/lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
+- [lock-across-the-controller.md](bugs/lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waited for an entry that only the opposite one held
 - [log-fuzzer-crash.md](bugs/log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
 - [log-shrank-too-little-for-a-value.md](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
 - [long-jobs-result-dropped-at-once.md](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
@@ -338,6 +353,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [missing-controller-unseen.md](bugs/missing-controller-unseen.md): `check --torus` said OK, although a node's config lacked a controller
 - [missing-state-said-ok.md](bugs/missing-state-said-ok.md): `check` said OK while all of a node's state was still missing
 - [mixed-copies-of-a-log.md](bugs/mixed-copies-of-a-log.md): A stale `segment-N.open` hid the whole segment, and seqs were used again
+- [moved-copy-taken-for-a-backup.md](bugs/moved-copy-taken-for-a-backup.md): A cursor that had begun as a copy passed its orders over when it was moved
 - [moved-cursor-vouched-for-its-backup.md](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
 - [moved-source.md](bugs/moved-source.md): Moving a source to another host silently dropped its signing keys
 - [moved-topic-lost-its-keys.md](bugs/moved-topic-lost-its-keys.md): Moving a topic, or making a keeper a standby, deleted keys that nobody had asked to delete
@@ -383,13 +399,16 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [plane-waited-for-an-evicted-large-value.md](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
 - [polls-in-step.md](bugs/polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
 - [postinst-with-existing-group.md](bugs/postinst-with-existing-group.md): The package did not install where its group existed
+- [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key had planted kept that neighbour from staging, under its new key too
 - [promise-outlives-its-epoch.md](bugs/promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
 - [publish-returns-anothers-answer.md](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
 - [publish-timeout.md](bugs/publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [publishers-dropped.md](bugs/publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
+- [push-passed-though-a-stamp-took-the-keys.md](bugs/push-passed-though-a-stamp-took-the-keys.md): A revocation with a good seq exited 0, though the good keys were gone
 - [python-connect.md](bugs/python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
 - [questions-on-a-full-link.md](bugs/questions-on-a-full-link.md): A node that lacked state went on queueing questions on a full link
 - [quiet-source-looks-young.md](bugs/quiet-source-looks-young.md): A connected node fell past retention on a source that was quiet after a burst
+- [readded-controller-forgot-older-ids.md](bugs/readded-controller-forgot-older-ids.md): A controller that was removed and added again sent an old retry twice
 - [readers-cursors-displaced-roots.md](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt
 - [readers-of-a-large-value-stalled-apply.md](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
 - [ready-after-a-hung-disk.md](bugs/ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
@@ -400,6 +419,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [ready-without-an-acknowledged-message.md](bugs/ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
 - [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
 - [ready-without-state.md](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
+- [receipts-outlived-their-offer.md](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
 - [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [reimaged-neighbour-passes-copies.md](bugs/reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
@@ -420,9 +440,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [republished-key.md](bugs/republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
 - [requeued-job-on-former-order.md](bugs/requeued-job-on-former-order.md): A requeued Slurm job started on its former order
 - [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
+- [restart-beside-a-large-value-saved-no-state.md](bugs/restart-beside-a-large-value-saved-no-state.md): A node that restarted beside a large value saved no more state
 - [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
+- [restart-forgot-accept-risk.md.md](bugs/restart-forgot-accept-risk.md.md): A standby that restarted during `take-over --accept-risk` left the topic without an owner
 - [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
-- [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
 - [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
 - [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
 - [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
@@ -446,11 +467,13 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [revoked-keeper-blocked-conditions.md](bugs/revoked-keeper-blocked-conditions.md): No controller took `--if KEY=0` once a topic's oldest keeper was revoked
 - [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
+- [rival-queued-revocations.md.md](bugs/rival-queued-revocations.md.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [rollback-overwrote-a-publish.md](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
 - [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
 - [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
 - [rollback-skipped-the-previous-value.md](bugs/rollback-skipped-the-previous-value.md): `rollback` restored an older value than the previous one
 - [rollback-succeeded-unconfirmed.md](bugs/rollback-succeeded-unconfirmed.md): `rollback` exited 0 although nobody had confirmed it
+- [rollout-outlived-a-deleted-publish.md](bugs/rollout-outlived-a-deleted-publish.md): A rollout of a new key outlived a publish that was deleted again
 - [root-took-a-retired-source-for-its-own.md](bugs/root-took-a-retired-source-for-its-own.md): Clients on one controller took a retired source for its own
 - [rot-stalls-the-cluster.md](bugs/rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
 - [rot-stops-a-controller.md](bugs/rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
@@ -478,6 +501,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [slow-disk-given-up.md](bugs/slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
 - [slow-node-named-only-at-times.md](bugs/slow-node-named-only-at-times.md): A controller that was held back at times named nobody
 - [slow-node-uneven-lag.md](bugs/slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
+- [slow-start-after-a-power-cut.md](bugs/slow-start-after-a-power-cut.md): A node on an empty disk was once `ready` only 33 s after a power cut
 - [slow-state-held-up-orders.md](bugs/slow-state-held-up-orders.md): A slow answer about state held up orders, and a request to stop
 - [small-segments-fill-a-small-disk.md](bugs/small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [source-number-used-again.md](bugs/source-number-used-again.md): A source number was used again after a renumbering, so one seq had two contents
@@ -500,6 +524,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [state-ahead-of-the-log-lost-its-value.md](bugs/state-ahead-of-the-log-lost-its-value.md): A node whose state was ahead of its log dropped a current large value
 - [state-asked-for-late.md](bugs/state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
 - [state-files-mended-one-by-one.md](bugs/state-files-mended-one-by-one.md): Damaged files of state were mended at one a second
+- [state-grew-beside-an-unfinished-value.md](bugs/state-grew-beside-an-unfinished-value.md): State that grew beside an unfinished large value stopped the daemon
 - [statements-name-trimmed-entries.md](bugs/statements-name-trimmed-entries.md): Sentinels that had leapt went on naming trimmed entries
 - [status-miscounts-lost-disks.md](bugs/status-miscounts-lost-disks.md): A recovering controller said for a moment that it needed more neighbours, when it needed one seeded
 - [stolen-key-roll-waits.md](bugs/stolen-key-roll-waits.md): The runbook's roll for a stolen node key waited for an OK that could not come
@@ -517,11 +542,15 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [successor-lost-its-topic-with-its-last-key.md](bugs/successor-lost-its-topic-with-its-last-key.md): A successor lost its topic by deleting its last key
 - [takeover-chose-the-wrong-keys.md](bugs/takeover-chose-the-wrong-keys.md): `take-over --accept-risk` chose older keys than it had to
 - [tests-that-depended-on-the-machine.md](bugs/tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
+- [timeout-printed-no-json.md](bugs/timeout-printed-no-json.md): `publish --json` printed nothing at a short timeout
 - [topic-in-brackets.md](bugs/topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
 - [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
 - [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
+- [trimmed-order-acknowledged-after-a-pause.md](bugs/trimmed-order-acknowledged-after-a-pause.md): A paused controller acknowledged an order that most nodes had skipped
+- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
+- [trimmed-order-acknowledged-after-a-short-outage.md](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
 - [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
-- [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
+- [twin-beside-old-neighbours.md](bugs/twin-beside-old-neighbours.md): Beside neighbours that run 0.2.0, neither copy of a controller said `forked`
 - [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller ran twice, and neither copy said `forked`
 - [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state
 - [two-keepers-both-took-the-lock.md](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
@@ -547,8 +576,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [waiting-publishes-fill-the-memory.md](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
 - [way-back-forks.md](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
 - [went-back-to-an-expired-value.md](bugs/went-back-to-an-expired-value.md): A canary went back to a value that had expired
 - [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
+- [withheld-keys-blocked-a-takeover.md.md](bugs/withheld-keys-blocked-a-takeover.md.md): An attacker's keys kept a standby from taking the topic over
 - [withheld-state-came-by-default.md](bugs/withheld-state-came-by-default.md): Programs that did not test `is_withheld` still acted on an attacker's state
 - [without-on-odd-links.md](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [without-says-ok.md](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
