@@ -5,7 +5,7 @@ import subprocess
 import unittest
 
 from harness import run, succeed, wait_until
-from manifests import change_manifest, setting, sign
+from manifests import change_manifest, manifest_version, setting, sign
 from test_deletions_after_a_fence import FenceTest, RevokedOwnerTest
 from test_standby import TOPIC
 
@@ -14,6 +14,7 @@ class RevokedOwner(FenceTest):
     INVENTORY = RevokedOwnerTest.INVENTORY + f'state_topics = ["other"]\nstandby_topics = ["{TOPIC}"]\n'
 
     def try_to_set_good_seq(self, seq: int) -> subprocess.CompletedProcess:
+        wait_until(lambda: manifest_version(self.reader) == manifest_version(self.other), "it has the last change")
         fence, base = self.reader.status()["kept"][0]["fence"], self.dir / "base"
         ask = ("good-state", "--source", 0, "--until", seq, fence)
         receipt = wait_until(lambda: self.reader.try_command(*ask).stdout, "it vouches").decode().strip()
