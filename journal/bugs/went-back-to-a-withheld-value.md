@@ -12,7 +12,8 @@ Once a successor has published, the range's end is only an upper bound, and `app
 
 The first fix only looked the value up after the fence. It missed a dropped topic, a fence that waits and a takeover. A second independent test found that it also took a successor's good value for withheld once the log had lost it.
 
-A node that is cut off knows of none of this, and goes back to what it held.
+**Open.** An `apply` that cannot learn of this goes back to what it held. So it is if its node is cut off, or if it starts again while its daemon is down or does not answer for 3 s.
+The value on trial may be the very cause of that, so going back must not wait. To go back to no value instead would take a good table from every canary that a trial has cut off. `test_nor_while_the_daemon_is_down` is expected to fail.
 
 **Cost.** An extension of the reply to DescribeTopics. After a drop, the canary's program is left with no value, while the others keep theirs.
 

@@ -40,6 +40,10 @@ class LineageTest(MovedCursorTest):
         apply = self.start_apply()
         wait_until(lambda: "old copy" in self.said.read_text() or apply.poll() or self.handed() != ran,
                    "it has decided")
+        if "old copy" in self.said.read_text():
+            self.send(order("marker"))
+            self.wait_for("marker")
+            ran.append("marker")
         self.assertEqual(self.handed(), ran, "an order ran again")
 
 

@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from faults import configure, stop
-from harness import PATIENCE_S, run, wait_until
+from harness import PATIENCE_S, known_issue, run, wait_until
 from manifests import change_manifest, controller_setting, sign
 from test_apply_in_a_revocation import RevocationTest
 from test_held_value import CANARY, ONLY_THE_CANARY
@@ -112,6 +112,7 @@ class WhileTheFenceWaits(RolloutTest):
         canary = 8
         self.put(value("first"))
         old = self.put(value("old"))
+        self.nodes[canary].wait_delivered(0, old)
         self.start_applies([canary])
         self.assert_ran([canary], "old")
         rollout = Running(self, value("new"), "--exclude", "[0-7]", "--soak", "1h", "--timeout", "1h")
@@ -149,6 +150,11 @@ class DroppedTopic(RolloutTest):
         self.assertEqual(wait_until(lambda: self.ran(CANARY).split()[2:], "it has gone back")[0], "none")
 
     def test_its_value_does_not_return(self):
+        self.assert_goes_back_to_no_value()
+
+    @known_issue("'old' != 'none'")
+    def test_nor_while_the_daemon_is_down(self):
+        self.nodes[CANARY].stop()
         self.assert_goes_back_to_no_value()
 
     def test_nor_once_the_topic_is_state_again(self):

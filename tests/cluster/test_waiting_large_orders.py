@@ -29,6 +29,7 @@ class WaitingLargeOrders(OrdersTest):
         self.wait_for("slow")
         for _ in range(2):
             self.nodes[0].publish(os.urandom(MIB), "--wait", "all", "--timeout", PATIENCE_S)
+            wait_until(open_values, "apply has opened the first")
         wait_until(lambda: len(blob_files(self.node)) == 1, "the node has evicted the first")
         self.assertTrue(all(file.st_nlink > 0 for file in open_values()), "an evicted value still takes room")
 
