@@ -155,6 +155,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
+- [full-successor-cannot-renew.md](bugs/full-successor-cannot-renew.md): A successor whose table is full takes no change of a topic with standbys (open)
 - [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
@@ -178,6 +179,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
 - [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [waiting-orders-held-evicted-values.md](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room (open)
+- [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
 - [younger-keeper-refuses-absence.md.md](bugs/younger-keeper-refuses-absence.md.md): A younger keeper of a shared topic refuses a bare `KEY=0` (open)
 
 **Fixed**
@@ -576,7 +578,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [waiting-publishes-fill-the-memory.md](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
 - [way-back-forks.md](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
-- [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
 - [went-back-to-an-expired-value.md](bugs/went-back-to-an-expired-value.md): A canary went back to a value that had expired
 - [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
 - [withheld-keys-blocked-a-takeover.md.md](bugs/withheld-keys-blocked-a-takeover.md.md): An attacker's keys kept a standby from taking the topic over
