@@ -300,3 +300,18 @@ The tests were read, and none was changed for this.
 ## A good seq that does not fall keeps the fence's list
 
 `RevokedOwnerWithALaterGoodSeq` needs a fence without a list of deletions. It set the same seq again to get one, and now sets a lower one first. Its assertions are unchanged, and a new test sets the same seq and asks for the deletions themselves.
+
+## A second reading, from 04f7338f to a6d817a1
+
+A model that had written none of these changes read every removed or changed line of the tests, the new tests, `test_moved_cursor.py` and `last_release_test.py`. It ran nothing, and accepted them all.
+
+- **Stricter.** Six expected failures must now pass: four of the acceptors, the trimmed order at level 1, and the 100 passed descriptors. The flood's lead is counted before its rival publishes.
+- **As strict.** `LiarThatAsksForAnOldEntry`, `Solo`'s nonce, `RevokedOwnerWithALaterGoodSeq` and the model's old checks. The two tests of the ring of publish ids ask for *unknown* where they had asserted the bug.
+- **Different by design.** In `test_moved_cursor.py` an original whose copy has gone on stops in doubt. It still may neither repeat an order nor skip one. The expected failure of a plain id now needs a restart, and its old steps must pass.
+- **Looser.**
+  - `queries.py` judges an answer with `"settled": false` as an early one. Only `--wait applied` gives that, so the old form was wrong.
+  - The upgrade test's last assertion is its first one again, but its logs have eight times the room. They turn over only before the roll, so nothing trims during it.
+  - `EachPublishOfTheSameBytesGivesItsReadersTheirTime` gives the eviction one more simulated minute. It checks every node in place of one, and asks for the gap.
+  - The clients that pass descriptors which cannot be closed no longer stay connected. The alarm about a planted promise is required, but its words are not.
+- **Races in new tests, now closed.** A canary started before its node had the last value. Logs were dumped while they might have a gap. A change took its base from a node that might lag. An expected failure did not wait for `apply` to open a value.
+  One helper also believed the words "old copy" without seeing what ran next.
