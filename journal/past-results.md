@@ -8,6 +8,18 @@ in brackets; ∞ is a run that left messages undelivered. Every log was checked,
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
 `bench/plot FILE` prints them as tables. There were two kinds of machine, and they tell different stories.
 
+## The main job, at f5d27617
+
+`bench/main-job`, in turn with release 0.2.0. In every run all 360,282 messages were taken, and delivered by every healthy node.
+
+| | p50 | p99 | the longest | cores a node | the largest daemon, MiB | history kept, s | vCPUs kept waiting, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| release 0.2.0, bf29a673 | 6.4 (17.4) | 14.5 (62.6) | 88.9 (137) | 0.35 (0.36) | 50 (51) | 60 (58) | 60 (892) |
+| f5d27617 | 7.5 (8.0) | 15.1 (24.7) | 39.7 (72.5) | 0.41 (0.41) | 49 (50) | 60 (60) | 17 (131) |
+
+The last column is how long the VM's host kept the 32 vCPUs waiting in all, in a run of 158 to 172 s. Each commit's p99 rose with it, and 0.2.0 had the noisier runs, so the tails show no gain.
+The quietest run of 0.2.0 had a p99 of 9.5, and that of f5d27617 had 12.1. f5d27617 takes 15% more CPU.
+
 ## The main job, at 691b443
 
 `bench/main-job`, from [that commit's rounds](../bench/RESULTS.md#how-they-were-taken). In every run all of about 360,000 messages were taken, and delivered by every healthy node.
