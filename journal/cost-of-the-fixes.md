@@ -68,3 +68,46 @@ In `bench/main-job`, every run acknowledged all 360,282 orders, with none wrong 
 | prefix | 37.8 (38.3) → 37.2 (39) | 25.8 (29.2) → 22.6 (24.4) | 42.3 (55.4) → 33.4 (35.4) |
 | applied | 6.5 (7.47) → 7.55 (8.2) | 2.88 (2.94) → 2.94 (3.15) | 3.54 (3.55) → 3.55 (3.69) |
 | rollback | 53.5 (53.9) → 51.6 (53.2) | 57.1 (58.1) → 58.1 (59.4) | 120 (121) → 119 (120) |
+
+## With the fixes up to a6d817a1
+
+bf29a673 and a6d817a1 ran in turn in the same way, on a quiet host. A cell is bold if every new run was worse than every old one. [The results](../bench/RESULTS.md#the-main-job) have the main job.
+
+`bench/interfaces --rounds 1`, with its logs on tmpfs, in ms for each use unless the row says otherwise:
+
+| | command | C++ | Python |
+|---|---|---|---|
+| publish 100 B | **7.18 (7.26) → 10.6 (10.7)** | **3.32 (3.35) → 19.9 (19.9)** | **3.59 (3.76) → 20 (20)** |
+| publish 8 MiB | 75.4 (77.3) → 80.4 (81) | 73.3 (77.5) → 84.1 (88) | 71.4 (75.4) → 81.5 (84.3) |
+| pipeline 100 B, µs | **5.13 (5.6) → 8.49 (10.5)** | **10 (10.7) → 13.7 (13.8)** | 9.34 (10.4) → 12.3 (18.1) |
+| pipeline 64 KiB | **1.06 (1.16) → 1.47 (1.69)** | **0.382 (0.388) → 0.574 (0.582)** | **0.305 (0.311) → 0.585 (0.586)** |
+| reconnecting 100 B, µs |  | 12.7 (13.4) → 14.2 (17.6) | **12.8 (14.4) → 20.1 (20.4)** |
+| subscribe 100 B, µs | **1.48 (1.53) → 1.7 (2.58)** | **0.312 (0.321) → 0.376 (0.553)** | **3.67 (3.68) → 6.37 (6.56)** |
+| subscribe 64 KiB, µs | 255 (258) → 266 (354) | 52.2 (73.9) → 43 (48.2) | 57.4 (62.5) → 68.3 (110) |
+| get 100 B | 4.58 (6.12) → 4.64 (6.24) | 0.0794 (0.0953) → 0.0973 (0.119) | 0.215 (0.249) → 0.217 (0.286) |
+| get 8 MiB | 20.9 (22.1) → 18.1 (18.2) | 13.4 (14.7) → 13.1 (14.3) | 12.2 (12.4) → 12.6 (13) |
+| txn | 12.1 (13.3) → 13 (14.5) | 5.55 (5.75) → 6.03 (6.18) | 18.6 (18.8) → 17.9 (19.2) |
+| prefix | 29.9 (35.9) → 30.4 (33.8) | 21.3 (25) → 22.1 (22.7) | 31.3 (32.3) → 42.3 (58.9) |
+| applied | 6.86 (6.95) → 7.71 (8.76) | 2.82 (2.92) → 2.93 (3.02) | 3.46 (3.68) → 3.55 (3.96) |
+| rollout 100 B | **79.2 (79.7) → 84.7 (86.3)** | 91.4 (92.1) → 86.2 (90) | 180 (180) → 180 (180) |
+| rollout 4 MiB | **143 (146) → 151 (152)** | 147 (158) → 162 (164) | 149 (165) → 165 (172) |
+| history | 6.84 (8.63) → 7.33 (8.03) | 1.1 (1.15) → 1.15 (1.27) | 6.69 (8.3) → 6.81 (8.02) |
+| rollback | 45.3 (47.8) → 48.9 (49.2) | 47.5 (49.3) → 48.8 (50) | 119 (120) → 119 (121) |
+
+`bench/large-values --shape 3x3 --rounds 1 --only value,readers` has values of 64 MiB, and gives ms unless the row says otherwise.
+
+| | old → new |
+|---|---|
+| to every node, the median of a run's three values | **426 (451) → 479 (480)** |
+| publish as state | 415 (458) → 444 (472) |
+| `get` | 97 (108) → 100 (115) |
+| `get` in Python | 69 (71) → 67 (67) |
+| `subscribe --jsonl` | 113 (113) → 116 (118) |
+| `apply` | 388 (421) → 408 (410) |
+| p99 of small orders beside a value | **8.37 (9.08) → 9.55 (10.44)** |
+| largest daemon, MiB | 23 (24) → 24 (25) |
+
+`bench/apply jobs` ran 1,653 (1,652) → 1,803 (1,653) orders a second.
+
+`bench/apply backlog` ran 277 (266) orders a second at bf29a673, which is about 7 s a run. **At a6d817a1 it has no figure:** each run was given 10 s, and none of the three had ended by then.
+These runs do not tell whether it was slower or stuck.
