@@ -28,4 +28,7 @@ Our first form doubted everything if there was no file. The test of the upgrade 
 
 That costs a controller at level 1 one small write a second while its stream moves, off the loop's thread. After a reimage, the retry of an order that has already left the logs is *unknown*, and is not sent again.
 
+**What is left.** A review showed that a log without the file need not be one of 0.2.0. A controller that is seeded, or has lost just that file, trusts its log too. To doubt every such log was tried, as told above.
+The log's recovery knows when it was written by another node, but does not pass that on. That remains known issue 40, and the seeding in `WithoutItsFile` is expected to fail.
+
 **Test.** `tests/cluster/test_trimmed_unsettled.py`, at both levels, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.

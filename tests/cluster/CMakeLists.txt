@@ -117,7 +117,7 @@ foreach(group RevokedOwner RevokedOwnerAtTheFirstLevel RevokedOwnerWithALaterGoo
   toruscast_python_test(deletions_after_a_fence/${group} ${group})
 endforeach()
 
-foreach(group TrimmedUnsettled AtTheFirstLevel AbsentController ShortOutage Renumbered)
+foreach(group TrimmedUnsettled AtTheFirstLevel WithoutItsFile AbsentController ShortOutage Renumbered)
   toruscast_python_test(trimmed_unsettled/${group} ${group})
 endforeach()
 

@@ -6,8 +6,8 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from faults import begin_again, configure, start, stop, wipe
-from harness import ClusterTest, Node, json_lines, message_line, run, wait_until
+from faults import begin_again, configure, copy_folder, start, stop, wipe
+from harness import ClusterTest, Node, json_lines, known_issue, message_line, run, wait_until
 from manifests import setting
 from test_retired_sources import RetiredSourceTest
 
@@ -114,6 +114,31 @@ class AtTheFirstLevel(ShortLogsTest):
         self.reimage_the_controller()
         self.await_settling()
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
+
+
+class WithoutItsFile(ShortLogsTest):
+    """At level 1 only a file on the controller's disk says which orders were trimmed before they settled."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        begin_again(self, setting(level=1))
+
+    def assert_retry_is_unknown_after_a_start(self) -> None:
+        self.controller.start()
+        self.await_settling()
+        self.assert_retry_is_unknown()
+
+    @known_issue("acknowledged an order that no quorum has had")
+    def test_the_retry_is_unknown_after_a_seeding(self) -> None:
+        self.trim_an_order_without_a_quorum()
+        donor, seed = self.nodes[4], self.dir / "seed"
+        stop([self.controller, donor])
+        copy_folder(donor.data, seed)
+        for file in self.controller.data.glob("publish-ids-*"):
+            (seed / file.name).write_bytes(file.read_bytes())
+        copy_folder(seed, self.controller.data)
+        donor.start()
+        self.assert_retry_is_unknown_after_a_start()
 
 
 class AbsentController(ClusterTest):
