@@ -28,7 +28,8 @@ Our first form doubted everything if there was no file. The test of the upgrade 
 
 That costs a controller at level 1 one small write a second while its stream moves, off the loop's thread. After a reimage, the retry of an order that has already left the logs is *unknown*, and is not sent again.
 
-**What is left.** A review showed that a log without the file need not be one of 0.2.0. A controller that is seeded, or has lost just that file, trusts its log too. To doubt every such log was tried, as told above.
+**What is left.** A review showed that a log without the file need not be one of 0.2.0. So a file that is damaged or is another node's now vouches for nothing, and a log without one only for what it had at the start, which covers a backup from before the upgrade.
+But a controller that is seeded from a node without such a file, or has lost just that file, still trusts its log. To doubt every such log was tried, as told above.
 The log's recovery knows when it was written by another node, but does not pass that on. That remains known issue 40, and the seeding in `WithoutItsFile` is expected to fail.
 
 **Test.** `tests/cluster/test_trimmed_unsettled.py`, at both levels, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.

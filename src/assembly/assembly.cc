@@ -111,6 +111,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   }
   unsettled_trims_file_ =
       std::make_unique<results::ResultFile>(disk_, unsettled_trims_, settings_, of_trims);
+  // Release 0.2.0 wrote no such file, so one that says nothing is damaged, or is another node's.
+  if (options.own_source && !unsettled_trims_.accounted(*options.own_source) &&
+      disk_.open(of_trims.name)) {
+    unsettled_trims_.set_accounted(*options.own_source, Seq());
+  }
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);

@@ -44,11 +44,13 @@ void SettleWatch::step(Time now) {
   if (run_.has_resumed) watch_trims(*run_.source, now);
 }
 
-// A controller with an empty log may have lost its disk, and has seen nothing settle.
+// A log without the file is taken for one of release 0.2.0, whose acknowledgements stand. But it
+// may be empty or old, and nothing is known of the messages that it has yet to fetch.
 void SettleWatch::begin_run(std::optional<Source> source) {
   run_ = {source};
-  if (source && !assembly_.settings().notes_since && assembly_.log().delivered(*source) == Seq())
-    assembly_.unsettled_trims().set_accounted(*source, Seq());
+  UnsettledTrims& trims = assembly_.unsettled_trims();
+  if (source && !assembly_.settings().notes_since && !trims.accounted(*source))
+    trims.set_accounted(*source, assembly_.log().delivered(*source));
 }
 
 // The last entry's own messages need no watch, since every log keeps a stream's newest entry. The

@@ -30,11 +30,11 @@ class ShortLogsTest(ClusterTest):
         begin_again(self, skip_gaps=True, log=SHORT_LOG)
         self.controller = self.nodes[0]
 
-    def trim_an_order_without_a_quorum(self, meanwhile=lambda: None):
+    def trim_an_order_without_a_quorum(self, meanwhile=lambda: None, seq=1):
         far = self.nodes[9:]  # the controller's plane is enough to deliver
         stop(far)
         self.assert_fails(self.try_order("--id", "first"), "is not settled")
-        while may_hold(self.nodes[1:9], 1):
+        while may_hold(self.nodes[1:9], seq):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
             self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
         meanwhile()
@@ -127,6 +127,25 @@ class WithoutItsFile(ShortLogsTest):
         self.controller.start()
         self.await_settling()
         self.assert_retry_is_unknown()
+
+    def test_the_retry_is_unknown_after_damage_to_it(self) -> None:
+        self.trim_an_order_without_a_quorum()
+        self.controller.stop()
+        (self.controller.data / "unsettled-trims").write_bytes(b"damaged")
+        self.assert_retry_is_unknown_after_a_start()
+
+    def test_and_after_a_restore_from_before_the_upgrade(self) -> None:
+        backup = self.dir / "backup"
+        self.controller.publish(b"", "--wait", "all")
+        self.controller.stop(signal.SIGTERM)
+        copy_folder(self.controller.data, backup)
+        (backup / "unsettled-trims").unlink(missing_ok=True)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.trim_an_order_without_a_quorum(seq=2)
+        self.controller.stop()
+        copy_folder(backup, self.controller.data)
+        self.assert_retry_is_unknown_after_a_start()
 
     @known_issue("acknowledged an order that no quorum has had")
     def test_the_retry_is_unknown_after_a_seeding(self) -> None:
