@@ -6,11 +6,13 @@
 
 **Cause.** Only a later entry of the same controller ended an offer, and an offered value never gave way.
 
-**Fix.** A controller repeats its offers every 2 s, so one that is not repeated for 30 s lapses, and its pieces are deleted. A node may have vouched for a whole value, and a controller that was only paused may yet send the message. So that value stays, but is the first to go when the disk lacks room.
+**Fix.** A controller repeats its offers every 2 s, so one that is not repeated for 30 s lapses, and its pieces are deleted. A node may have vouched for a whole value, and a controller that was only paused may yet send the message. So that value stays, and goes only as a last resort when the log is short of room.
 Nothing lapses at a neighbour while a staged message names it. A start gives an unfinished offer no room until it is repeated. On a nearly full disk the state waits for an offer as it does for [a young order](low-disks-deleted-a-new-large-order.md).
 
 A later test found that a start on a full disk failed beside such a value, since the log showed its offer again. A start that needs the room now deletes it if the file is 30 s old and no longer young. By then [its receipt has expired](receipts-outlived-their-offer.md). A new offer makes it young again.
 
 **Cost.** A node that hears nothing of the controller for 30 s begins an unfinished value again.
 
-**Test.** tests/blobs/lapsed_offer_test.cc.
+**Still open,** as issue 124. A whole value keeps its room against other values until its controller returns. We let it give way to them, but [that led to false acknowledgements](receipts-outlived-their-offer.md), and was undone.
+
+**Test.** tests/blobs/lapsed_offer_test.cc. `KnownIssueOfAnotherValueThatNeedsItsRoom` is expected to fail.

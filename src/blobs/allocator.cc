@@ -26,13 +26,13 @@ double in_mib(uint64_t bytes) { return static_cast<double>(bytes) / MiB; }
 
 void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
   all += bytes;
-  if (blob.phase == Blob::kStored && (blob.is_history() || blob.is_lapsed)) {
+  if (blob.phase == Blob::kStored && blob.is_history()) {
     history += bytes;
     ++history_count;
   }
   if (blob.is_state()) state += bytes;
   if (blob.phase != Blob::kStored || !blob.is_named()) unfinished += bytes;
-  if (!blob.is_named() && !blob.is_lapsed) unnamed += bytes;
+  if (!blob.is_named()) unnamed += bytes;
   if (blob.is_lacking()) repairs += bytes;
 }
 
@@ -233,13 +233,15 @@ void Allocator::review(uint64_t free_bytes) {
   // The other files wait for whatever is on its way to being history.
   uint64_t orders = total_.history;
   std::optional<BlobId> unfinished;  // the largest
+  std::optional<BlobId> lapsed;
   for (const auto& [id, blob] : store_.blobs()) {
     if (blob.phase < Blob::kAllocated || blob.is_state()) continue;
     const bool is_offered = blob.ticket != 0 && store_.has_recent_offers(id.source);
     const bool is_unfinished = blob.phase == Blob::kAllocated;
     if (is_offered || is_unfinished || store_.is_young(blob))
       review_at_ = now_ + kCloseReviewInterval;
-    if (is_offered || is_unfinished) orders += id.ref.size;
+    if (is_offered || is_unfinished || blob.is_lapsed) orders += id.ref.size;
+    if (blob.is_lapsed) lapsed = id;
     if (is_unfinished && (!unfinished || id.ref.size > unfinished->ref.size)) unfinished = id;
   }
   // A value may have been given all but the margin, and must not lose that to the next few writes.
@@ -258,6 +260,11 @@ void Allocator::review(uint64_t free_bytes) {
     refuse(*unfinished, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
                                     "have grown, and left {:.1f} MiB free",
                                     in_mib(unfinished->ref.size), in_mib(free_bytes)));
+    review_at_ = {};
+  } else if (is_short && lapsed) {
+    // This is the last resort, since a controller that was only paused may still count on it.
+    store_.find(*lapsed)->is_lapsed = false;
+    store_.sweep();
     review_at_ = {};
   }
 }

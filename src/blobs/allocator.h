@@ -41,7 +41,7 @@ class Allocator {
     uint64_t history = 0;  // stored, and free to go
     size_t history_count = 0;
     uint64_t state = 0;
-    uint64_t unnamed = 0;     // apart from the lapsed, which count as history
+    uint64_t unnamed = 0;
     uint64_t unfinished = 0;  // not both stored and named
     uint64_t repairs = 0;     // named and not stored
 

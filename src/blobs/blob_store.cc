@@ -186,7 +186,7 @@ void BlobStore::lapse_offers() {
       }
       if (blob.holds > 0 || has_recent_offers(source)) continue;
       blob.ticket = 0;
-      blob.is_lapsed = blob.phase == Blob::kStored && !blob.is_named();
+      blob.is_lapsed = blob.phase == Blob::kStored;
       update(found);
     }
   }
@@ -283,13 +283,6 @@ bool BlobStore::is_young(const Blob& blob) const {
 }
 
 bool BlobStore::evict_next() {
-  const auto lapsed = std::ranges::find_if(
-      blobs_, [](const auto& each) { return each.second.is_lapsed && each.second.holds == 0; });
-  if (lapsed != blobs_.end()) {
-    lapsed->second.is_lapsed = false;
-    update(lapsed);
-    return true;
-  }
   const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
   if (!first || is_young(first->second)) return false;
   evict(first->first);

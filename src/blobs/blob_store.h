@@ -63,7 +63,7 @@ struct Blob {
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
   // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
-  // until the offer is ended or its room is needed.
+  // until the offer is ended or the log is short of room.
   bool is_lapsed = false;
   uint32_t holds = 0;   // by publishes on this node
   uint64_t ticket = 0;  // of its offer, until a message names it
@@ -129,7 +129,7 @@ class BlobStore {
   // Stops wanting a blob that is lacking. Its readers see a gap.
   void give_up(BlobId id);
 
-  // Deletes a lapsed blob, or else the first history to give way. False if there is none, or if
+  // Deletes the first history to give way, which no lapsed blob is. False if there is none, or if
   // that is young.
   bool evict_next();
   // Whether it is stored, and its readers have not had their time, which passes only while the node

@@ -98,7 +98,16 @@ std::shared_ptr<Outgoing> Outbox::enqueue(Outgoing request, Time now) {
 }
 
 void Outbox::admit(Time now) {
-  size_t held = std::ranges::count(outgoing_, true, &Outgoing::is_held);
+  // A second offer keeps its place, or a value that takes long could make it run out of patience.
+  size_t held = 0;
+  ptrdiff_t second_offers = 0;
+  for (const Outgoing& each : outgoing_) {
+    held += each.is_held && !each.is_sent;
+    const bool is_due = each.phase == Outgoing::kSent ||
+                        (each.phase == Outgoing::kSafe && now >= each.vouched_until);
+    second_offers += each.is_sent && (each.is_held || is_due);
+  }
+  held += std::min(second_offers, kMaxSecondOffers);
   for (Outgoing& outgoing : outgoing_) {
     if (outgoing.phase != Outgoing::kQueued || held++ >= kMaxOffers) continue;
     outgoing.phase = Outgoing::kAllocating;

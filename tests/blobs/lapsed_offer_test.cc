@@ -1,4 +1,5 @@
 // A controller has died while it offered a value. See journal/bugs/dead-controllers-offer.md.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/blobs/torus.h"
@@ -15,6 +16,19 @@ class LapsedOffer : public testing::Test {
       return blob && blob->phase == phase;
     }));
     torus[0].is_paused = true;
+  }
+
+  // Their logs are short of room for a while.
+  void delete_on_the_others() {
+    for (Member& member : torus.members | std::views::drop(1)) {
+      member.host.room.margin_bytes = 18 * MiB;
+      member.disk.capacity = 9 * MiB;
+    }
+    torus.run(15s);
+    for (Member& member : torus.members | std::views::drop(1)) {
+      EXPECT_EQ(member.disk.used(), 0);
+      member.disk.capacity = 1024 * MiB;
+    }
   }
 
   Torus torus{"3x3"};
@@ -45,7 +59,7 @@ TEST_F(LapsedOffer, HasNoReceiptsThatItsPausedControllerCounts) {
   torus[0].is_paused = true;
   ASSERT_EQ(outgoing->phase, Outgoing::kOffered);
   torus.run(1min);
-  for (uint32_t node = 1; node < 9; ++node) ASSERT_TRUE(torus[node].store->evict_next());
+  delete_on_the_others();
   torus[0].is_paused = false;
   ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
   EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
@@ -57,7 +71,7 @@ TEST_F(LapsedOffer, IsMadeAgainIfItsMessageIsStillUnanswered) {
   outgoing = torus[0].outbox->keep_receipts(*outgoing);
   torus[0].is_paused = true;
   torus.run(1min);
-  for (uint32_t node = 1; node < 9; ++node) torus[node].store->evict_next();
+  delete_on_the_others();
   torus.log_message(id, /*key=*/1);
   torus[0].is_paused = false;
   EXPECT_GE(torus.now, outgoing->vouched_until);
@@ -65,6 +79,53 @@ TEST_F(LapsedOffer, IsMadeAgainIfItsMessageIsStillUnanswered) {
   EXPECT_FALSE(outgoing->is_on_a_quorum);
   ASSERT_TRUE(torus.run(1min, [&] { return outgoing->is_on_a_quorum; }));
   EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
+}
+
+TEST_F(LapsedOffer, HasItsSecondRoundAheadOfNewValues) {
+  outgoing = torus.upload(0, value, /*key=*/1);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  torus.log_message(id, /*key=*/1);
+  outgoing = torus[0].outbox->keep_receipts(*outgoing);
+  torus.now = outgoing->vouched_until;
+  std::vector<std::shared_ptr<Outgoing>> others(kMaxOffers);
+  for (auto& other : others)
+    other = torus[0].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now);
+  torus.tick();
+  EXPECT_TRUE(torus.run(1min, [&] { return outgoing->is_on_a_quorum; }));
+}
+
+TEST_F(LapsedOffer, OutlastsTheRetentionOfAnEarlierOrderWithItsBytes) {
+  ASSERT_EQ(torus.publish(0, value), "");
+  torus.run(5s);
+  outgoing = torus.upload(0, value);
+  ASSERT_TRUE(torus.run(1min, [&] { return torus[4].store->find(id)->ticket != 0; }));
+  torus[0].is_paused = true;
+  torus[4].host.trimmed = Seq(1);
+  torus.run(1min);
+  EXPECT_TRUE(torus[4].holds(id));
+}
+
+// See journal/bugs/dead-controllers-offer.md.
+TEST_F(LapsedOffer, KnownIssueOfAnotherValueThatNeedsItsRoom) {
+  offer_until(Blob::kStored);
+  torus.run(1min);
+  torus[4].disk.capacity = 14 * MiB;
+  const auto other = torus.upload(1, Value(7 * MiB, 2));
+  torus.run(10s);
+  EXPECT_TRUE(torus[4].holds(id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus[4].holds(other->id)), "holds(other->id)");
+}
+
+// See journal/bugs/receipts-outlived-their-offer.md. A safe value gets the early answer.
+TEST_F(LapsedOffer, KnownIssueOfAValueThatStaysSafeWhileAllDisksFill) {
+  outgoing = torus.upload(0, value);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  torus[0].is_paused = true;
+  torus.run(1min);
+  delete_on_the_others();
+  torus[0].is_paused = false;
+  torus.tick();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outgoing->phase, Outgoing::kSafe), "outgoing->phase");
 }
 
 TEST_F(LapsedOffer, StaysForItsMessageIfTheNodeHasVouchedForIt) {
