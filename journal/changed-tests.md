@@ -297,7 +297,7 @@ The tests were read, and none was changed for this.
 | The storm waits for an empty entry | **As strict.** Such an entry did not exist before, and it is held to the usual bound. |
 | Longer bounds for rival drafts and live revocations | **No old check is looser,** since the old storm had neither. |
 | Four planted bugs of readiness | **They cannot be planted any more.** They broke the heads that trees passed on, their hearsay, their sum of delays, and a neighbour's doubt about staged entries. The quorum replaced that code. Its rules have `old-statements-keep-a-node-ready`, `late-statements-go-unnoticed`, `a-stopped-stream-keeps-nodes-unready` and `a-cut-off-plane-keeps-nodes-unready`, which makes four again. |
-## A good seq that does not fall keeps the fence's list
+## `--state-of` discards the fence's list
 
 `RevokedOwnerWithALaterGoodSeq` needs a fence without a list of deletions. It set the same seq again to get one, and now sets a lower one first. Its assertions are unchanged, and a new test sets the same seq and asks for the deletions themselves.
 
@@ -315,3 +315,4 @@ A model that had written none of these changes read every removed or changed lin
   - The clients that pass descriptors which cannot be closed no longer stay connected. The alarm about a planted promise is required, but its words are not.
 - **Races in new tests, now closed.** A canary started before its node had the last value. Logs were dumped while they might have a gap. A change took its base from a node that might lag. An expected failure did not wait for `apply` to open a value.
   One helper also believed the words "old copy" without seeing what ran next.
+A change that kept the list [was undone](bugs/deletion-missed-after-a-fence.md), and its test went with it. `RevokedOwnerWithALaterGoodSeq` is as it was before.

@@ -20,9 +20,11 @@ So from level 2 on, the fence lists the keys that were deleted after the good se
 | Each daemon saves its table's keys at the fence | A node that is away then, or is reimaged, lacks the file. |
 | The successor publishes the keys that it has inherited | That takes seqs and rows for the whole table, where the attacker's deletions are usually few. |
 
-**What is left.** A fence has no list at level 1, if it is set in a stop, after `--state-of` has lowered the seq, if most sentinels have forgotten deletions since the good seq, or if there are over 504. `apply` then reports its doubt, as above.
+**What is left.** A fence has no list at level 1, if it is set in a stop, after `--state-of`, if most sentinels have forgotten deletions since the good seq, or if there are over 504. `apply` then reports its doubt, as above.
 In those cases the two histories, in which the attacker or the successor has deleted the key, leave the node with the same table, log and manifest. No rule on that node can hand over the one deletion and withhold the other, and a wrong guess would let an attacker delete a program's value.
-At first any `--state-of` discarded the list. It now stays if the seq does not fall, since it then still has every deletion of the attacker's.
+
+We tried to keep the list when `--state-of` raises the seq, since it then still has every deletion of the attacker's. But it also has the honest ones up to the new seq, and no seqs to tell them by.
+An independent test found that a standby which had forgotten them left those keys out, and `apply` then missed their deletions in silence. So that was undone. `RaisedGoodSeq` in `tests/cluster/test_forgetful_standby.py` shows it.
 
 **Cost.** One listing at each start, and one line for each key, on a topic that has outlasted a revocation. Three extensions of the client protocol. A key that an attacker did delete makes `check` warn once the node has forgotten that.
 Ballots and fence steps have a new field, of up to 4 KiB in a step.

@@ -50,9 +50,7 @@ void follow_verdict_on_state(Controller& controller, const Manifest& parent,
   }
   if (std::ranges::count(change.good_state, controller.source, &GoodState::source) > 0) {
     fence.unconfirmed_good_seq = Seq();
-    // The deletions after the old seq include all those after a later one.
-    const Seq old = before->fences.empty() ? Seq() : before->fences.back().good_state_until;
-    if (old == Seq() || fence.good_state_until < old) fence.findings = {};
+    fence.findings = {};
   }
 }
 

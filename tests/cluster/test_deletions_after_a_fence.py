@@ -49,6 +49,15 @@ class FenceTest(WithApply, KeysTest):
         self.reader.stop(signal.SIGTERM)
         self.reader.start()
 
+    def set_good_seq(self, seq: int) -> None:
+        self.reader.wait_ready()
+        fence, base = self.reader.status()["kept"][0]["fence"], self.dir / "base"
+        ask = ("good-state", "--source", 0, "--until", seq, fence)
+        receipt = wait_until(lambda: self.reader.try_command(*ask).stdout, "it vouches").decode().strip()
+        succeed("toruscast", "config", "show", "--save", base, "--socket", self.reader.socket)
+        self.sign_and_push(self.other, "--base", base, "--state-of", "cn0", "--good-state-until", receipt,
+                           nodes=self.nodes)
+
     def end(self, apply):
         apply.terminate()
         apply.wait(PATIENCE_S)
@@ -67,15 +76,6 @@ class RevokedOwnerTest(FenceTest):
         self.revoked.command("delete", TOPIC, "removed")
         self.put(self.revoked, "replaced")
         self.revoke(self.good)
-
-    def set_good_seq(self, seq: int) -> None:
-        self.reader.wait_ready()
-        fence, base = self.reader.status()["kept"][0]["fence"], self.dir / "base"
-        ask = ("good-state", "--source", 0, "--until", seq, fence)
-        receipt = wait_until(lambda: self.reader.try_command(*ask).stdout, "it vouches").decode().strip()
-        succeed("toruscast", "config", "show", "--save", base, "--socket", self.reader.socket)
-        self.sign_and_push(self.other, "--base", base, "--state-of", "cn0", "--good-state-until", receipt,
-                           nodes=self.nodes)
 
     def delete_and_forget(self):
         self.revoked.command("delete", TOPIC, "untouched", "replaced")
@@ -108,13 +108,12 @@ class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
 
 
 class RevokedOwnerWithALaterGoodSeq(RevokedOwnerAtTheFirstLevel):
-    """The same at the newest level, where a good seq that was lowered for a while has discarded that list."""
+    """The same at the newest level, where `--state-of` has discarded that list."""
 
     INVENTORY = RevokedOwnerTest.INVENTORY
 
     def setUp(self):
         super().setUp()
-        self.set_good_seq(self.good - 1)
         self.set_good_seq(self.good)
 
 
@@ -123,10 +122,6 @@ class RevokedOwner(RevokedOwnerTest):
         self.delete_and_forget()
         self.start_apply()
         self.wait_applied(removed="1", last="1")
-
-    def test_also_after_the_good_seq_has_been_set_again(self) -> None:
-        self.set_good_seq(self.good)
-        self.test_an_apply_that_was_away_throughout_tells_them_apart_by_the_fence()
 
     def test_a_subscriber_that_has_not_asked_for_withheld_changes_gets_gaps_in_their_place(self):
         self.put(self.revoked, "clean")
