@@ -10,6 +10,8 @@ No value from up to the good seq is lost that way, and `get` has no value for th
 **Fix.** `apply` already notes in `CURSOR.fences` each value that it hands over after a fence. For such a client the node goes by that note and the fence's list, and no longer by the seq.
 The `apply` of 0.2.0 keeps no such notes, and is answered as before.
 
+An independent test of that fix found the same mistake in a takeover. A standby that had forgotten the deletions, and had no list, took every value after the good seq as inherited. It now begins at the oldest row from after the fence.
+
 **Cost.** Without the note or the list, a forgotten deletion of a successor's value is now reported as a doubt.
 
-**Test.** `ValueAfterTheGoodSeq` in `tests/cluster/test_deletions_after_a_fence.py`.
+**Test.** `ValueAfterTheGoodSeq` in `tests/cluster/test_deletions_after_a_fence.py`, and `FenceWithoutAList` in `tests/cluster/test_forgetful_standby.py`.

@@ -12,6 +12,15 @@ constexpr size_t kMostLeftOut = 4096;
 
 using state::short_slot;
 
+// A fence names no seq, so the oldest row from after it is the first that is known to be clean.
+Seq last_doubtful_seq(const Controller& donor, const state::Table& table) {
+  Seq last = table.last_seq();
+  for (const state::Row& row : table.rows() | std::views::values) {
+    if (row.index > donor.fence()) last = std::min(last, row.seq - 1);
+  }
+  return last;
+}
+
 }  // namespace
 
 Lineage lineage_of(const LoggedRecord& record, std::string_view topic, const Settings& settings,
@@ -44,7 +53,7 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
         deleted->erase(short_slot(slot));
       left_out.merge(*deleted);
     } else {
-      inherit_only(lineage, donor.source, state::good_state_until(donor));
+      inherit_only(lineage, donor.source, last_doubtful_seq(donor, table));
     }
   }
   for (const auto& [seq, gone] : table.tombstones().by_seq()) {

@@ -38,5 +38,15 @@ class RaisedGoodSeq(ForgetfulStandbyTest):
         self.take_over_and_see_what_apply_does()
 
 
+class FenceWithoutAList(ForgetfulStandbyTest):
+    INVENTORY = "level = 1" + ForgetfulStandbyTest.INVENTORY
+
+    def test_the_attackers_deletion_of_a_value_after_the_good_seq_is_not_handed_over(self) -> None:
+        good, _ = self.delete_while_apply_is_away()
+        self.revoke(good)
+        self.take_over_and_see_what_apply_does()
+        self.assertTrue((self.folder / "removed").exists())
+
+
 if __name__ == "__main__":
     unittest.main()
