@@ -180,7 +180,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [waiting-orders-held-evicted-values.md](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room (open)
 - [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
-- [younger-keeper-refuses-absence.md.md](bugs/younger-keeper-refuses-absence.md.md): A younger keeper of a shared topic refuses a bare `KEY=0` (open)
+- [younger-keeper-refuses-absence.md](bugs/younger-keeper-refuses-absence.md): A younger keeper of a shared topic refuses a bare `KEY=0` (open)
 
 **Fixed**
 
@@ -294,7 +294,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [giving-up-a-lost-order-took-another.md](bugs/giving-up-a-lost-order-took-another.md): Giving up an order that the log had lost used up the next
 - [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
 - [good-deletion-waited-for-a-successor.md](bugs/good-deletion-waited-for-a-successor.md): A deletion up to the good seq was hidden until a successor ran
-- [good-seq-after-a-takeover-passed.md.md](bugs/good-seq-after-a-takeover-passed.md.md): `--state-of` exited 0 after a takeover, and restored nothing
+- [good-seq-after-a-takeover-passed.md](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
 - [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
@@ -444,7 +444,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [resent-message-overtaken.md](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
 - [restart-beside-a-large-value-saved-no-state.md](bugs/restart-beside-a-large-value-saved-no-state.md): A node that restarted beside a large value saved no more state
 - [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
-- [restart-forgot-accept-risk.md.md](bugs/restart-forgot-accept-risk.md.md): A standby that restarted during `take-over --accept-risk` left the topic without an owner
+- [restart-forgot-accept-risk.md](bugs/restart-forgot-accept-risk.md): A standby that restarted during `take-over --accept-risk` left the topic without an owner
 - [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
 - [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
 - [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
@@ -469,7 +469,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [revoked-keeper-blocked-conditions.md](bugs/revoked-keeper-blocked-conditions.md): No controller took `--if KEY=0` once a topic's oldest keeper was revoked
 - [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
-- [rival-queued-revocations.md.md](bugs/rival-queued-revocations.md.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
+- [rival-queued-revocations.md](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [rollback-overwrote-a-publish.md](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
 - [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
 - [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
@@ -580,7 +580,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [way-back-loses-a-key.md](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
 - [went-back-to-an-expired-value.md](bugs/went-back-to-an-expired-value.md): A canary went back to a value that had expired
 - [withdrawn-good-seq-lost-the-successors-keys.md](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
-- [withheld-keys-blocked-a-takeover.md.md](bugs/withheld-keys-blocked-a-takeover.md.md): An attacker's keys kept a standby from taking the topic over
+- [withheld-keys-blocked-a-takeover.md](bugs/withheld-keys-blocked-a-takeover.md): An attacker's keys kept a standby from taking the topic over
 - [withheld-state-came-by-default.md](bugs/withheld-state-came-by-default.md): Programs that did not test `is_withheld` still acted on an attacker's state
 - [without-on-odd-links.md](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [without-says-ok.md](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
