@@ -8,9 +8,11 @@
 
 **Fix.** The push exits 1, names the topics, and says to publish those keys on the owner. A withdrawal only warns, as the new owner vouches for what it has copied.
 
+An independent test of that fix found two more cases: a topic that was taken back with all its keys, and one that [the attacker had dropped](push-passed-though-a-stamp-took-the-keys.md). Both now fail too.
+
 The change is still put in force, since it may restore the keys of other topics, and later signed changes build on it.
 The owner does not copy the keys afterwards: it may have deleted one since and forgotten that, and no deleted key may come back.
 
 **Cost.** A script that set a good seq to no effect now sees exit 1.
 
-**Test.** The last three tests of `tests/cluster/test_revoked_owner.py`.
+**Test.** The last four tests of `tests/cluster/test_revoked_owner.py`, and `test_so_does_that_of_a_good_seq_that_is_set_afterwards` in `tests/cluster/test_revoked_state.py`.

@@ -109,17 +109,22 @@ std::vector<NodeId> await_nodes(client::Connection& connection, const NodeStatus
   return late;
 }
 
+Result<> check_no_topic_is_lost(Source source, const Json& kept) {
+  if (!kept.contains("lost_topics")) return {};
+  return fail(
+      "source {} is revoked, but its attacker has dropped all keys of the topics {}, even the good "
+      "ones. Publish them again on a clean controller",
+      source, kept.at("lost_topics").dump());
+}
+
 Result<> check_good_seqs_hold(const ManifestChange& change, const NodeStatus& node) {
   for (const Json& kept : node.json.at("kept")) {
     const Source source(kept.at("source").get<uint32_t>());
     const auto revoked = std::ranges::find(change.revoked, source, &Revocation::source);
     if (revoked == change.revoked.end() || revoked->good_state_until == Seq()) continue;
     if (!kept.contains("unconfirmed_good_seq")) {
-      if (!kept.contains("lost_topics")) continue;
-      return fail(
-          "source {} is revoked, but its attacker has dropped all keys of the topics {}, even "
-          "the good ones. Publish them again on a clean controller",
-          source, kept.at("lost_topics").dump());
+      TRY(check_no_topic_is_lost(source, kept));
+      continue;
     }
     if (kept.contains("has_false_stamp")) {
       return fail(
@@ -151,9 +156,8 @@ Result<> check_later_good_seqs_act(const ManifestChange& change, const NodeStatu
     if (!topics.empty()) {
       const std::string reason = fmt::format(
           "source {}'s good seq is changed, but that restores and withholds no key of the topics "
-          "{}, "
-          "which have been taken over since the revocation. Publish or delete those keys on the "
-          "owner",
+          "{}, which have been taken over since the revocation. Publish or delete those keys on "
+          "the owner",
           source, Json(topics).dump());
       if (!good->receipt.empty()) return fail("{}", reason);
       // As with a revocation after a takeover, the new owner vouches for what it has copied.
@@ -169,6 +173,7 @@ Result<> check_later_good_seqs_act(const ManifestChange& change, const NodeStatu
           "revocation are left. Publish them again on a clean controller",
           source);
     }
+    if (!good->receipt.empty()) TRY(check_no_topic_is_lost(source, kept));
   }
   return {};
 }

@@ -156,7 +156,8 @@ void add_taken_over(Json& kept, const Core& core, const Controller& controller,
     const bool has_old_keys = std::ranges::any_of(table.changed_after(topic, Seq(), 2), is_old_key);
     // The successor loses those keys if it takes the topic back.
     const bool is_back = owner->source() == controller.source;
-    const ManifestVersion version = (is_back ? owner->lost_keys_in : owner->held).version;
+    const bool has_copied = !is_back || owner->copied_after > Seq();
+    const ManifestVersion version = (has_copied ? owner->held : owner->lost_keys_in).version;
     if (has_old_keys != is_back && version >= fenced_in)
       kept["taken_over"][topic] = {{"source", owner->source().value}, {"version", version.value}};
   }

@@ -49,7 +49,15 @@ class RevokedOwner(FenceTest):
         self.put(self.revoked, "c")
         self.assert_fails(self.try_to_set_good_seq(second), f'no key of the topics ["{TOPIC}"]')
 
-    def test_or_has_begun_empty(self) -> None:
+    def test_so_does_a_lower_one_though_no_key_was_left_out(self) -> None:
+        good, evil = (self.put(self.revoked, key) for key in ("good", "evil"))
+        self.revoke(evil)
+        for owner in (self.other, self.revoked):
+            owner.command("take-over", TOPIC)
+        self.put(self.revoked, "later")
+        self.assert_fails(self.try_to_set_good_seq(good), f'no key of the topics ["{TOPIC}"]')
+
+    def test_a_good_seq_fails_once_the_successor_has_begun_empty(self) -> None:
         good = self.put(self.revoked, "a")
         self.revoke(0)
         self.put(self.revoked, "", topic="launch")

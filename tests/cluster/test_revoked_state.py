@@ -126,7 +126,7 @@ class RevokedState(KeysTest):
         self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
                           'dropped all keys of the topics ["policy"]')
 
-    def test_also_if_a_later_stamp_keeps_that_topic_again(self) -> None:
+    def drop_the_topic_and_begin_it_again(self) -> None:
         self.controller.stop(signal.SIGTERM)
         start_rogue(self.controller, {"kind": "disguise"})
         for node in self.rest:
@@ -136,6 +136,18 @@ class RevokedState(KeysTest):
         self.controller.start()
         self.controller.wait_ready()
         self.controller.publish(b"", "--wait", "all")
+
+    def test_so_does_that_of_a_good_seq_that_is_set_afterwards(self) -> None:
+        self.drop_the_topic_and_begin_it_again()
+        self.revoke()
+        receipt, base = self.receipt(self.node, 2), self.dir / "base"
+        succeed("toruscast", "config", "show", "--save", base, "--socket", self.node.socket)
+        change = sign(self, options=["--base", base, "--state-of", "cn0", "--good-state-until", receipt])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
+                          'dropped all keys of the topics ["policy"]')
+
+    def test_also_if_a_later_stamp_keeps_that_topic_again(self) -> None:
+        self.drop_the_topic_and_begin_it_again()
         self.switch_the_attacker_off()
         change = sign(self, options=["--revoke", "cn0", "--good-state-until", 2])
         self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
