@@ -3,11 +3,13 @@
 **Found by** an independent test of large values.
 
 **How it showed.** A controller with a disk of 128 MiB sent an order of 50 MiB at 2 MiB a second, while another controller's state grew to 70 MiB. Nothing was faulty.
-The publish had no answer after two minutes, though all nine nodes had the bytes. The controller delivered no more of the state, and said that its disk was behind.
+The publish had no answer after two minutes, though all nine nodes had the bytes. The controller delivered no more of the state, and said that its disk was behind. It showed in 3 of 3 runs, and ending the publisher cleared it.
+Release 0.2.0 acknowledges that order in 27 s, so the bug came with a fix.
 
 **Cause,** by reading. On a nearly full disk [the state waits for an offered value](dead-controllers-offer.md), and the log takes no entry meanwhile. The controller needs its log to send the message that would end the offer.
 Its own offer is held by the publish, so it neither lapses nor gives way.
 
 **Still open,** as issue 126. No fix has been tried. The controller could fail the publish and free the room, since it has not sent the message.
+The fix that causes it stays: without it, such disks filled until their daemons stopped and could not start.
 
 **Test.** tests/cluster/test_value_own_offer.py is expected to fail.

@@ -9,8 +9,10 @@
 **Fix.** Whenever more has settled, it first looks whether three sentinels have trimmed any of that before it had settled.
 
 That is left out if its own log is too short for the [settle window](../../docs/design/quorum.md#retention), below 26 MiB. Such logs turn over during any burst, while every sentinel gets it all, and a statement does not tell that from a skip.
-We tried to show the bug there, with controllers' logs of 1 and 8 MiB beside neighbours with 1 MiB, and could not. The controller was held back for longer than 2.5 s, and so noticed the outage. Nothing proves that this is always so.
+With controllers' logs of 1 and 8 MiB beside neighbours with 1 MiB, the controller was held back for longer than 2.5 s, and so noticed the outage.
+
+**Still open,** as issue 131. A later independent test showed the bug with controllers' logs of 16 and 24 MiB. Looking for trims there too would close it, but would answer *unknown* in bursts without any fault. That has not been tried.
 
 **Cost.** If three sentinels keep so much less than the controller that they trim an order before it settles, its answer is *unknown*, even where a quorum did get it.
 
-**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`.
+**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`. Its case of 24 MiB is expected to fail, and is skipped if the controller may have noticed the outage.

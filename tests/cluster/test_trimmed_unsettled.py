@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -202,17 +203,18 @@ class ShortOutage(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
 
-    def test_an_order_that_the_neighbours_shorter_logs_have_trimmed_is_not_acknowledged(self) -> None:
+    def retry_after_the_outage(self, controllers_log_bytes):
         """The quorum is away only for as long as the short logs take to turn over."""
         begin_again(self, skip_gaps=True, log=SHORT_LOG)
         controller, near = self.nodes[0], [*self.nodes[1:10], self.nodes[18]]
         far = [node for node in self.nodes[1:] if node not in near]
         controller.stop()
-        configure(controller, log={"retain_bytes": 1 << 30})
+        configure(controller, log={"retain_bytes": controllers_log_bytes})
         controller.start()
         controller.wait_ready()
         filler = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
         controller.publish(b"", "--wait", "all")
+        began = time.monotonic()
         stop(far)
         controller.publish(b"", "--id", "first", "--wait", "early")
         controller.command("publish", "--jsonl", "--wait", "early", input=filler)
@@ -222,9 +224,20 @@ class ShortOutage(ClusterTest):
             list(pool.map(Node.start, far))
         order = ("publish", "--topic", "launch", "--key", "k")
         wait_until(lambda: controller.try_command(*order).returncode == 0, "the stream settles")
-        done = controller.try_command(*order, "--id", "first")
+        self.outage_s = time.monotonic() - began
+        return controller.try_command(*order, "--id", "first")
+
+    def test_an_order_that_the_neighbours_shorter_logs_have_trimmed_is_not_acknowledged(self) -> None:
+        done = self.retry_after_the_outage(1 << 30)
         self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
         self.assert_fails(done, "trimmed it before a quorum")
+
+    @unittest.expectedFailure
+    def test_known_issue_nor_is_it_if_the_controllers_log_has_24_mib(self) -> None:
+        done = self.retry_after_the_outage(24 << 20)
+        if done.returncode != 0 and self.outage_s > 2:
+            self.skipTest("the outage may have been long enough for the controller to notice it")
+        self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
 
 
 class Renumbered(RetiredSourceTest):
