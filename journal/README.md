@@ -150,12 +150,14 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [containers-doubt-each-other.md](bugs/containers-doubt-each-other.md): Two containers with one cursor path put each other in doubt (open)
 - [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
+- [dead-controllers-offer.md](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
 - [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 - [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation (partly open)
 - [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
 - [full-successor-cannot-renew.md](bugs/full-successor-cannot-renew.md): A successor whose table is full takes no change of a topic with standbys (open)
+- [good-seq-after-a-takeover-passed.md](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
@@ -163,13 +165,16 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
 - [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
+- [own-offer-stops-a-low-controller.md](bugs/own-offer-stops-a-low-controller.md): A controller's own large value stops it on a small disk
 - [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry.md](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready (open)
 - [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [receipts-outlived-their-offer.md](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
 - [restart-among-rival-locks.md](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
+- [rival-queued-revocations.md](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [second-restore-ran-orders-again.md](bugs/second-restore-ran-orders-again.md): A second restore ran orders again (partly open)
 - [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one.md](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
@@ -177,6 +182,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [statements-starved-slow-links.md](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
+- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
+- [trimmed-order-acknowledged-after-a-short-outage.md](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
 - [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [waiting-orders-held-evicted-values.md](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room (open)
 - [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
@@ -244,7 +251,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
 - [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
 - [damaged-manifest-gave-up-entries.md](bugs/damaged-manifest-gave-up-entries.md): A damaged entry was given up if the version that added its controller was damaged too
-- [dead-controllers-offer.md](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
 - [dead-plane-hides-slow-nodes.md](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
 - [deletion-applied-before-the-rival-ran.md](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
 - [deletion-missed-across-owners.md](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
@@ -294,7 +300,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [giving-up-a-lost-order-took-another.md](bugs/giving-up-a-lost-order-took-another.md): Giving up an order that the log had lost used up the next
 - [giving-up-an-order-used-up-another.md](bugs/giving-up-an-order-used-up-another.md): Giving up a failed order used up another
 - [good-deletion-waited-for-a-successor.md](bugs/good-deletion-waited-for-a-successor.md): A deletion up to the good seq was hidden until a successor ran
-- [good-seq-after-a-takeover-passed.md](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [growing-the-torus.md](bugs/growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [guard-hung-up-on-its-group.md](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
 - [half-a-routing-table.md](bugs/half-a-routing-table.md): Half of a routing table stayed in force
@@ -421,7 +426,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [ready-without-an-acknowledged-message.md](bugs/ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
 - [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
 - [ready-without-state.md](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
-- [receipts-outlived-their-offer.md](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
 - [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [reimaged-neighbour-passes-copies.md](bugs/reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
@@ -469,7 +473,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [revoked-keeper-blocked-conditions.md](bugs/revoked-keeper-blocked-conditions.md): No controller took `--if KEY=0` once a topic's oldest keeper was revoked
 - [revoked-signing-key.md](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [revoked-value-given-up-in-a-partition.md](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
-- [rival-queued-revocations.md](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [rollback-overwrote-a-publish.md](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
 - [rollback-restored-a-withheld-value.md](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
 - [rollback-revived-an-expired-value.md](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
@@ -549,8 +552,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
 - [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
 - [trimmed-order-acknowledged-after-a-pause.md](bugs/trimmed-order-acknowledged-after-a-pause.md): A paused controller acknowledged an order that most nodes had skipped
-- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
-- [trimmed-order-acknowledged-after-a-short-outage.md](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
 - [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
 - [twin-beside-old-neighbours.md](bugs/twin-beside-old-neighbours.md): Beside neighbours that run 0.2.0, neither copy of a controller said `forked`
 - [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller ran twice, and neither copy said `forked`

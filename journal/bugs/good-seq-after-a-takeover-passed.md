@@ -13,7 +13,7 @@ An independent test of that fix found two more cases: a topic that was taken bac
 The change is still put in force, since it may restore the keys of other topics, and later signed changes build on it.
 The owner does not copy the keys afterwards: it may have deleted one since and forgotten that, and no deleted key may come back.
 
-**What is left.** The push also exits 1 for a topic that the revoked controller had lost before its revocation, if that topic has changed hands again since. Its other topics are restored all the same. This has no test.
+**What is left.** The push also exits 1 for a topic that the revoked controller had lost before its revocation, if that topic has changed hands again since. Its other topics are restored all the same. `KnownIssueOfAFormerOwner` is expected to fail.
 
 **Cost.** A script that set a good seq to no effect now sees exit 1.
 

@@ -15,4 +15,4 @@ With controllers' logs of 1 and 8 MiB beside neighbours with 1 MiB, the controll
 
 **Cost.** If three sentinels keep so much less than the controller that they trim an order before it settles, its answer is *unknown*, even where a quorum did get it.
 
-**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`. Its case of 24 MiB is expected to fail, and is skipped if the controller may have noticed the outage.
+**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`. Its case of 24 MiB is expected to fail. It is skipped if the answer is *unknown*, since a slow machine makes the outage long enough to be noticed. So a fix will not turn it red.

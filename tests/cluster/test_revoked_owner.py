@@ -7,12 +7,11 @@ import unittest
 from harness import run, succeed, wait_until
 from manifests import change_manifest, manifest_version, setting, sign
 from test_deletions_after_a_fence import FenceTest, RevokedOwnerTest
+from test_site import INVENTORY
 from test_standby import TOPIC
 
 
-class RevokedOwner(FenceTest):
-    INVENTORY = RevokedOwnerTest.INVENTORY + f'state_topics = ["other"]\nstandby_topics = ["{TOPIC}"]\n'
-
+class LaterGoodSeqTest(FenceTest):
     def try_to_set_good_seq(self, seq: int) -> subprocess.CompletedProcess:
         wait_until(lambda: manifest_version(self.reader) == manifest_version(self.other), "it has the last change")
         fence, base = self.reader.status()["kept"][0]["fence"], self.dir / "base"
@@ -21,6 +20,10 @@ class RevokedOwner(FenceTest):
         succeed("toruscast", "config", "show", "--save", base, "--socket", self.reader.socket)
         change = sign(self, options=["--base", base, "--state-of", "cn0", "--good-state-until", receipt])
         return run("toruscast", "config", "push", change, "--socket", self.other.socket)
+
+
+class RevokedOwner(LaterGoodSeqTest):
+    INVENTORY = RevokedOwnerTest.INVENTORY + f'state_topics = ["other"]\nstandby_topics = ["{TOPIC}"]\n'
 
     def test_withheld_keys_and_large_values_take_no_room_on_the_standby(self) -> None:
         change_manifest(self, setting(max_state_keys=4, max_state_value_bytes=3 << 20), controller=self.other)
@@ -62,6 +65,23 @@ class RevokedOwner(FenceTest):
         self.revoke(0)
         self.put(self.revoked, "", topic="launch")
         self.assert_fails(self.try_to_set_good_seq(good), "it restores nothing")
+
+
+class KnownIssueOfAFormerOwner(LaterGoodSeqTest):
+    INVENTORY = (INVENTORY.replace('"policy"]', f'"{TOPIC}", "mine"]') + f'state_topics = ["{TOPIC}", "mine"]\n'
+                 f'[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstandby_topics = ["{TOPIC}"]\n'
+                 f'[[controller]]\nhost = "cn8"\nstandby_topics = ["{TOPIC}"]\n')
+
+    @unittest.expectedFailure
+    def test_a_good_seq_passes_though_a_topic_that_it_had_lost_has_changed_hands(self) -> None:
+        first = self.put(self.revoked, "a")
+        self.other.command("take-over", TOPIC)
+        second = self.put(self.revoked, "b", topic="mine")
+        self.revoke(first)
+        self.reader.command("take-over", TOPIC)
+        wait_until(lambda: self.other.try_command("get", TOPIC, "a", "--source", 8).returncode == 0, "it has the copy")
+        done = self.try_to_set_good_seq(second)
+        self.assertEqual(done.returncode, 0, done.stderr)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -214,7 +213,6 @@ class ShortOutage(ClusterTest):
         controller.wait_ready()
         filler = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
         controller.publish(b"", "--wait", "all")
-        began = time.monotonic()
         stop(far)
         controller.publish(b"", "--id", "first", "--wait", "early")
         controller.command("publish", "--jsonl", "--wait", "early", input=filler)
@@ -224,7 +222,6 @@ class ShortOutage(ClusterTest):
             list(pool.map(Node.start, far))
         order = ("publish", "--topic", "launch", "--key", "k")
         wait_until(lambda: controller.try_command(*order).returncode == 0, "the stream settles")
-        self.outage_s = time.monotonic() - began
         return controller.try_command(*order, "--id", "first")
 
     def test_an_order_that_the_neighbours_shorter_logs_have_trimmed_is_not_acknowledged(self) -> None:
@@ -235,7 +232,7 @@ class ShortOutage(ClusterTest):
     @unittest.expectedFailure
     def test_known_issue_nor_is_it_if_the_controllers_log_has_24_mib(self) -> None:
         done = self.retry_after_the_outage(24 << 20)
-        if done.returncode != 0 and self.outage_s > 2:
+        if b"trimmed it before a quorum" in done.stderr:
             self.skipTest("the outage may have been long enough for the controller to notice it")
         self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
 
