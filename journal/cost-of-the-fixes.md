@@ -110,4 +110,5 @@ bf29a673 and a6d817a1 ran in turn in the same way, on a quiet host. A cell is bo
 `bench/apply jobs` ran 1,653 (1,652) → 1,803 (1,653) orders a second.
 
 `bench/apply backlog` ran 277 (266) orders a second at bf29a673, which is about 7 s a run. **At a6d817a1 it has no figure:** each run was given 10 s, and none of the three had ended by then.
-These runs do not tell whether it was slower or stuck.
+It was not stuck: one run of each on four busy cores ended, at 75 orders a second for bf29a673, 115 for 04f7338f and 89 for a6d817a1. Those are too noisy to compare.
+An order by itself took 2.2 ms at bf29a673, and 3.6 to 3.8 ms with these fixes, also on a busy machine.

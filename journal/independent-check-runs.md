@@ -441,3 +441,14 @@ fixed each time. All depend on timing, so a seed that passes does not prove the 
 | `no_false_blame` | 39b43c3 to aa8da47: `--seed 1`; `--seed 9 --rate 3000 --controllers 8 --seconds 25`; `--seed 13 --rate 200 --seconds 70 --only many_liars` | A node that was catching up counted bad frames from a healthy neighbour: once under one sprayer, twice after four liars. | A crowded lane is no bad frame. |
 | `ready_is_true` | 39b43c3: `--seed 2 --rate 300` | A wiped controller said `ready` with 1,429 of its own messages on disk, when every node had had 1,459. | A controller is ready only once it has synced. |
 | `bounded_memory` | 090b5c4: `--seed 105` PEAK `--retain-mib 384` | A controller that caught up after a pause of 1.1 s reached 64.4 MiB, against a `memory_bytes` of 64. | 4355bd7 [sets more aside](lanes.md). The same seed is the first run above. |
+
+## After the fixes to 0.2.0
+
+All but the last of these played `all.py --small --seed 367662`.
+
+- **616cdb1f.** 81 of 86 promises held. Logs of 24 MiB reached 34, which broke R5. M3 and M4 did not hold as worded. B1 and C1 were flagged because the check took a repeated change of the manifest for a new message, and has since been told of that.
+- **55af1fc4,** stopped after eight runs, broke B5 twice. They are [a slow start after a power cut](bugs/slow-start-after-a-power-cut.md) and [a restart among rival locks](bugs/restart-among-rival-locks.md). On starved cores a flood of frames once failed to overdraw its sender's account, and the cause was not shown.
+- **1726a31b,** on 32 cores with a load average of up to 245, was stopped after 15 runs. Five broke B5's bound of 30 s. In the three whose records we read, the first late node was `ready` within 40 s, and in one an `apply` was still handing over keys when the run ended.
+  Four of the five held at a6d817a1 with a load average of about 50. The fifth is `service-long`.
+- **a6d817a1** is on [the page of promises](../docs/development/promises.md).
+- **daf4b940.** An independent test with a checker of its own judged a longer list of 127 promises, on four cores, with 202 faults and 21,400 writes. 125 held, about 15 of them only in part. R5 broke by [a known issue](bugs/log-passes-retain-bytes.md), and one was not exercised. That checker is not in this repository.
