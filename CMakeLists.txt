@@ -51,6 +51,13 @@ toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)
 set_property(SOURCE src/wire/release.cc PROPERTY COMPILE_DEFINITIONS TORUSCAST_VERSION="${PROJECT_VERSION}")
 
+# These stay out of the unity batches. The first defines a macro before any header of OpenSSL is
+# read. The linker must be able to take each of the others alone, since it is in two libraries, or
+# a test replaces it.
+set_property(SOURCE src/wire/hash.cc src/wire/client_frames.cc src/wire/lz4_decoder.cc
+                    src/wire/targets.cc src/rollout/record.cc src/wire/release.cc
+                    src/net/topology_validator.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
+
 include(cmake/install.cmake)
 
 add_executable(links_bench bench/links.cc)

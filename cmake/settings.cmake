@@ -12,6 +12,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # GCC 12 reports these falsely inside std::string, std::vector and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-stringop-overflow -Wno-array-bounds)
+  # In a unity build every source is an included file, which this warning takes for a header.
+  add_compile_options(-Wno-subobject-linkage)
 endif()
 
 # These two find memory errors and undefined behaviour. They are off because they slow the programs,
@@ -59,3 +61,10 @@ if(IPSEC_MB)
 endif()
 # Its CMake package would also bring in the push client, and libcurl with it.
 find_library(PROMETHEUS_CORE prometheus-cpp-core REQUIRED)
+
+# Most of a file's time goes to its headers, so the files of a target are compiled in batches. A
+# name that is local to one file must therefore be unique in its folder. See
+# journal/continuous-integration.md.
+if(NOT DEFINED CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD ON)
+endif()

@@ -27,3 +27,5 @@ toruscast_lab_folder(stalls   toruscast_lab_sim toruscast_rollcall)
 toruscast_lab_folder(cli      toruscast_lab_fleet toruscast_lab_stalls)
 add_executable(toruscast-lab cli/main.cc)
 target_link_libraries(toruscast-lab PRIVATE toruscast_lab_cli)
+# The model of stalls and the real clusters each have an Outage.
+set_property(SOURCE cli/stalls.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)

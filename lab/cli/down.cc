@@ -4,12 +4,12 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct DownArguments {
   std::string dir;
   bool json = false;
 };
 
-Result<> down(const Options& options) {
+Result<> down(const DownArguments& options) {
   const Folder folder(options.dir);
   const std::optional<Layout> layout = folder.layout();
   if (!layout) return fail("{} holds no cluster of the lab's", options.dir);
@@ -30,7 +30,7 @@ Result<> down(const Options& options) {
 }  // namespace
 
 Action define_down(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<DownArguments>();
   command.add_option("--dir", options->dir, "The cluster's folder")->required();
   command.add_flag("--json", options->json, "Print one JSON object");
   return [options] { return down(*options); };

@@ -6,7 +6,7 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct HostArguments {
   ScenarioOptions scenario;
   std::vector<std::string> hosts;
   size_t index = 0;
@@ -18,7 +18,7 @@ struct Options {
   bool floor = false;
 };
 
-Result<> host(const Options& options) {
+Result<> host(const HostArguments& options) {
   take_children_along_when_interrupted();
   const Result<Scenario> scenario = options.scenario.load();
   TRY(scenario);
@@ -38,7 +38,7 @@ Result<> host(const Options& options) {
 }  // namespace
 
 Action define_host(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<HostArguments>();
   options->scenario.add_to(command);
   command.add_option("--hosts", options->hosts, "All of them, as NAME or NAME:PORT, with commas")
       ->delimiter(',')

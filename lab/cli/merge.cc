@@ -9,13 +9,13 @@ namespace {
 // given, so that a disagreement is always charged to the same host.
 constexpr size_t kBatch = 16;
 
-struct Options {
+struct MergeArguments {
   ScenarioOptions scenario;
   ReportOptions report;
   std::vector<std::string> summaries;
 };
 
-Result<> merge(const Options& options) {
+Result<> merge(const MergeArguments& options) {
   const Result<Scenario> scenario = options.scenario.load();
   TRY(scenario);
   const RunTime from = from_seconds(options.scenario.from_s);
@@ -40,7 +40,7 @@ Result<> merge(const Options& options) {
 }  // namespace
 
 Action define_merge(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<MergeArguments>();
   options->scenario.add_to(command);
   options->report.add_to(command);
   command.add_option("summaries", options->summaries, "One from each host")->required();

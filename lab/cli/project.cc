@@ -5,7 +5,7 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct ProjectArguments {
   std::string shape;
   uint32_t pace_us = 2000;
   uint32_t hop_us = 500;
@@ -13,7 +13,7 @@ struct Options {
   size_t messages = 100;
 };
 
-Result<> run_projection(const Options& options) {
+Result<> run_projection(const ProjectArguments& options) {
   const Result<Shape> shape = Shape::parse(options.shape);
   TRY(shape);
   const auto times = project({*shape, RunTime(options.pace_us), RunTime(options.hop_us),
@@ -30,7 +30,7 @@ Result<> run_projection(const Options& options) {
 }  // namespace
 
 Action define_project(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<ProjectArguments>();
   command.add_option("--shape", options->shape, "The torus, such as 32x32x32")->required();
   command.add_option("--pace-us", options->pace_us, "The daemons' pace_us")->capture_default_str();
   command.add_option("--hop-us", options->hop_us, "A turn and a link")->capture_default_str();

@@ -7,7 +7,7 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct ReplayArguments {
   ScenarioOptions scenario;
   uint32_t hop_us = 500;
   uint32_t sync_us = 500;
@@ -23,7 +23,7 @@ struct Options {
 
 uint64_t bytes_per_s(double mbit) { return static_cast<uint64_t>(mbit * 1e6 / 8); }
 
-Replay make_replay(const Options& options, const Scenario& scenario) {
+Replay make_replay(const ReplayArguments& options, const Scenario& scenario) {
   Replay plan{.shape = scenario.shape,
               .controllers = scenario.controllers,
               .pace = scenario.pace.value_or(0us),
@@ -150,7 +150,7 @@ void print_answer_times(const Replay& plan, const ReplayOutcome& outcome, Durati
              1e3 * to_seconds(p50), 1e3 * to_seconds(p99), 1e3 * to_seconds(max));
 }
 
-Result<> run_replay(const Options& options) {
+Result<> run_replay(const ReplayArguments& options) {
   const Result<Scenario> scenario = options.scenario.load();
   TRY(scenario);
   if (!scenario->faults.empty()) return fail("a replay has no faults; add --without-faults");
@@ -170,7 +170,7 @@ Result<> run_replay(const Options& options) {
 }  // namespace
 
 Action define_replay(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<ReplayArguments>();
   options->scenario.add_to(command);
   const CLI::Range mbit(0.01, 1e6);
   command.add_option("--hop-us", options->hop_us, "A turn and a link")->capture_default_str();

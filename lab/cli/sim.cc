@@ -15,7 +15,7 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct SimArguments {
   uint64_t first = 0;
   uint64_t count = 0;
   std::string seeds_file;
@@ -117,7 +117,7 @@ Result<std::vector<uint64_t>> read_seeds(const std::string& path) {
 
 // Runs the `listed` seeds, or else the range in `options`. Seeds are handed out in order, so the
 // first that fails is found however many jobs there are.
-Totals run_all(const Options& options, const std::vector<uint64_t>& listed) {
+Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed) {
   const auto run = options.pairs ? run_pair : options.full_size ? run_full_size : run_storm;
   std::atomic<uint64_t> next = 0;
   const uint64_t end = listed.empty() ? options.count : listed.size();
@@ -145,7 +145,7 @@ Totals run_all(const Options& options, const std::vector<uint64_t>& listed) {
   return totals;
 }
 
-Result<> simulate(Options options) {
+Result<> simulate(SimArguments options) {
   if (options.pairs && options.first + options.count > kPairs) {
     return fail("there are {} pairs, numbered from 0", kPairs);
   }
@@ -196,7 +196,7 @@ Result<> simulate(Options options) {
 }  // namespace
 
 Action define_sim(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<SimArguments>();
   auto* seed = command.add_option("--seed", options->first, "Run this seed, or start from it");
   auto* seeds = command.add_option("--seeds", options->count, "How many seeds to run (2000)");
   command.add_option("--jobs", options->jobs, "Threads (one for each core)");

@@ -16,7 +16,7 @@ const std::map<std::string, decltype(&print_triples)> kTables{
     {"liars", print_boxes_with_liars},
 };
 
-struct Options {
+struct StallsArguments {
   std::string shape = "16x16x16";
   std::vector<std::string> names{"triples", "scattered", "boxes"};
   TableOptions tables{.jobs = std::min(4u, std::thread::hardware_concurrency())};
@@ -25,7 +25,7 @@ struct Options {
 
 // Each simulated cluster goes through one case after another, always the same ones.
 Result<> confirm(const StallModel& model, const std::vector<Faults>& cases,
-                 const Options& options) {
+                 const StallsArguments& options) {
   const size_t jobs = options.tables.jobs;
   std::atomic<size_t> with_stalls = 0;
   std::vector<Duration> slowest(jobs);
@@ -46,7 +46,7 @@ Result<> confirm(const StallModel& model, const std::vector<Faults>& cases,
   return {};
 }
 
-Result<> stalls(const Options& options) {
+Result<> stalls(const StallsArguments& options) {
   const Result<Shape> shape = Shape::parse(options.shape);
   TRY(shape);
   if (shape->links() == 0 || shape->nodes() > kMaxNodesSearched) {
@@ -68,7 +68,7 @@ Result<> stalls(const Options& options) {
 }  // namespace
 
 Action define_stalls(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<StallsArguments>();
   command.add_option("--shape", options->shape, "The torus (16x16x16)");
   command.add_option("--tables", options->names, "Which to print (all but liars)")
       ->delimiter(',')

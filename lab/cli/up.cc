@@ -6,7 +6,7 @@
 namespace toruscast::lab {
 namespace {
 
-struct Options {
+struct UpArguments {
   std::string shape;
   std::set<uint32_t> controllers;
   std::string dir;
@@ -15,7 +15,7 @@ struct Options {
   bool json = false;
 };
 
-Result<Layout> wanted_layout(const Options& options, const std::optional<Layout>& present) {
+Result<Layout> wanted_layout(const UpArguments& options, const std::optional<Layout>& present) {
   Layout layout = present.value_or(Layout{});
   if (!present && (options.shape.empty() || options.controllers.empty())) {
     return fail("{} holds no cluster yet; give --shape and --controllers", options.dir);
@@ -58,7 +58,7 @@ uint64_t share_of_disk(const Folder& folder, uint32_t nodes) {
   return std::clamp<uint64_t>(share_mib * MiB, MiB, LogLimits().retain_bytes);
 }
 
-Result<> up(const Options& options) {
+Result<> up(const UpArguments& options) {
   take_children_along_when_interrupted();
   const Folder folder(options.dir);
   const Result<Fd> lock = folder.lock();
@@ -92,7 +92,7 @@ Result<> up(const Options& options) {
 }  // namespace
 
 Action define_up(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<UpArguments>();
   command.add_option("--shape", options->shape, "The torus, such as 4x4x4");
   command.add_option("--controllers", options->controllers, "Their node ids, such as 0,21,42")
       ->delimiter(',');

@@ -9,20 +9,19 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr Duration kPatience = 240s;
-
-Time steady_now() { return std::chrono::steady_clock::now(); }
+constexpr Duration kLinkPatience = 240s;
 
 bool await(const Fd& socket, short event, Time deadline) {
   pollfd watched{.fd = socket.get(), .events = event};
-  return ::poll(&watched, 1, std::max<int>((deadline - steady_now()) / 1ms, 0)) > 0;
+  return ::poll(&watched, 1,
+                std::max<int>((deadline - std::chrono::steady_clock::now()) / 1ms, 0)) > 0;
 }
 
 // The caller's first byte names the port at which the link arrives.
 Result<Fd> dial(const std::string& address, Port far_port, Time deadline) {
-  for (Destination destination(address); steady_now() < deadline;
+  for (Destination destination(address); std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(20ms)) {
-    Result<Fd> socket = destination.dial(steady_now());
+    Result<Fd> socket = destination.dial(std::chrono::steady_clock::now());
     if (socket && await(*socket, POLLOUT, deadline) &&
         ::send(socket->get(), &far_port.value, 1, MSG_NOSIGNAL) == 1) {
       return socket;
@@ -49,7 +48,7 @@ Result<> accept_the_rest(const Fd& listener, NodeId node, FloorLinks& links, Tim
 // The kernel completes a call as soon as the other node listens, so no two machines can wait for
 // each other if all of them listen first, then dial, and then accept.
 Result<std::vector<FloorLinks>> connect_floor(const Shape& shape, const Roster& roster) {
-  const Time deadline = steady_now() + kPatience;
+  const Time deadline = std::chrono::steady_clock::now() + kLinkPatience;
   const std::vector<NodeId>& nodes = roster.own_nodes();
   std::vector<Fd> listeners;
   for (NodeId node : nodes) {

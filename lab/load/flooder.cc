@@ -7,7 +7,7 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr RunTime kRetryAfter = 50ms;
+constexpr RunTime kReconnectAfter = 50ms;
 
 // Small messages that arrive while the controller signs would share an entry. This spaces them, and
 // still offers half as many again as the neighbours allow, or more.
@@ -36,7 +36,7 @@ Flooder::Flooder(Source source, Path socket, size_t message_bytes, SourceRate li
 
 void Flooder::run(std::stop_token stop) {
   for (RunTime next = during_.from; next < during_.until && clock_.sleep_until(next, stop);
-       next = clock_.now() + kRetryAfter) {
+       next = clock_.now() + kReconnectAfter) {
     try {
       flood_until_disconnected(stop);
     } catch (const client::Error&) {

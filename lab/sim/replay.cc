@@ -3,7 +3,7 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr Duration kResolution = 100us;
+constexpr Duration kReplayResolution = 100us;
 constexpr Duration kLongestStart = 60s;
 
 WorldOptions world_options(const Replay& replay) {
@@ -46,7 +46,7 @@ class Player {
     outcome_.missing = replay_.messages.size();
     const Duration last_due = replay_.messages.empty() ? 0s : replay_.messages.back().due;
     while (outcome_.missing > 0 && now() < last_due + replay_.longest_drain) {
-      world_.run_for(kResolution);
+      world_.run_for(kReplayResolution);
       if (!world_.violation().empty()) return fail("{}", world_.violation());
       for (auto& [source, stream] : streams_) note_deliveries(source, stream);
     }

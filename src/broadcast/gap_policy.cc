@@ -8,9 +8,9 @@ namespace toruscast {
 namespace {
 
 // Trees that lack an entry may yet get it, so a stream waits this long before it does without them.
-constexpr Duration kPatience = 1s;
+constexpr Duration kGapPatience = 1s;
 // After this long without a majority, it takes the trees that do not vote for faults that last.
-// The wait may follow one of kPatience, and the node must still be ready within 5 s.
+// The wait may follow one of kGapPatience, and the node must still be ready within 5 s.
 constexpr Duration kLongPatience = 3500ms;
 // A pause does not count towards that wait, and leaves at least this much of it, since the votes
 // may be waiting in the sockets.
@@ -29,7 +29,7 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
     if (now < since + patience) wake_at = std::min(wake_at, since + patience);
     return now >= since + patience;
   };
-  const bool stuck = has_waited(waiting_since, kPatience) || is_left_behind();
+  const bool stuck = has_waited(waiting_since, kGapPatience) || is_left_behind();
   // Within the budget, only an honest tree that lacks the entry keeps a majority from voting. The
   // nearest start is then no further than that tree's.
   const bool is_cornered = has_waited(*undecided_since_, kLongPatience) && is_in_touch() &&
@@ -53,7 +53,7 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
     // A node that has just started hears the sentinels a round trip before it can date them.
     const bool may_soon_settle =
         settled_end < to && context_.quorum->held_by_quorum(controller_.source) >= settled_end;
-    if (may_soon_settle && !has_waited(*undecided_since_, kPatience)) return {false, wake_at};
+    if (may_soon_settle && !has_waited(*undecided_since_, kGapPatience)) return {false, wake_at};
     if (settled_end < to && !has_room_for_leap(is_after_gap)) return {false, wake_at};
     if (!is_after_gap) leap_wait_began_ = now;
     if (settled_end > high_water_mark) context_.store.skip_to(controller_.source, settled_end);
@@ -66,7 +66,8 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
   // further would stop it for good. Only a first skip puts that off, or it might never leap.
   const bool may_leap =
       leap_target <= high_water_mark || (may_skip_ && (is_cornered || is_short_leap(leap_target)));
-  if (may_leap && (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kPatience)) &&
+  if (may_leap &&
+      (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kGapPatience)) &&
       has_room_for_leap(is_after_gap)) {
     context_.store.leap_to(controller_.source, leap_target);
     leap_wait_began_ = now;

@@ -21,7 +21,7 @@ constexpr size_t kPullsInAQueue = 2;
 constexpr Duration kQuickestLoadedPull = 20ms;
 // A request goes to a second neighbour after this many times what a pull usually takes. So a liar
 // can delay an entry by only so much, and an honest supplier's work is seldom done twice.
-constexpr int kPatience = 4;
+constexpr int kPatienceFactor = 4;
 constexpr Duration kQuickestPull = 1ms;
 // The timeout may rest on queues that are gone by now, so the first pull does not wait for all of
 // it.
@@ -58,7 +58,7 @@ Duration Puller::usual_pull_time() const {
 
 // A pull that waits in this node's own queue would come no sooner from another neighbour.
 Duration Puller::timeout() const {
-  return kPatience * usual_pull_time() + (is_sharing_a_queue() ? kHold : 0s);
+  return kPatienceFactor * usual_pull_time() + (is_sharing_a_queue() ? kHold : 0s);
 }
 
 // Shards would crowd the pulls out of a slow link. So it asks for them only once more suppliers
@@ -310,7 +310,7 @@ Time Puller::pursue(Request& request) {
     // Its answer will be thrown away. If only answers in time counted, a timeout that is too short
     // would stay so, and repeated pulls would fill the links.
     Duration& usual = context_.pull_times[request.supplier->value];
-    usual = std::max<Duration>(usual, std::min(now - request.asked_at, kHold / kPatience));
+    usual = std::max<Duration>(usual, std::min(now - request.asked_at, kHold / kPatienceFactor));
     ++request.failures;
     if (context_.can_send(*request.supplier))
       context_.links.send(*request.supplier, Pull{source_, request.id.index, 0, 0});
@@ -371,8 +371,9 @@ std::optional<Port> Puller::choose_supplier(const Request& request, Time& wake) 
     if (!has_it(port) || port == request.supplier) continue;
     const Supplier& supplier = suppliers_[port.value];
     const Duration pull_time = context_.pull_times[port.value];
-    const Time at = std::max(request.asked_at + std::min(pull_time - 2 * usual, kPatience * usual),
-                             std::min(request.asked_at + longest_shun, supplier.shunned_until));
+    const Time at =
+        std::max(request.asked_at + std::min(pull_time - 2 * usual, kPatienceFactor * usual),
+                 std::min(request.asked_at + longest_shun, supplier.shunned_until));
     const bool is_doubtful = context_.now < at;
     if (is_doubtful) wake = std::min(wake, at);
     if (is_doubtful && !one_is_honest) continue;

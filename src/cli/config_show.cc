@@ -56,7 +56,7 @@ const char* state_name(ControllerState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
-OrderedJson describe(const ControllerRecord& record) {
+OrderedJson as_json(const ControllerRecord& record) {
   const ControllerPolicy& policy = record.policy;
   OrderedJson fences = OrderedJson::array();
   for (const auto& fence : record.fences)
@@ -75,7 +75,7 @@ OrderedJson describe(const ControllerRecord& record) {
           {"fenced_after_entries", fences}};
 }
 
-OrderedJson describe(const Manifest& manifest) {
+OrderedJson as_json(const Manifest& manifest) {
   const SitePolicy& site = manifest.site;
   OrderedJson site_keys = OrderedJson::array();
   for (const NodeKeyBytes& key : site.site_keys) site_keys.push_back(node_key_text(key));
@@ -114,18 +114,18 @@ Result<> config_show(const ConfigShowOptions& options) {
   TRY(read);
   if (!options.save.empty()) TRY(replace_durably(options.save, read->saved_text, 0644));
   const Manifest& manifest = *read->history.newest();
-  OrderedJson whole = describe(manifest);
+  OrderedJson whole = as_json(manifest);
   if (!options.json) {
     print_fields(whole);
     for (const auto& record : manifest.controllers) {
       print_line("");
-      print_fields(describe(*record));
+      print_fields(as_json(*record));
     }
     return {};
   }
   whole["confirmed"] = read->is_confirmed;
   whole["controllers"] = OrderedJson::array();
-  for (const auto& record : manifest.controllers) whole["controllers"].push_back(describe(*record));
+  for (const auto& record : manifest.controllers) whole["controllers"].push_back(as_json(*record));
   for (NodeId node; node.value < manifest.node_keys.size(); ++node) {
     const NodeKeyBytes& key = manifest.node_keys[node];
     whole["node_keys"].push_back(key == kNoNodeKey ? "" : node_key_text(key));

@@ -12,7 +12,7 @@ namespace {
 
 // Nothing is forwarded, or a compromised neighbour could use the operator's agent on the others.
 constexpr const char* kDefaultRemoteShell = "ssh -a -x -o BatchMode=yes -o ConnectTimeout=5 --";
-constexpr auto kPollInterval = 50ms;
+constexpr auto kStatusPollInterval = 50ms;
 // Neighbours that have just been forced may be about to answer, so that no more consent is needed.
 constexpr auto kPatienceBeforeForcing = 1s;
 constexpr auto kTimeForLogin = 10s;
@@ -40,7 +40,7 @@ Result<bool> force_if_stalled(const ForceRecoveryOptions& options) {
   const std::string advice = force_advice(Source(*options.source));
   std::optional<Time> advised_since;
   std::optional<std::string> refusal;
-  for (bool forced = false;; std::this_thread::sleep_for(kPollInterval)) {
+  for (bool forced = false;; std::this_thread::sleep_for(kStatusPollInterval)) {
     const NodeStatus node(options.socket);
     const Json* source = find_source(node, *options.source);
     if (!source) return fail("this node's config has no source {}", *options.source);

@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kMostScans = 10;
 
-std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
+std::string dump_line(Source source, Seq seq, const MessageView& message, bool json) {
   const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
   const uint64_t size = blob ? blob->size : message.data.size();
   const std::string hash = to_hex(blob ? blob->sha256 : sha256(message.data));
@@ -60,7 +60,7 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
     }
     cursor.next = first;
     for (const StoredMessage& message : entry->messages()) {
-      print_line(describe(cursor.source, cursor.next, decompress(message, scratch), json));
+      print_line(dump_line(cursor.source, cursor.next, decompress(message, scratch), json));
       ++cursor.next;
     }
   }

@@ -10,7 +10,7 @@
 namespace toruscast::cli {
 namespace {
 
-using Pipe = std::unique_ptr<FILE, int (*)(FILE*)>;
+using ShellOutput = std::unique_ptr<FILE, int (*)(FILE*)>;
 
 std::string quote_for_shell(std::string_view word) {
   std::string quoted = "'";
@@ -18,7 +18,7 @@ std::string quote_for_shell(std::string_view word) {
   return quoted + "'";
 }
 
-RemoteOutcome finish(Pipe pipe) {
+RemoteOutcome finish(ShellOutput pipe) {
   RemoteOutcome outcome{.last_line = "no answer"};
   for (std::array<char, 1024> buffer; std::fgets(buffer.data(), buffer.size(), pipe.get());) {
     const std::string_view line(buffer.data(), std::strcspn(buffer.data(), "\r\n"));
@@ -36,7 +36,7 @@ Result<std::vector<RemoteOutcome>> run_on_hosts(const std::string& remote_shell,
                                                 std::chrono::seconds limit) {
   std::string command_line;
   for (const std::string& word : command) command_line += quote_for_shell(word) + " ";
-  std::vector<Pipe> pipes;
+  std::vector<ShellOutput> pipes;
   for (const std::string& host : hosts) {
     const std::string line =
         fmt::format("exec </dev/null 2>&1; timeout --kill-after=1 {} {} {} {}", limit.count(),
@@ -46,7 +46,7 @@ Result<std::vector<RemoteOutcome>> run_on_hosts(const std::string& remote_shell,
   }
   std::vector<RemoteOutcome> outcomes;
   outcomes.reserve(pipes.size());
-  for (Pipe& pipe : pipes) outcomes.push_back(finish(std::move(pipe)));
+  for (ShellOutput& pipe : pipes) outcomes.push_back(finish(std::move(pipe)));
   return outcomes;
 }
 

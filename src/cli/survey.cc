@@ -5,22 +5,24 @@
 namespace toruscast::cli {
 
 using rollcall::Condition;
-using rollcall::Report;
 
-std::vector<Report> call_roll(client::Connection& connection, const NodeStatus& node) {
-  std::vector<Report> reports(node.shape.nodes());
+std::vector<rollcall::Report> call_roll(client::Connection& connection, const NodeStatus& node) {
+  std::vector<rollcall::Report> reports(node.shape.nodes());
   const Reply reply = connection.ask(request::CallRoll{}, 5s);
   const ByteSpan answers = client::expect<reply::Roll>(connection, reply).answers;
-  if (answers.size() != reports.size() * Report::kBytes) connection.give_up_on_nonsense();
+  if (answers.size() != reports.size() * rollcall::Report::kBytes) connection.give_up_on_nonsense();
   for (size_t id = 0; id < reports.size(); ++id) reports[id] = rollcall::read_report(answers, id);
   return reports;
 }
 
-std::vector<Report> hear_all(const std::string& socket, const NodeStatus& node, double timeout_s) {
+std::vector<rollcall::Report> hear_all(const std::string& socket, const NodeStatus& node,
+                                       double timeout_s) {
   const Time deadline = after_seconds(timeout_s);
   client::Connection connection(socket);
-  std::vector<Report> reports;
-  const auto is_complete = [&](const Report& one) { return one.answered >= node.shape.links(); };
+  std::vector<rollcall::Report> reports;
+  const auto is_complete = [&](const rollcall::Report& one) {
+    return one.answered >= node.shape.links();
+  };
   do {
     reports = call_roll(connection, node);
   } while (!std::ranges::all_of(reports, is_complete) &&

@@ -8,19 +8,19 @@ namespace toruscast::cli {
 namespace {
 
 using rollcall::Findings;
-using rollcall::Report;
 
 // Beside a dead node no roll call is ever complete, and every controller is scraped all day.
 constexpr size_t kMaxRounds = 3;
 // A dead rack must not add thousands of series on each controller.
 constexpr size_t kMaxNamed = 32;
 
-std::vector<Report> call_roll_briefly(const std::string& socket, const NodeStatus& node) {
+std::vector<rollcall::Report> call_roll_briefly(const std::string& socket, const NodeStatus& node) {
   const Time deadline = after_seconds(1);
   client::Connection connection(socket);
-  std::vector<Report> reports = call_roll(connection, node);
-  for (size_t rounds = 1; rounds < kMaxRounds && !std::ranges::all_of(reports, &Report::answered) &&
-                          std::chrono::steady_clock::now() < deadline;
+  std::vector<rollcall::Report> reports = call_roll(connection, node);
+  for (size_t rounds = 1;
+       rounds < kMaxRounds && !std::ranges::all_of(reports, &rollcall::Report::answered) &&
+       std::chrono::steady_clock::now() < deadline;
        ++rounds)
     reports = call_roll(connection, node);
   return reports;
@@ -28,7 +28,7 @@ std::vector<Report> call_roll_briefly(const std::string& socket, const NodeStatu
 
 class TorusScrape {
  public:
-  TorusScrape(Scrape& scrape, const NodeStatus& node, std::vector<Report> reports)
+  TorusScrape(Scrape& scrape, const NodeStatus& node, std::vector<rollcall::Report> reports)
       : scrape_(scrape),
         node_(node),
         reports_(std::move(reports)),
@@ -78,7 +78,7 @@ class TorusScrape {
   void add_latency() {
     std::vector<std::pair<double, NodeId>> latencies;
     for (NodeId id; id.value < reports_.size(); ++id) {
-      const Report& report = reports_[id.value];
+      const rollcall::Report& report = reports_[id.value];
       if (report.has_time() && findings_.conditions[id.value] != rollcall::Condition::kLiar)
         latencies.emplace_back(report.held / 1e6, id);
     }
@@ -103,7 +103,7 @@ class TorusScrape {
 
   Scrape& scrape_;
   const NodeStatus& node_;
-  const std::vector<Report> reports_;
+  const std::vector<rollcall::Report> reports_;
   const Findings findings_;
 };
 

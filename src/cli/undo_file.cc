@@ -15,10 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path folder_of(const fs::path& cursor) { return cursor.string() + ".undo"; }
+fs::path undo_folder(const fs::path& cursor) { return cursor.string() + ".undo"; }
 
 fs::path file_of(const fs::path& cursor, const client::Message& message) {
-  return folder_of(cursor) / to_hex(state::slot_of(message.topic, message.key));
+  return undo_folder(cursor) / to_hex(state::slot_of(message.topic, message.key));
 }
 
 // A large value has a file of its own, so that it can be the program's standard input. That is
@@ -84,7 +84,7 @@ void remove_values_but(const fs::path& kept, const fs::path& file) {
 }  // namespace
 
 Result<> save_undo(const fs::path& cursor, const Undo& undo) try {
-  if (fs::create_directory(folder_of(cursor))) TRY(sync_path(cursor.parent_path()));
+  if (fs::create_directory(undo_folder(cursor))) TRY(sync_path(cursor.parent_path()));
   const fs::path file = file_of(cursor, undo.earlier.message);
   const auto& large = undo.earlier.message.file;
   if (large) TRY(save_value(*large, value_file_of(file, undo)));
@@ -101,7 +101,7 @@ Result<> save_undo(const fs::path& cursor, const Undo& undo) try {
 Result<> remove_undo(const fs::path& cursor, const client::Message& of_key) try {
   fs::remove(file_of(cursor, of_key));
   remove_values_but({}, file_of(cursor, of_key));
-  return sync_path(folder_of(cursor));
+  return sync_path(undo_folder(cursor));
 } catch (const fs::filesystem_error& error) {
   return fail("{}", error.what());
 }
@@ -113,7 +113,7 @@ Result<Undo> load_undo(const fs::path& cursor, const client::Message& of_key) {
 std::vector<Undo> load_undos(const fs::path& cursor) {
   std::vector<Undo> undos;
   std::error_code ignored;
-  for (const auto& each : fs::directory_iterator(folder_of(cursor), ignored)) {
+  for (const auto& each : fs::directory_iterator(undo_folder(cursor), ignored)) {
     if (each.path().has_extension()) continue;
     if (Result<Undo> undo = load(each.path())) {
       undos.push_back(std::move(*undo));

@@ -16,7 +16,7 @@ constexpr Duration kFetchInterval = 200ms;
 // A peer that names a lock and withholds the entries wastes this long.
 constexpr Duration kTransferPatience = 1s;
 // One that sends them slowly loses its turn after this long, if another has a lock to offer.
-constexpr Duration kTurn = 2s;
+constexpr Duration kSupplierTurn = 2s;
 // It waits this long for another answer before it takes over a lock that may have lost.
 constexpr Duration kLoneLockPatience = 1s;
 // It waits this long for a link to the controller before it takes a promise on the word of a few.
@@ -326,7 +326,7 @@ bool CatchUp::is_turn_over() const {
            std::ranges::none_of(transfer_->chain.links(), is_its_lock);
   };
   return context_.now >= transfer_->moved_at + kTransferPatience ||
-         (context_.now >= transfer_->began_at + kTurn &&
+         (context_.now >= transfer_->began_at + kSupplierTurn &&
           count_where(poll_.answers(), is_waiting) > 0);
 }
 

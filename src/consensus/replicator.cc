@@ -11,7 +11,7 @@ namespace {
 // a round trip across the torus: beside two faults, their trees may lead all the way round it.
 constexpr Duration kSlowToSettle = 100ms;
 // An acceptor that keeps changing its proof has the certificate sent again only so often.
-constexpr Duration kRestateInterval = 50ms;
+constexpr Duration kRemindInterval = 50ms;
 // Each start that fails leaves its closing entry, and the acceptors' window has room for only so
 // many. After this many, a start adds its own only once a majority have shown that they stage.
 constexpr size_t kManyClosingEntries = 64;
@@ -223,7 +223,7 @@ void Replicator::pass_on_restated(Port port) {
   Follower& follower = followers_[port.value];
   if (!follower.has_restated || !context_.has_come(restate_at_[port.value])) return;
   follower.has_restated = false;
-  restate_at_[port.value] = context_.now + kRestateInterval;
+  restate_at_[port.value] = context_.now + kRemindInterval;
   if (Proposal* proposal = find(follower.accepted)) proposal->accepted.unsent.set();
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kGossipInterval = 1s;
 // The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
-constexpr Duration kFetchInterval = 100ms;
+constexpr Duration kRefetchInterval = 100ms;
 
 }  // namespace
 
@@ -17,9 +17,9 @@ Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
       log_(log),
       server_(context, stream, log),
       gossip_at_(context.now + kGossipInterval),
-      trail_fetcher_(context.ports.size(), kFetchInterval),
+      trail_fetcher_(context.ports.size(), kRefetchInterval),
       late_(context, stream, log),
-      late_fetcher_(context.ports.size(), kFetchInterval) {
+      late_fetcher_(context.ports.size(), kRefetchInterval) {
   const Shape& shape = context.settings.shape;
   for (Port port : context.ports) {
     if (has_detour(shape, log.attestor().self(), port)) peers_.push_back(port);
@@ -163,7 +163,7 @@ Time Termination::fetch_missing() {
   // fill the links that it has to cross.
   if (const Time at = proposed_at_ + kGossipInterval; context_.now < at) return at;
   if (!trail_) {
-    if (context_.now < moved_at_ + kFetchInterval) return moved_at_ + kFetchInterval;
+    if (context_.now < moved_at_ + kRefetchInterval) return moved_at_ + kRefetchInterval;
     trail_.emplace(highest->entry);
     trail_fetcher_.reset();
   }

@@ -5,7 +5,7 @@
 namespace toruscast {
 namespace {
 
-constexpr Duration kLookAgainAfter = 20ms;
+constexpr Duration kLookForResultsAfter = 20ms;
 // However short the timeout, the controller has this long to read the message and find room.
 constexpr Duration kTimeToBegin = 2s;
 
@@ -157,7 +157,7 @@ bool ResultsRequest::answer(const request::AskResults& request, Core& core, Clie
       begun = fail("the controller is busy with other questions about results; ask again");
     }
     if (begun) {
-      wake_at_ = inquiry_ ? now : now + kLookAgainAfter;  // a new inquiry needs a step
+      wake_at_ = inquiry_ ? now : now + kLookForResultsAfter;  // a new inquiry needs a step
       return false;
     }
     socket.queue(reply::Refused{begun.error()});

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxOpenFiles = 32;
 // Whoever reads one old entry wants the next ones too, and usually those of every source. No
 // kernel cuts a hint of this size short.
-constexpr uint32_t kChunkBytes = 128 * KiB;
+constexpr uint32_t kReadAheadBytes = 128 * KiB;
 constexpr uint32_t kPrefetchChunks = 8;
 constexpr uint32_t kFewestChunks = 2;  // enough for any one record
 // A bad sector never reaches the cache, so now and then a read is let through to find out.
@@ -75,7 +75,7 @@ bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   // Looking into a chunk that has not been asked for would start a small read of its own.
   const auto has_come = [&](uint32_t offset) {
     const auto& asked = open_file->prefetched;
-    return offset / kChunkBytes < asked.size() && asked[offset / kChunkBytes] &&
+    return offset / kReadAheadBytes < asked.size() && asked[offset / kReadAheadBytes] &&
            open_file->file->is_cached(offset);
   };
   const uint32_t end =
@@ -83,10 +83,10 @@ bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   if (has_come(location.offset) && has_come(end - 1)) return true;
   if (!awaits_hint()) {
     // The disk is idle, so these bytes came once and have left the cache, or they cannot be read.
-    const uint32_t first = location.offset / kChunkBytes;
+    const uint32_t first = location.offset / kReadAheadBytes;
     const uint32_t bytes = segment(segments, location.segment).bytes;
-    for (uint32_t chunk = first; chunk < first + chunks_at_once() && chunk * kChunkBytes < bytes;
-         ++chunk) {
+    for (uint32_t chunk = first;
+         chunk < first + chunks_at_once() && chunk * kReadAheadBytes < bytes; ++chunk) {
       hint(*open_file, chunk, bytes);
     }
   }
@@ -112,11 +112,11 @@ uint32_t SegmentReader::chunks_at_once() const {
 }
 
 void SegmentReader::hint(OpenFile& open, uint32_t chunk, uint32_t segment_bytes) {
-  const uint32_t size = std::min(kChunkBytes, segment_bytes - chunk * kChunkBytes);
-  open.file->prefetch(chunk * kChunkBytes, size);
+  const uint32_t size = std::min(kReadAheadBytes, segment_bytes - chunk * kReadAheadBytes);
+  open.file->prefetch(chunk * kReadAheadBytes, size);
   open.prefetched[chunk] = true;
   hinted_file_ = open.file;
-  hinted_offset_ = chunk * kChunkBytes + size - 1;
+  hinted_offset_ = chunk * kReadAheadBytes + size - 1;
 }
 
 bool SegmentReader::is_damage(SegmentNumber number) {
@@ -143,9 +143,9 @@ SegmentReader::OpenFile* SegmentReader::open(SegmentNumber number) {
 
 // One stretch at a time, or commits would queue behind a whole log's worth of reads.
 void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t offset) {
-  const uint32_t first = offset / kChunkBytes;
+  const uint32_t first = offset / kReadAheadBytes;
   const uint32_t bytes = segment(segments, open.number).bytes;
-  const uint32_t end = std::min(first + kPrefetchChunks, (bytes - 1) / kChunkBytes + 1);
+  const uint32_t end = std::min(first + kPrefetchChunks, (bytes - 1) / kReadAheadBytes + 1);
   if (open.prefetched.size() < end) open.prefetched.resize(end);
   uint32_t chunk = first;
   while (chunk < end && open.prefetched[chunk]) ++chunk;

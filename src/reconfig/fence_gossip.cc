@@ -3,7 +3,7 @@
 namespace toruscast::reconfig {
 namespace {
 
-constexpr Duration kRepeatInterval = 1s;
+constexpr Duration kGossipInterval = 1s;
 // An honest sentinel makes three ballots in a round. A node checks twice as many as its neighbour
 // may relay, so that none is dropped for having been delayed on the link.
 constexpr int kRelaysPerS = 10;
@@ -71,7 +71,7 @@ void BallotGossip<Ballot>::keep(const SignedFrame& frame, Ballot ballot) {
 template <class Ballot>
 Time BallotGossip<Ballot>::step(PortSet links_up, Time now) {
   const bool repeats = now >= repeat_at_;
-  if (repeats) repeat_at_ = now + kRepeatInterval;
+  if (repeats) repeat_at_ = now + kGossipInterval;
   Time wake = repeat_at_;
   for (Slot& slot : slots_) {
     if (slot.frame.empty()) continue;

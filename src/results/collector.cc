@@ -18,9 +18,9 @@ constexpr Duration kReserve = Duration(1s) * kQueryCostBurst / 2 / kQueryCostPer
 constexpr size_t kStandingQueries = 32;
 constexpr Duration kDiskWait = 2ms;
 
-constexpr size_t kMapNodeBytes = 64;
+constexpr size_t kResultNodeBytes = 64;
 constexpr size_t kTargetBytes = 48;
-constexpr size_t kResultBytes = kMapNodeBytes + sizeof(NodeResult) + kMaxErrorBytes;
+constexpr size_t kResultBytes = kResultNodeBytes + sizeof(NodeResult) + kMaxErrorBytes;
 
 // For all open inquiries together: enough for four new ones about every node.
 size_t room_bytes(size_t nodes) {
@@ -73,7 +73,7 @@ size_t Inquiry::most_bytes() const {
 
 size_t Collector::most_bytes(size_t nodes) {
   return room_bytes(nodes) +
-         kMaxInquiries * (sizeof(Inquiry) + kStandingQueries * (sizeof(Query) + kMapNodeBytes)) +
+         kMaxInquiries * (sizeof(Inquiry) + kStandingQueries * (sizeof(Query) + kResultNodeBytes)) +
          nodes * sizeof(MacKey);
 }
 

@@ -16,7 +16,7 @@ size_t batch_bytes(ByteSpan records) {
   return whole_blocks(encoded_bytes(kFormat, Digest(), records)) * kBlockBytes;
 }
 
-Digest owner_of(const Settings& settings, uint64_t epoch, NodeId node) {
+Digest owner_digest(const Settings& settings, uint64_t epoch, NodeId node) {
   return sha256(FixedBuffer<44>(settings.cluster, epoch, node).bytes());
 }
 
@@ -68,14 +68,14 @@ ResultFile::ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
     : disk_(disk),
       store_(store),
       options_(std::move(options)),
-      owner_(owner_of(settings, settings.epoch, settings.self)) {
+      owner_(owner_digest(settings, settings.epoch, settings.self)) {
   const auto file = disk.open(options_.name);
   if (!file) return;
   Bytes content(std::min((*file)->size().value_or(0), kMaxReadBytes));
   content.resize((*file)->read(0, content).value_or(0));
   std::vector<Digest> owners{owner_};
   for (const auto& [epoch, node] : options_.former_ids)
-    owners.push_back(owner_of(settings, epoch, node));
+    owners.push_back(owner_digest(settings, epoch, node));
   for (size_t offset = 0; offset < content.size();) {
     Reader in(ByteSpan(content).subspan(offset));
     uint32_t format = 0;

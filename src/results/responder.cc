@@ -5,7 +5,7 @@
 namespace toruscast::results {
 namespace {
 
-constexpr Duration kDiskWait = 2ms;
+constexpr Duration kWaitForDisk = 2ms;
 
 // Only a key that may sign new entries may ask.
 const ControllerKey* key_that_signed(const Controller& controller, ByteSpan statement,
@@ -121,7 +121,7 @@ bool Responder::receive(Port port, const Controller& controller, const ResultAns
 void Responder::answer(uint64_t number, Query& query, Time now) {
   const std::optional<NodeResult> result = local_.result_of(query.order);
   if (!result) {
-    query.look_at = now + kDiskWait;
+    query.look_at = now + kWaitForDisk;
     return;
   }
   const bool is_last = is_final(result->outcome);

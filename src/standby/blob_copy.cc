@@ -3,7 +3,7 @@
 namespace toruscast::standby {
 namespace {
 
-constexpr Duration kRetryAfter = 1s;
+constexpr Duration kRetryCopyAfter = 1s;
 
 }  // namespace
 
@@ -16,7 +16,7 @@ Result<bool> BlobCopy::advance(Time now) {
   outgoing_.reset();
   written_.reset();
   error_ = is_safe.error();
-  retry_at_ = now + kRetryAfter;
+  retry_at_ = now + kRetryCopyAfter;
   return is_safe;
 }
 

@@ -5,17 +5,20 @@
 namespace toruscast::state {
 namespace {
 
-constexpr std::string_view kPrefix = "checkpoint-";
+constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 
-std::string name_of(Source source, Seq seq) { return fmt::format("{}{}-{}", kPrefix, source, seq); }
+std::string name_of(Source source, Seq seq) {
+  return fmt::format("{}{}-{}", kCheckpointPrefix, source, seq);
+}
 
 std::optional<std::pair<Source, Seq>> parse_name(std::string_view name) {
   const size_t dash = name.rfind('-');
   Source source;
   Seq seq;
   const bool is_checkpoint =
-      name.starts_with(kPrefix) && dash > kPrefix.size() &&
-      parse_number(name.substr(kPrefix.size(), dash - kPrefix.size()), source.value) &&
+      name.starts_with(kCheckpointPrefix) && dash > kCheckpointPrefix.size() &&
+      parse_number(name.substr(kCheckpointPrefix.size(), dash - kCheckpointPrefix.size()),
+                   source.value) &&
       parse_number(name.substr(dash + 1), seq.value);
   return is_checkpoint ? std::optional(std::pair(source, seq)) : std::nullopt;
 }

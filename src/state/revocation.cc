@@ -5,12 +5,12 @@
 namespace toruscast::state {
 namespace {
 
-constexpr size_t kRowsInPage = 256;
+constexpr size_t kRowsJudgedAtOnce = 256;
 
 // Shows `visit` the topic's rows after a seq, in the order of their seqs, until it returns false.
 void visit_rows(const Table& table, std::string_view topic, Seq after, auto visit) {
   while (true) {
-    const auto page = table.changed_after(topic, after, kRowsInPage);
+    const auto page = table.changed_after(topic, after, kRowsJudgedAtOnce);
     if (page.empty()) return;
     for (const auto& [seq, slot] : page) {
       if (!visit(slot, table.rows().at(slot))) return;

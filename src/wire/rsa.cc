@@ -109,7 +109,7 @@ class RsaVerifier final : public Verifier {
   mutable std::mutex mutex_;
 };
 
-KeyBytes generate() {
+KeyBytes rsa_generate() {
   const Operation operation(EVP_PKEY_CTX_new_id(EVP_PKEY_RSA, nullptr), EVP_PKEY_CTX_free);
   int bits = kBits;
   unsigned exponent = kExponent;
@@ -123,20 +123,20 @@ KeyBytes generate() {
   return {to_der(made, i2d_PrivateKey), to_der(made, i2d_PublicKey)};
 }
 
-std::shared_ptr<const Signer> signer(ByteSpan der) {
+std::shared_ptr<const Signer> rsa_signer(ByteSpan der) {
   Operation operation = prepare(der, d2i_PrivateKey, EVP_PKEY_sign_init);
   if (!operation) return nullptr;
   auto made = std::make_shared<RsaSigner>(std::move(operation));
   return made->sign({}).empty() ? nullptr : made;
 }
 
-std::shared_ptr<const Verifier> verifier(ByteSpan der) {
+std::shared_ptr<const Verifier> rsa_verifier(ByteSpan der) {
   Operation operation = prepare(der, d2i_PublicKey, EVP_PKEY_verify_init);
   return operation ? std::make_shared<RsaVerifier>(std::move(operation)) : nullptr;
 }
 
 }  // namespace
 
-const Scheme kRsa{"rsa", generate, signer, verifier};
+const Scheme kRsa{"rsa", rsa_generate, rsa_signer, rsa_verifier};
 
 }  // namespace toruscast

@@ -4,7 +4,7 @@
 
 #include "tests/blobs/torus.h"
 
-namespace toruscast::blobs {
+namespace toruscast::blobs::making_room_test {
 namespace {
 
 BlobId id_of(const Value& value, uint32_t source = 0) { return {Source(source), value.ref}; }
@@ -389,4 +389,4 @@ TEST(LowDisk, AMessageThatComesAfterAPauseGivesItsReadersAllTheirTime) {
 }
 
 }  // namespace
-}  // namespace toruscast::blobs
+}  // namespace toruscast::blobs::making_room_test

@@ -2,7 +2,7 @@
 
 #include "tests/blobs/torus.h"
 
-namespace toruscast::blobs {
+namespace toruscast::blobs::retention_test {
 namespace {
 
 using testing::HasSubstr;
@@ -169,4 +169,4 @@ TEST(CompromisedController, ReadersGetPastItsInventionsAfterARevocationOrOnTheOp
 }
 
 }  // namespace
-}  // namespace toruscast::blobs
+}  // namespace toruscast::blobs::retention_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace toruscast {
+namespace toruscast::inventory_test {
 namespace {
 
 using testing::HasSubstr;
@@ -71,4 +71,4 @@ TEST(Inventory, SaysWhatToChangeInABadValue) {
 }
 
 }  // namespace
-}  // namespace toruscast
+}  // namespace toruscast::inventory_test

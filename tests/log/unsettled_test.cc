@@ -2,7 +2,7 @@
 #include "log/retention.h"
 #include "tests/log/fixture.h"
 
-namespace toruscast {
+namespace toruscast::unsettled_test {
 namespace {
 
 constexpr size_t kLargeBytes = 30'000;
@@ -144,4 +144,4 @@ TEST_F(UnsettledTest, TheLogKeepsToItsLimitWhileNothingSettles) {
 }
 
 }  // namespace
-}  // namespace toruscast
+}  // namespace toruscast::unsettled_test

@@ -5,7 +5,7 @@
 #include "results/file.h"
 #include "results/store.h"
 
-namespace toruscast::results {
+namespace toruscast::results::store_test {
 namespace {
 
 using State = ApplierStatus::State;
@@ -362,4 +362,4 @@ TEST_F(Store, TakesTheMemoryThatTheDocumentSays) {
 }
 
 }  // namespace
-}  // namespace toruscast::results
+}  // namespace toruscast::results::store_test

@@ -1,6 +1,6 @@
 #include "pressure_rig.h"
 
-namespace toruscast::rollcall {
+namespace toruscast::rollcall::retention_edge_test {
 namespace {
 
 constexpr uint64_t kDeclared = 250'000;
@@ -32,4 +32,4 @@ TEST_F(SlowUnderSurplus, ANodeThatHasSkippedIsWaitedForUntilItIsClearOfTheEdge) 
 }
 
 }  // namespace
-}  // namespace toruscast::rollcall
+}  // namespace toruscast::rollcall::retention_edge_test

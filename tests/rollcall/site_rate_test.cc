@@ -4,7 +4,7 @@
 
 #include "pressure_rig.h"
 
-namespace toruscast::rollcall {
+namespace toruscast::rollcall::site_rate_test {
 namespace {
 
 using testing::ElementsAre;
@@ -202,4 +202,4 @@ TEST_F(OverloadedCluster, MoreThanAMinorityIsWaitedForAtAnyRate) {
 }
 
 }  // namespace
-}  // namespace toruscast::rollcall
+}  // namespace toruscast::rollcall::site_rate_test

@@ -5,7 +5,7 @@
 #include "lab/sim/random.h"
 #include "tests/sim/solo.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::attack_test {
 namespace {
 
 constexpr Source kSource = Solo::kSource;
@@ -448,4 +448,4 @@ TEST(AttackOnAController, ClosingAndOpeningAWindow) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::attack_test

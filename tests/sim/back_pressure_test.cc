@@ -5,7 +5,7 @@
 #include "lab/sim/replay.h"
 #include "lab/sim/world.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::back_pressure_test {
 namespace {
 
 constexpr Source kSource(0);
@@ -366,4 +366,4 @@ TEST_F(SlowHops, HoldNothingBackFromAColdStartNorWhenTheLoadVaries) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::back_pressure_test

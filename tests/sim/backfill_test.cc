@@ -6,7 +6,7 @@
 #include "tests/sim/solo.h"
 #include "wire/codec.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::backfill_test {
 namespace {
 
 using testing::ElementsAre;
@@ -367,4 +367,4 @@ TEST_F(HoleEverywhere, TakesAnOperatorWhileTheControllerIsDown) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::backfill_test

@@ -5,7 +5,7 @@
 #include "lab/sim/box.h"
 #include "lab/sim/replay.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::failing_machine_test {
 namespace {
 
 constexpr Duration kFailsAt = 1s;
@@ -69,4 +69,4 @@ TEST_F(FailingMachine, ThatTakesHalfOfTheLoadLeavesTheOthersReady) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::failing_machine_test

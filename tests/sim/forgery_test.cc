@@ -3,7 +3,7 @@
 
 #include "lab/sim/campaigns.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::forgery_test {
 namespace {
 
 using testing::HasSubstr;
@@ -152,4 +152,4 @@ TEST_F(Forgery, TwoSprayersWithTheKeyEvictNothing) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::forgery_test

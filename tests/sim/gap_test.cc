@@ -7,7 +7,7 @@
 #include "tests/sim/solo.h"
 #include "wire/codec.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::gap_test {
 namespace {
 
 constexpr Source kSource{0};
@@ -708,4 +708,4 @@ TEST(Gap, AParentThatHoldsTheEntryDoesNotPassOnAFalseFloor) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::gap_test

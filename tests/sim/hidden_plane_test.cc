@@ -3,7 +3,7 @@
 
 #include "lab/sim/world.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::hidden_plane_test {
 namespace {
 
 constexpr Source kSource(0);
@@ -94,4 +94,4 @@ TEST(HiddenPlane, ItPassesAGap) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::hidden_plane_test

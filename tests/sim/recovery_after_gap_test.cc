@@ -7,7 +7,7 @@
 #include "lab/sim/campaigns.h"
 #include "tests/sim/solo.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::recovery_after_gap_test {
 namespace {
 
 constexpr Source kSource{0};
@@ -152,4 +152,4 @@ TEST(RecoveryAfterAGap, TakesResumeAfterAsReachedIfTheGapEndsPastIt) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::recovery_after_gap_test

@@ -10,7 +10,7 @@
 #include "wire/codec.h"
 #include "wire/content_hash.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::regression_test {
 namespace {
 
 constexpr Source kSource{0};
@@ -285,4 +285,4 @@ TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::regression_test

@@ -3,7 +3,7 @@
 
 #include "lab/sim/campaigns.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::retry_test {
 namespace {
 
 constexpr Source kSource{0};
@@ -87,4 +87,4 @@ TEST_F(Retry, WhenAllNeighboursButOneLieAboutTheIds) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::retry_test

@@ -4,7 +4,7 @@
 
 #include "lab/sim/campaigns.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::slow_node_test {
 namespace {
 
 constexpr size_t kMessageBytes = 10'000;
@@ -200,4 +200,4 @@ TEST_F(SlowNode, ForetellsNothingWhileItCatchesUp) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::slow_node_test

@@ -3,7 +3,7 @@
 #include "tests/sim/scripted_world.h"
 #include "tests/sim/solo.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::staleness_test {
 namespace {
 
 using testing::IsEmpty;
@@ -445,4 +445,4 @@ TEST_F(StalenessOnBusyNodes, NoneEverStopsBeingReady) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::staleness_test

@@ -5,7 +5,7 @@
 #include "lab/sim/campaigns.h"
 #include "tests/sim/rot.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::stalled_controller_test {
 namespace {
 
 constexpr Source kSource{0};
@@ -132,4 +132,4 @@ TEST(StalledController, GoesOnWhenItNeedsANeighbourThatHasSkippedPastItsLog) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::stalled_controller_test

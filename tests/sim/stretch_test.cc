@@ -4,7 +4,7 @@
 #include "tests/sim/solo.h"
 #include "wire/codec.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::stretch_test {
 namespace {
 
 constexpr Source kSource = Solo::kSource;
@@ -191,4 +191,4 @@ TEST_F(StretchAtTheController, AJobThatHangsHoldsBackAdmission) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::stretch_test

@@ -4,7 +4,7 @@
 #include "lab/sim/world.h"
 #include "wire/transaction.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::transaction_test {
 namespace {
 
 constexpr Source kSource(0);
@@ -117,4 +117,4 @@ TEST_P(Transactions, LeaveTheSameKeysOnEveryNodeWhateverItHasMissed) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Transactions, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::transaction_test

@@ -3,7 +3,7 @@
 
 #include "lab/sim/world.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::unequal_weights_test {
 namespace {
 
 constexpr std::array kHeavy{Source(0), Source(6), Source(18)};
@@ -47,4 +47,4 @@ TEST_P(UnequalWeights, ANodeThatTakesTheDeclaredRateStaysWithinRetention) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::unequal_weights_test

@@ -4,7 +4,7 @@
 #include "lab/stalls/rehearsal.h"
 #include "lab/stalls/triples.h"
 
-namespace toruscast::lab {
+namespace toruscast::lab::stalls_test {
 namespace {
 
 constexpr size_t kJobs = 4;
@@ -64,4 +64,4 @@ TEST(Stalls, ThreePausesAtFullSizeStallASmallPocketWhichSparesShrinkToOneNode) {
 }
 
 }  // namespace
-}  // namespace toruscast::lab
+}  // namespace toruscast::lab::stalls_test

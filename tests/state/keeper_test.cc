@@ -5,7 +5,7 @@
 #include "state/lookup.h"
 #include "tests/state/rig.h"
 
-namespace toruscast::state {
+namespace toruscast::state::keeper_test {
 namespace {
 
 const std::string kFiller(8 * KiB, 'x');
@@ -611,4 +611,4 @@ TEST(Notary, CountsTheUndecidedTailThatItAdopts) {
 }
 
 }  // namespace
-}  // namespace toruscast::state
+}  // namespace toruscast::state::keeper_test
