@@ -12,6 +12,7 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     NodeStatus status{json.at("state"), json.value("reason", ""),
                       json.at("payload_bytes_delivered")};
     status.log_bytes_committed = json.at("log").value("committed_bytes", uint64_t{0});
+    status.skips = json.at("log").value("skips", uint64_t{0});
     status.log_findings = json.at("log").at("findings").size();
     status.held_back_ms = json.value("/back_pressure/held_back_ms"_json_pointer, uint64_t{0});
     for (const auto& source : json.at("sources")) {

@@ -17,8 +17,9 @@ struct NodeStatus {
   uint64_t log_bytes_committed = 0;
   std::map<Source, Seq> delivered;
   uint64_t undecided = 0;
-  uint64_t held_back_ms = 0;       // by back-pressure, if it is a controller
-  bool on_spares = false;          // for any source
+  uint64_t held_back_ms = 0;  // by back-pressure, if it is a controller
+  bool on_spares = false;     // for any source
+  uint64_t skips = 0;
   uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started
   std::vector<NodeId> links_down;  // by the neighbour at the other end
   // Summed over its links.

@@ -79,7 +79,6 @@ class Run {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
       config.prefer_pull = scenario_.prefer_pull;
-      config.skip_gaps = scenario_.skips_gaps;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       // A flooder seals each message as soon as it has it.
       if (scenario_.strikes(config.node, &Fault::floods)) config.pace = 0us;

@@ -103,6 +103,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.evidence["overdrafts"] += status.overdrafts;
     report.evidence["reconnects"] += status.reconnects;
     report.evidence["log_findings"] += status.log_findings;
+    report.evidence["skips"] += status.skips;
     report.evidence["links_down"] += status.links_down.size();
     report.evidence["held_back_ms"] += status.held_back_ms;
     report.evidence["undecided"] += status.undecided;
@@ -121,7 +122,7 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
         .trimmed = scenario.may_trim_logs,
         .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
         .rivals = rivals_of_equivocators(scenario),
-        .skipped = scenario.skips_gaps ? watcher.gaps(node).each : std::vector<Gap>()};
+        .skipped = scenario.allows_skips ? watcher.gaps(node).each : std::vector<Gap>()};
     LogCheck check(node, leeway, ledger, payloads);
     const Result<> read = read_log(cluster.folder().data(node), check);
     check.compare_with_shown(watcher.heads(node));
@@ -179,9 +180,14 @@ void judge(const Scenario& scenario, const Ledger& ledger, const Health& health,
   }
   // Otherwise a trimmed log would hide that a node was passed over.
   const auto unshown = report.evidence.find("gaps_without_a_fault");
-  if (unshown != report.evidence.end() && (scenario.compares_deliveries || scenario.skips_gaps)) {
+  if (unshown != report.evidence.end() && (scenario.compares_deliveries || scenario.allows_skips)) {
     problems.push_back(fmt::format(
         "nodes that had no fault gave their subscribers gaps of {} messages", unshown->second));
+  }
+  const auto skips = report.evidence.find("skips");
+  if (skips != report.evidence.end() && skips->second > 0 && !scenario.allows_skips) {
+    problems.push_back(
+        fmt::format("nodes fell past retention, and skipped {} times", skips->second));
   }
   if (turned_away > 0) {
     problems.push_back(

@@ -385,7 +385,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
   scenario.longest_drain = from_seconds(table.number("drain_s", 0, 600, 60));
   scenario.compares_deliveries = table.get<bool>("compare_deliveries", false);
   scenario.watches_readiness = table.get<bool>("watch_readiness", false);
-  scenario.skips_gaps = table.get<bool>("skip_gaps", false);
+  scenario.allows_skips = table.get<bool>("allow_skips", false);
   scenario.early_answers = table.get<bool>("early_answers", false) || overrides.early_answers;
   scenario.abandons_backlog = table.get<bool>("abandon_backlog", false);
   if (scenario.abandons_backlog) {

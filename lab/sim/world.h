@@ -25,7 +25,7 @@ struct WorldOptions {
   std::vector<std::string> state_topics{};  // of each controller
   size_t tally_bytes = Settings().tally_bytes;
   bool prefer_pull = false;
-  bool skip_gaps = false;
+  bool skip_gaps = false;  // unlike a daemon's, so that a skip fails a test that expects none
   uint64_t guaranteed_bytes_per_s = SourceRate().guaranteed_bytes_per_s;  // of each controller
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum

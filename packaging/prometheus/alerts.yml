@@ -37,6 +37,7 @@ groups:
 
       - alert: ToruscastBehindRetention
         expr: toruscast_state{state="behind-retention"} == 1
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} needs messages that its neighbours no longer keep"

@@ -49,11 +49,11 @@ struct Settings {
   // is off because it adds two crossings of a link to each hop, and a fault then costs a timeout.
   // Turn it on where bytes are dearer than latency. See journal/flow-control.md.
   bool prefer_pull = false;
-  // Skip what the neighbours no longer keep, without waiting for an operator to say so. A node that
-  // was away for too long then goes on unattended; the time that this saves was not measured. It is
-  // off because a skip gives messages up for good. Turn it on where only new messages and current
-  // state matter. See journal/holes-and-gaps.md.
-  bool skip_gaps = false;
+  // Skip what the neighbours no longer keep, without waiting for an operator to say so. The
+  // operator knows nothing that the node does not, and readers are told of the gap either way. Turn
+  // it off on an archive that you would rather seed from another copy than leave with a gap. See
+  // journal/skipping-by-default.md.
+  bool skip_gaps = true;
 
   // For a controller.
   // What every healthy node can take, of all streams together. See docs/design/back-pressure.md.

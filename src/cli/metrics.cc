@@ -49,6 +49,7 @@ constexpr Field kOfNode[] = {
     {"log_scrubbed_bytes_total", "/log/scrubbed_bytes", "Bytes that the scrub has checked."},
     {"log_scrub_passes_total", "/log/scrub_passes",
      "Times that the scrub has checked the whole log."},
+    {"log_skips_total", "/log/skips", "Times that it skipped what its neighbours no longer kept."},
 };
 constexpr Field kOfBackPressure[] = {
     {"held_back", "/held_back", "1 while this controller's publishers wait for distant nodes."},
@@ -146,7 +147,11 @@ class NodeScrape : public Scrape {
       add("state", "1 for the state that the node is in.", status.at("state") == state,
           {{"state", state}});
     }
-    for (const Field& field : kOfNode) add(field.name, field.help, value_of(field, status));
+    for (const Field& field : kOfNode) {
+      // During an upgrade the daemon may be older than this program, and lack a field.
+      if (status.contains(Json::json_pointer(field.pointer)))
+        add(field.name, field.help, value_of(field, status));
+    }
     const Json& sources = status.at("sources");
     for (const Field& field : kWorstOfSources) {
       double worst = 0;

@@ -59,7 +59,7 @@ struct Config {
   uint64_t retain_value_bytes = 8192 * MiB;  // of large values that are not current state
   bool prefer_pull = false;                  // explained in broadcast/settings.h
   LogLimits log;
-  bool skip_gaps = false;  // explained in broadcast/settings.h
+  bool skip_gaps = true;  // explained in broadcast/settings.h
   // Under load, the time between two turns. By default a node finds its own.
   std::optional<std::chrono::microseconds> pace;
 };

@@ -342,6 +342,7 @@ std::string status_json(const Core& core, Time now) {
                          {"damaged_segments", health.damaged_segments},
                          {"scrubbed_bytes", health.scrubbed_bytes},
                          {"scrub_passes", health.scrub_passes},
+                         {"skips", health.skips},
                          {"lost", lost},
                          {"findings", core.log().findings()}}}};
   // A link's problem may quote a stranger's bytes.

@@ -153,12 +153,13 @@ struct Delivery {
   std::vector<Source> sources;  // delivered() has not changed for any other
 };
 
-// What reads and the scrub have found and done since the log was opened.
+// What reads, the scrub and skips have found and done since the log was opened.
 struct LogHealth {
   uint64_t damaged_entries = 0;
   uint64_t damaged_segments = 0;  // among those that are still kept
   uint64_t scrubbed_bytes = 0;
   uint64_t scrub_passes = 0;  // that are complete
+  uint64_t skips = 0;         // of entries that the neighbours no longer kept
 };
 
 // The clock that gives `now` may be set between two runs, but must not jump while the log is open.

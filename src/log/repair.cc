@@ -104,7 +104,8 @@ LogHealth SegmentedLog::health() const {
           .damaged_segments =
               static_cast<uint64_t>(std::ranges::count(segments_, true, &Segment::damaged)),
           .scrubbed_bytes = scrubber_.bytes_read(),
-          .scrub_passes = scrubber_.passes()};
+          .scrub_passes = scrubber_.passes(),
+          .skips = skips_};
 }
 
 }  // namespace toruscast

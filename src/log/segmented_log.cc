@@ -218,6 +218,12 @@ void SegmentedLog::skip_to(Source source, Index index) {
   if (skip.to <= skip.from) return;
   write(source, skip_record(source, skip));
   to.skip(skip);
+  ++skips_;
+  if (options_.on_finding) {
+    options_.on_finding(
+        fmt::format("skipped entries {} to {} of source {}, which the neighbours no longer keep",
+                    skip.from, skip.to - 1, source));
+  }
 }
 
 void SegmentedLog::leap_to(Source source, Index index) {

@@ -247,6 +247,7 @@ class SegmentedLog final : public Log {
   std::set<Source> unserved_;
   uint64_t damage_events_ = 0;
   uint64_t damaged_entries_ = 0;
+  uint64_t skips_ = 0;
 
   Segments segments_;
   SegmentNumber last_number_;

@@ -84,8 +84,7 @@ class Waiting(ClusterTest):
             self.nodes[0].publish_lines([message_line(os.urandom(60_000))] * 4)
             self.assertEqual(publish(self.nodes[0], "0-7", id=f"step {step}")[0].returncode, 0)
         start([late])
-        wait_status(late, lambda status: status["state"] == "behind-retention", "it says so")
-        late.command("skip-gap")
+        wait_status(late, lambda status: status["log"]["skips"], "it has skipped")
         self.assertEqual(publish(self.nodes[0], "[8]", id="later")[0].returncode, 0)
 
     def test_a_node_that_skipped_the_message_does_not_have_it(self):

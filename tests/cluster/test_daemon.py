@@ -151,6 +151,7 @@ class Daemon(ClusterTest):
                 for node in others:
                     node.wait_delivered(0, seq)
 
+        configure(late, skip_gaps=False)
         late.start()
         wait_until(lambda: late.status()["state"] == "behind-retention", "it says so")
         self.assertEqual(late.delivered(0), 0)

@@ -111,7 +111,7 @@ class QuorumTest(FaultTest):
     def test_a_publish_is_answered_while_too_many_sentinels_are_behind_retention(self):
         stop(self.nodes)
         for node in self.nodes:
-            configure(node, log={"segment_bytes": 1 << 19, "retain_bytes": 6 << 20})
+            configure(node, skip_gaps=False, log={"segment_bytes": 1 << 19, "retain_bytes": 6 << 20})
         start(self.nodes)
         self.controller.wait_ready()
         # Two planes, which leave the controller its six neighbours.

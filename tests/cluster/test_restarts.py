@@ -208,8 +208,9 @@ class Regions(FaultTest):
 class Retention(FaultTest):
     CONTROLLERS = (0,)
 
-    def test_behind_it_a_node_stays_stopped_until_the_command_or_the_setting(self):
+    def test_behind_it_a_node_skips_by_itself_unless_its_config_forbids_that(self):
         by_command, by_setting = late = self.at(13, 26)
+        default = by_setting.config.read_text()
         self.publish(2)
         self.assert_delivered()
         stop(self.nodes)
@@ -223,6 +224,8 @@ class Retention(FaultTest):
             for node in present:
                 node.wait_delivered(0, len(self.sent[0]))
 
+        for node in late:
+            configure(node, skip_gaps=False)
         for _ in range(2):  # a restart is no consent
             start(late)
             for node in late:
@@ -230,11 +233,12 @@ class Retention(FaultTest):
                 self.assertIn("skip-gap", status["reason"])
                 self.assertEqual(stream(status)["delivered"], 2)
         by_command.command("skip-gap")
-        configure(by_setting, skip_gaps=True)
+        by_setting.config.write_text(default)
         start([by_setting])
 
         for node in late:
             self.assertTrue(wait_status(node, self.has_everything, "it has rejoined"))
+            self.assertRegex(node.command("metrics").decode(), r"(?m)^toruscast_log_skips_total [1-9]")
             kept = len(node.dump())
             shown = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", kept))
             gap = 42 - kept

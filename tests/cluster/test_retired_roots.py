@@ -3,7 +3,7 @@
 import os
 import unittest
 
-from faults import start, stop, stream, wait_status, wipe
+from faults import configure, start, stop, stream, wait_status, wipe
 from harness import message_line, wait_until
 from manifests import change_manifest, controller_setting
 from test_retired_sources import RetiredSourceTest
@@ -36,6 +36,7 @@ class RootOfARetiredSource(RetiredSourceTest):
     def test_it_skips_only_when_told(self):
         self.root.stop()
         wipe(self.root)
+        configure(self.root, skip_gaps=False)
         self.root.start()
         status = wait_status(self.root, lambda status: stream(status, RETIRED)["delivered"] > 0 or
                              stream(status, RETIRED)["state"] == "behind-retention", "it has met the gap")

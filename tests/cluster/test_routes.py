@@ -390,6 +390,7 @@ class RetentionTest(ConvergingTest):
         self.put(via("1.0.2"))
         newest = self.put(via("1.0.3"))
         self.outlast_retention(self.nodes[:8])
+        configure(self.node, skip_gaps=False)  # so that it stays before the gap for a while
         self.node.start()
         rebooted = Machine(self, self.node, "another cursor").start_apply()
         rebooted.wait_said("behind-retention on source 0")

@@ -62,7 +62,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   config.socket_mode = 0600;
   config.pid_file = "/run/pid";
   config.memory_bytes = 100 * MiB;
-  config.skip_gaps = true;
+  config.skip_gaps = false;
   config.prefer_pull = true;
   config.log = {.segment_bytes = MiB, .retain_bytes = 0, .retain_age = 90s, .spare_bytes = 3 * MiB};
 
@@ -73,7 +73,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.socket_mode, 0600);
   EXPECT_EQ(again.pid_file, "/run/pid");
   EXPECT_EQ(again.memory_bytes, 100 * MiB);
-  EXPECT_TRUE(again.skip_gaps);
+  EXPECT_FALSE(again.skip_gaps);
   EXPECT_TRUE(again.prefer_pull);
   EXPECT_EQ(again.log.segment_bytes, MiB);
   EXPECT_EQ(again.log.retain_bytes, 0);

@@ -32,7 +32,8 @@ def create(folder, shape, controllers, retain_bytes=0):
         subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
     inventory = folder / "site/inventory.toml"
     head = inventory.read_text().partition("[log]")[0]
-    text = f"{head}[log]\nsegment_bytes = {4 << 20}\nretain_bytes = {retain_bytes}\n"
+    # The check tells each node when to skip, so that it can judge the gap against what the neighbours then kept.
+    text = f"skip_gaps = false\n{head}[log]\nsegment_bytes = {4 << 20}\nretain_bytes = {retain_bytes}\n"
     for node in controllers:
         state = ["state"] * (node != controllers[0])  # The first keeps none, so that both kinds of stream are tried.
         text += f'[[controller]]\nhost = "{node}"\ntopics = {["launch", "routes", "policy", "jobs", *state]}\n'

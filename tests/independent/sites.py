@@ -17,6 +17,7 @@ data_dir = "data"
 allow_volatile_log = true
 socket = "client.sock"
 memory_bytes = 67108864
+skip_gaps = false  # the check tells each node when to skip, so that it can judge the gap
 
 [log]
 segment_bytes = 4194304

@@ -47,7 +47,7 @@ class Cluster:
         self.subnet = f"127.{random.randrange(64, 250)}.{random.randrange(250)}"
         # The logs are small so that they turn over, and a node that was away for that long skips by itself.
         self.settings = {"cluster": "halvard", "shape": "3x3x3", "epoch": 1, "data_dir": "data",
-                         "socket": "client.sock", "allow_volatile_log": True, "skip_gaps": True,
+                         "socket": "client.sock", "allow_volatile_log": True,
                          "log": {"retain_bytes": LOG_MIB << 20, "segment_bytes": SEGMENT_MIB << 20}}
         if level:
             self.settings["level"] = level

@@ -37,7 +37,8 @@ class Solo final : private Store, private Links {
     return {.shape = *Shape::parse("3x3x3"),
             .self = self,
             .cluster = cluster_id("solo"),
-            .fault_budget = 2};
+            .fault_budget = 2,
+            .skip_gaps = false};  // each test decides when the node may skip
   }
 
   explicit Solo(Settings chosen) : settings(std::move(chosen)) {
