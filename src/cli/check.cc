@@ -216,7 +216,7 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
   if (loses_quorum(node, findings, leaving)) {
     judgement.worsen(kWarning, all_clear +
                                    ", but too few sentinels would be left for a quorum. No node "
-                                   "would be ready, and the state topics would stop");
+                                   "would be ready, and no publish would be acknowledged");
   }
 
   std::set<NodeId> stalled;

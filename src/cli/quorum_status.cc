@@ -46,9 +46,14 @@ std::string QuorumStatus::advice() const {
     return summary() + ". This node does without one, by `force-quorum`, until the others are back";
   }
   if (!is_lost()) return summary();
+  // A sentinel that has lost its disk counts for what it has logged since, but not for freshness.
+  const auto emptied = others_.find("lost-disk");
+  const bool may_settle = emptied != others_.end() && working_ + emptied->second.size() >= needed_;
   return summary() +
-         ". Nothing settles, so no publish on a state topic is acknowledged. Bring them back, or "
-         "see `toruscast force-quorum`";
+         (may_settle ? ". Publishes may still settle, but a sentinel that has lost its disk cannot "
+                       "tell this node that it is up to date. Bring back those that kept theirs"
+                     : ". As far as this node hears, no publish can settle. Bring them back") +
+         ", or see `toruscast force-quorum`";
 }
 
 }  // namespace toruscast::cli

@@ -16,7 +16,7 @@ from manifests import manifest_version, push, sign
 from rekeying import KeysTest
 
 
-class Remedies(FaultTest):
+class RemedyTest(FaultTest):
     def setUp(self):
         super().setUp()
         self.controller, self.far = self.at(0, 26)
@@ -62,6 +62,8 @@ class Remedies(FaultTest):
         self.far.wait_delivered(0, self.acknowledged[-1][0])
         self.assert_nothing_is_lost(nodes)
 
+
+class Remedies(RemedyTest):
     def test_force_recovery_beside_two_dead_and_two_restored_neighbours(self):
         dead, restored = self.at(1, 2), self.at(3, 6)
         stop(restored)
@@ -115,6 +117,41 @@ class Remedies(FaultTest):
         start(self.holders[1:])
         wait_status(self.far, lambda _: manifest_version(self.far) == 3, "it has the fence")
         self.assert_nothing_is_lost(self.nodes[1:])
+
+
+class EmptiedTorus(RemedyTest):
+    CONTROLLERS = (0,)
+
+    def empty_all_but_the_controller(self):
+        self.assertTrue(self.order(b"while all is well"))
+        emptied = self.others([self.controller])
+        stop(emptied)
+        for node in emptied:
+            wipe(node)
+        return emptied
+
+    def force_the_quorum(self):
+        for node in self.nodes:
+            wait_status(node, lambda status: status["quorum"]["heard"] >= status["quorum"]["needed"], "it hears them")
+            node.try_command("force-quorum", "--accept-risk")  # the last ones may hear a quorum by then
+        self.controller.wait_ready()
+
+    def test_all_but_a_running_controller_are_emptied_and_check_does_not_deny_that_publishes_settle(self):
+        start(self.empty_all_but_the_controller())
+        self.assertTrue(self.order(b"with no node ready"))
+        wait_until(lambda: b"Publishes may still settle" in self.controller.try_command("check", "--torus").stdout,
+                   "check says what is so")
+        self.force_the_quorum()
+        self.assert_it_goes_on(self.nodes)
+
+    def test_all_but_a_stopped_controller_are_emptied_and_four_neighbours_are_seeded(self):
+        self.empty_all_but_the_controller()
+        stop([self.controller])
+        for node in self.acceptors[:4]:
+            copy_folder(self.controller.data, node.data)
+        start(self.nodes)
+        self.force_the_quorum()
+        self.assert_it_goes_on(self.nodes)
 
 
 class Successor(KeysTest):
