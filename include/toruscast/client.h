@@ -1,5 +1,8 @@
-// Talks to the toruscastd on this machine. Each object is one connection, for one thread, except
-// that a Publisher may send on one thread while it takes answers on another.
+// Talks to the toruscastd on this machine. Each object is one connection.
+//
+// Threads may share a publisher: each publish() gets its own message's answer. A subscriber throws
+// Error if two threads call next() at once. In the child of a fork an object is the parent's, so
+// its calls throw Error, and destroying it leaves the parent's connection alone.
 #pragma once
 
 #include <chrono>
@@ -95,8 +98,8 @@ class Publisher {
 
   Answer publish(const Message& message);
 
-  // Pipelined: answers come in the order of the sends, one for each, also when the connection is
-  // lost. send() blocks while the cluster pushes back.
+  // Pipelined: answers come in the order of the sends, whichever threads made them, one for each,
+  // also when the connection is lost. send() blocks while the cluster pushes back.
   void send(const Message& message);
   // The same for each in turn, with few writes. That is much quicker for small messages.
   void send_all(const std::vector<Message>& messages);
@@ -105,7 +108,7 @@ class Publisher {
   // over 64 KiB spreads.
   void on_progress(std::function<void(uint64_t sent_bytes, uint64_t size)> report);
   // Set it before the first message. If that is an order, and goes out before it has its answer,
-  // this is called in the same places. It is no acknowledgement. A daemon of 0.2.0 does not tell.
+  // this is called in the same places. It is no acknowledgement.
   void on_first_sent(std::function<void(uint32_t source, uint64_t seq)> report);
   // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
   void shutdown();

@@ -1,5 +1,6 @@
-// A publisher and a subscriber that go on when their daemon has restarted. Each is for one thread,
-// and its constructor throws Error if there is no daemon to begin with.
+// A publisher and a subscriber that go on when their daemon has restarted. Their constructors throw
+// Error if there is no daemon to begin with. Threads and forks are as in client.h, but the
+// publisher's calls take turns.
 #pragma once
 
 #include "toruscast/client.h"

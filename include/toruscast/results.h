@@ -8,9 +8,9 @@
 
 namespace toruscast::client {
 
-// Tells this machine's daemon what a program does with the messages that it takes. No call throws,
-// and only leave() and the destructor wait for an answer. What the daemon has not yet saved is sent
-// again after it has restarted.
+// Tells this machine's daemon what a program does with the messages that it takes. Any thread may
+// report. A call throws only in the child of a fork, and only leave() and the destructor wait for
+// an answer. What the daemon has not yet saved is sent again after it has restarted.
 class Reporter {
  public:
   // `name` tells this program from others on the same topics, and must be the same at each start.

@@ -1,4 +1,4 @@
-"""Talks to the toruscastd on this machine. Each object is one connection, for one thread.
+"""Talks to the toruscastd on this machine. Each object is one connection.
 
     with toruscast.Publisher() as publisher:
         source, seq = publisher.publish("routes", "table", b"...")
@@ -8,6 +8,9 @@
 
 `path` is the node's socket: by default $TORUSCAST_SOCKET, or else the packaged one. Topics, keys
 and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates.
+
+Threads may share a publisher, whose calls then take turns, and after a fork the child's copy connects anew.
+A subscriber raises Error if two threads call it at once. A subscriber or a Reporter raises Error in a child.
 """
 
 from ._connection import default_socket, status

@@ -55,6 +55,7 @@ class Connection(Closeable):
         path = socket_path(path)
         self._unread = bytearray()
         self._has_ended = False
+        self._owner = os.getpid()
         self.has_lost_a_write = False
         self._socket = socket.socket(socket.AF_UNIX)
         try:
@@ -80,9 +81,10 @@ class Connection(Closeable):
         self._has_ended = True
 
     def shut_down(self) -> None:
-        """The replies that have arrived can still be read."""
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)
+        """The replies that have arrived can still be read. After a fork, only the parent may end the connection."""
+        if os.getpid() == self._owner:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
 
     def require_daemon(self) -> None:
         """Raises Error if the daemon has hung up, even if read() has yet to come to that."""

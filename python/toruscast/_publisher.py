@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import dataclasses
 import itertools
+import math
+import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, Optional, Union
@@ -12,6 +15,7 @@ from typing import Literal, Optional, Union
 from ._connection import Closeable, Connection, SocketPath, deadline_after, socket_path
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged, Upload, Value, open_upload
+from ._sharing import Busy, CallLock
 from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Reply, Request, extension, frame_header, listed,
                     sized, to_bytes)
 
@@ -21,7 +25,6 @@ OnProgress = Optional[Callable[[int, int], object]]
 Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warning; or Refused or Unknown
 
 MAX_UNANSWERED = 8192
-UNKNOWN_REQUEST = "that is not version 1 of the toruscast client protocol"
 _TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
 _WARNING_TAG = 2  # of its acknowledgement
 _FLAGS_TAG = 1  # of an Unknown
@@ -74,11 +77,20 @@ class Pending:
 
     def result(self, timeout: float | None = None) -> tuple[int, int]:
         """Returns or raises what publish() would. At the timeout, all unanswered messages become Unknown."""
-        return self._result_by(deadline_after(timeout))
+        deadline = deadline_after(timeout)
+        if self._outcome is None:
+            with contextlib.suppress(Busy), self._publisher._lock.held(deadline):
+                self._publisher._leave_parent()
+                self._await_outcome(deadline)
+        return self._result()
 
-    def _result_by(self, deadline: float) -> tuple[int, int]:
+    def _await_outcome(self, deadline: float) -> None:
         while self._outcome is None:
             self._publisher._take_answer(deadline)
+
+    def _result(self) -> tuple[int, int]:
+        if self._outcome is None:
+            raise Unknown("its answer has not come yet, and another call is using the publisher")
         if isinstance(self._outcome, Error):
             self._publisher._unseen_failures.pop(self, None)
             raise self._outcome
@@ -97,6 +109,10 @@ class Publisher(Closeable):
     order is still delivered, and raises Unknown. With `wait="early"`, an order returns once the controller
     and a majority of its neighbours have it. Nodes may then be ready without it, and it can be lost with
     those few disks or to a `force-` command, and its seq used again.
+
+    Threads may share it. Their calls take turns, and a message whose turn does not come within its timeout
+    raises Refused. After a fork the child gets a connection of its own, and the answers that were outstanding
+    go to the parent alone: in the child they are Unknown.
     """
 
     def __init__(self, path: SocketPath = None, *, max_wait: float | None = None,
@@ -107,6 +123,8 @@ class Publisher(Closeable):
         self._unanswered: collections.deque[Pending] = collections.deque()
         self._unseen_failures: dict[Pending, Error] = {}
         self._on_progress: OnProgress = None  # of the last request, since none is sent behind a large value
+        self._lock = CallLock()
+        self._is_closed = self._must_connect = False
         self._connection = self._connect()
 
     def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
@@ -121,7 +139,7 @@ class Publisher(Closeable):
         """
         deadline = deadline_after(timeout)
         request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
-        return self._send(request, deadline)._result_by(deadline)
+        return self._submit(request, deadline, waits=True)._result()
 
     def publish_large(self, topic: str, key: str, value: Value, *, id: str = "", expires_unix_ms: int = 0,
                       to: Targets = None, timeout: float | None = None, only_if: Conditions = None,
@@ -137,7 +155,7 @@ class Publisher(Closeable):
             else:
                 request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload)
             request.on_progress = on_progress
-            return self._send(request, deadline)._result_by(deadline)
+            return self._submit(request, deadline, waits=True)._result()
 
     def transact(self, topic: str, put: Mapping[str, Data] | None = None, delete: str | Iterable[str] = (), *,
                  only_if: Conditions = None, id: str = "", timeout: float | None = None) -> tuple[int, int]:
@@ -150,7 +168,7 @@ class Publisher(Closeable):
         operations += [b"\0" + sized(key) + sized(data) for key, data in (put or {}).items()]
         request = _request(topic, "", b"", id)
         request.tail += _transaction(operations, only_if)
-        return self._send(request, deadline)._result_by(deadline)
+        return self._submit(request, deadline, waits=True)._result()
 
     def delete(self, topic: str, *keys: str, id: str = "", timeout: float | None = None) -> tuple[int, int]:
         return self.transact(topic, delete=keys, id=id, timeout=timeout)
@@ -159,7 +177,7 @@ class Publisher(Closeable):
              timeout: float | None = None, only_if: Conditions = None) -> Pending:
         """As publish(), but it does not wait for the answer. It blocks only while the cluster pushes back."""
         request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
-        return self._send(request, deadline_after(timeout))
+        return self._submit(request, deadline_after(timeout), waits=False)
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for every answer, and raises the first failure since the last flush that result() has not raised.
@@ -167,15 +185,21 @@ class Publisher(Closeable):
         The end of a `with` block does this too, unless an exception ends it.
         """
         deadline = deadline_after(timeout)
-        while self._unanswered:
-            self._take_answer(deadline)
-        failures, self._unseen_failures = self._unseen_failures, {}
+        with self._lock.held(deadline):
+            self._leave_parent()
+            while self._unanswered:
+                self._take_answer(deadline)
+            failures, self._unseen_failures = self._unseen_failures, {}
         if failures:
             # A message that is too long fails at once, ahead of the earlier ones.
             raise failures[min(failures, key=lambda pending: pending._number)]
 
     def close(self) -> None:
-        self._give_up(Error("the publisher was closed before the answer came"))
+        self._is_closed = True
+        self._connection.shut_down()  # This ends a call that another thread, or a signal's caller, is waiting in.
+        with contextlib.suppress(Busy), self._lock.held(math.inf):
+            self._leave_parent()
+            self._give_up(Error("the publisher was closed before the answer came"))
 
     def __exit__(self, *exception: object) -> None:
         try:
@@ -185,22 +209,34 @@ class Publisher(Closeable):
             self.close()
 
     def _connect(self, timeout: float = 30) -> Connection:
-        """A daemon of release 0.2.0 answers early unless it gets AwaitSettled, and does not know AnswerEarly.
-
-        The former goes out with the first message, so that it costs no round trip.
-        """
         connection = Connection(self._path)
-        self._owes_await_settled = self._awaits_done = self._wait != "early"
         if self._wait == "early":
-            try:
-                connection.ask(Request.ANSWER_EARLY, b"", timeout, Reply.DONE)
-            except Error as error:
-                if not str(error).startswith(UNKNOWN_REQUEST):
-                    raise
-                connection = Connection(self._path)
+            connection.ask(Request.ANSWER_EARLY, b"", timeout, Reply.DONE)
         if self._max_wait is not None:
             connection.ask(Request.LIMIT_WAIT, U32.pack(round(self._max_wait * 1000)), timeout, Reply.DONE)
         return connection
+
+    def _submit(self, request: PublishRequest, deadline: float, waits: bool) -> Pending:
+        try:
+            with self._lock.held(deadline):
+                self._leave_parent()
+                pending = self._send(request, deadline)
+                if waits:
+                    pending._await_outcome(deadline)
+                return pending
+        except Busy as busy:
+            raise Refused(f"the message was not sent: {busy}") from None
+
+    def _leave_parent(self) -> None:
+        """In the child of a fork, lets go of the parent's connection without reading from it or ending it."""
+        if not self._lock.is_inherited():
+            return
+        self._connection.close()
+        self._forget_unanswered()
+        while self._unanswered:
+            self._resolve_oldest(Unknown("it was sent before a fork, and its answer goes to the parent"))
+        self._unseen_failures.clear()
+        self._lock.adopt()
 
     def _send(self, request: PublishRequest, deadline: float) -> Pending:
         pending = Pending(self)
@@ -245,16 +281,19 @@ class Publisher(Closeable):
             self._unseen_failures.clear()
             raise cause
 
-    # A ReconnectingPublisher extends the next three.
+    # A ReconnectingPublisher extends or replaces the next four.
+
+    def _forget_unanswered(self) -> None:
+        self._must_connect = True
 
     def _is_full(self) -> bool:
         return len(self._unanswered) >= MAX_UNANSWERED
 
     def _write(self, request: PublishRequest, deadline: float) -> None:
+        if self._must_connect and not self._is_closed:
+            self._connection, self._must_connect = self._connect(min(30, deadline - time.monotonic())), False
         fields = request.head + sized(request.id) + request.tail
-        terms = frame_header(Request.AWAIT_SETTLED, 0) if self._owes_await_settled else b""
-        self._owes_await_settled = False
-        self._connection.write(terms + frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
+        self._connection.write(frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
         if request.upload and request.upload.size <= MAX_VALUE_BYTES:
             self._connection.write(frame_header(Request.VALUE, request.upload.size), deadline)
             for piece in request.upload.pieces():
@@ -267,9 +306,6 @@ class Publisher(Closeable):
 
     def _read_reply(self, deadline: float) -> tuple[Outcome | None, int]:
         """The next answer on the connection, or None for a Sent, and the flags that an Unknown may have."""
-        if self._awaits_done:
-            self._connection.read(deadline, Reply.DONE)
-            self._awaits_done = False
         while True:
             try:
                 answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.UNKNOWN, Reply.SENT,

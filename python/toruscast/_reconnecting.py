@@ -15,7 +15,7 @@ from ._connection import Connection, SocketPath, TimedOut, status
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged
-from ._publisher import UNKNOWN_REQUEST, Outcome, Publisher, PublishRequest
+from ._publisher import Outcome, Publisher, PublishRequest
 from ._subscriber import Gap, Subscriber
 from ._wire import U64, Reply, Request, extension, to_bytes
 
@@ -69,22 +69,12 @@ class ReconnectingPublisher(Publisher):
         self._unwritten: collections.deque[_Kept] = collections.deque()
         # Nothing is sent again between the caller's calls. So until a connection has got a
         # message out it carries only the oldest message, and send() blocks on the others.
-        self._state: Literal["lost", "probing", "open", "closed"] = "probing"
+        self._state: Literal["lost", "probing", "open"] = "probing"
         self._has_unsettled_orders = False  # since the last acknowledgement
 
-    def close(self) -> None:
-        super().close()
-        self._state = "closed"
-
     def _connect(self, timeout: float = 30) -> Connection:
-        """A daemon that does not know KeepOrder, as during an upgrade, gets one message at a time."""
-        connection, self._keeps_order = super()._connect(timeout), True
-        try:
-            connection.ask(Request.KEEP_ORDER, b"", timeout, Reply.DONE)
-        except Error as error:
-            if not str(error).startswith(UNKNOWN_REQUEST):
-                raise
-            connection, self._keeps_order = super()._connect(timeout), False
+        connection = super()._connect(timeout)
+        connection.ask(Request.KEEP_ORDER, b"", timeout, Reply.DONE)
         return connection
 
     def _learn_seq(self, path: SocketPath, deadline: float) -> Error | None:
@@ -98,11 +88,17 @@ class ReconnectingPublisher(Publisher):
         self._recent_seq, self._recent_at = own[0], time.monotonic()
         return None
 
+    def _forget_unanswered(self) -> None:
+        self._kept.clear()
+        self._written.clear()
+        self._kept_bytes = 0
+        self._disconnect()
+
     def _is_full(self) -> bool:
         return self._kept_bytes >= _MAX_KEPT_BYTES or super()._is_full()
 
     def _write(self, request: PublishRequest, deadline: float) -> None:
-        if self._state == "closed":
+        if self._is_closed:
             raise Error("the publisher has been closed")
         self._kept.append(_Kept(request))
         self._unwritten.append(self._kept[-1])
@@ -121,6 +117,8 @@ class ReconnectingPublisher(Publisher):
         return bool(self._unwritten or (self._written and self._connection.has_lost_a_write))
 
     def _write_unwritten(self, deadline: float) -> None:
+        if self._is_closed:
+            raise Error("the publisher has been closed")
         if self._state == "lost":
             self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
         while self._unwritten and (self._state == "open" or not self._written):
@@ -139,7 +137,7 @@ class ReconnectingPublisher(Publisher):
                     raise obstacle
             kept.tried_after = self._recent_seq
             kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
-        if request.id and self._keeps_order:
+        if request.id:
             tail += extension(_FIRST_TRIED_AFTER_TAG, b"\1" + U64.pack(kept.tried_after))
         return PublishRequest(request.head, kept.id, tail, request.upload)
 
@@ -170,7 +168,7 @@ class ReconnectingPublisher(Publisher):
                 if oldest.outcome is not None:
                     break
                 deadline = min(deadline, time.monotonic() + self._give_up_after)
-                if time.monotonic() >= deadline or isinstance(error, FileChanged):
+                if time.monotonic() >= deadline or isinstance(error, FileChanged) or self._is_closed:
                     raise Unknown(f"{error}{reason if isinstance(error, TimedOut) else ''}") from None
                 reason = f". The try before that failed with: {error}"
                 _pause(deadline)
@@ -186,7 +184,7 @@ class ReconnectingPublisher(Publisher):
         kept = self._written.popleft()
         if not isinstance(outcome, Unknown):
             kept.outcome = outcome
-            if self._keeps_order and not isinstance(outcome, Refused):
+            if not isinstance(outcome, Refused):
                 self._state, self._has_unsettled_orders = "open", False
             return
         kept.is_unsettled = bool(flags & _UNSETTLED)
@@ -223,18 +221,14 @@ class ReconnectingPublisher(Publisher):
         while self._written:
             self._written.pop().may_be_admitted = True
         self._unwritten = collections.deque(kept for kept in self._kept if kept.outcome is None)
-        if self._state != "closed":
-            self._state = "lost"
+        self._state = "lost"
 
     def _give_up(self, cause: BaseException) -> None:
         # Any other exception may have come between two steps, so that answers and messages no longer match.
         if isinstance(cause, Error):
             for kept in self._kept:
                 self._resolve_oldest(kept.outcome or Unknown(str(cause)))
-        self._kept.clear()
-        self._written.clear()
-        self._kept_bytes = 0
-        self._disconnect()
+        self._forget_unanswered()
         super()._give_up(cause)
 
 

@@ -14,6 +14,7 @@ from ._connection import Connection, SocketPath, TimedOut, deadline_after, socke
 from ._delivery import Delivery
 from ._errors import Error
 from ._results import OUTCOMES, Outcome
+from ._sharing import CallLock
 from ._wire import Reply, Request, frame_header, listed, sized
 
 
@@ -27,8 +28,9 @@ class Reporter:
     """Tells the daemon what this program does with the messages that it takes.
 
     `name` tells it from other programs on these topics, and must be the same at each start. A message
-    that takes over `stuck_after` seconds shows as stuck, unless that is 0. Only the constructor raises
-    Error. After it a thread talks to the daemon, and tells a restarted one what it had not saved.
+    that takes over `stuck_after` seconds shows as stuck, unless that is 0. A thread talks to the daemon,
+    and tells a restarted one what it had not saved. Any thread may report. Only the constructor raises
+    Error, and a report in the child of a fork, which lacks that thread.
     """
 
     def __init__(self, name: str, topics: str | Iterable[str], path: SocketPath = None, *,
@@ -37,6 +39,7 @@ class Reporter:
         self._topics = [topics] if isinstance(topics, str) else list(topics)
         self._greeting = (sized(name) + os.urandom(8) + struct.pack("<I", stuck_after)
                           + listed([sized(topic) for topic in self._topics]))
+        self._lock = CallLock()
         self._changed = threading.Condition()
         self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque(maxlen=4096)
         self._leaves: bool | None = None  # set by close()
@@ -70,6 +73,8 @@ class Reporter:
 
     def close(self, *, on_purpose: bool = True) -> None:
         """Waits up to two seconds for the daemon. Unless it is `on_purpose`, the program shows as dead."""
+        if self._lock.is_inherited():
+            return
         with self._changed:
             self._leaves, self._close_by = on_purpose, deadline_after(2)
             self._changed.notify()
@@ -83,6 +88,7 @@ class Reporter:
 
     def _report(self, delivery: Delivery, outcome: Outcome, exit_code: int = 0, error: str = "",
                 will_retry: bool = False, holds_up_others: bool = False) -> None:
+        self._lock.refuse_if_inherited("Reporter")
         if delivery.topic not in self._topics:
             raise ValueError(f"this Reporter is not for the topic {delivery.topic}")
         frame = (struct.pack("<IQ", delivery.source, delivery.seq) + sized(delivery.topic) + sized(delivery.key)

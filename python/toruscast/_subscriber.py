@@ -10,6 +10,7 @@ from typing import NamedTuple, overload
 from ._connection import Closeable, Connection, SocketPath, TimedOut, deadline_after, socket_path
 from ._delivery import Delivery, LargeDelivery, read_delivery
 from ._errors import Refused, Unknown
+from ._sharing import CallLock
 from ._wire import Reply, Request, extension, listed, sized
 
 _OPTIONS_TAG, _WITHHELD_TAG = 1, 2
@@ -36,6 +37,8 @@ class Subscriber(Closeable):
 
     The attribute `after` is where it stands in every source, even one that has sent nothing yet.
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
+
+    next() raises Error while another thread is in it, and in the child of a fork.
     """
 
     def __init__(self, path: SocketPath = None, *, from_start: bool = False, after: Mapping[int, int] | None = None,
@@ -51,6 +54,7 @@ class Subscriber(Closeable):
         self._filter = (listed([sized(topic) for topic in ([topics] if isinstance(topics, str) else topics)])
                         + extension(_OPTIONS_TAG, bytes([options]))
                         + (extension(_WITHHELD_TAG, bytes([True])) if with_withheld else b""))
+        self._lock = CallLock()
         self._subscribe(from_start, self.after)
 
     @overload
@@ -64,10 +68,14 @@ class Subscriber(Closeable):
     def next(self, timeout: float | None = None) -> Delivery | None:
         """The next Delivery, or None after `timeout` seconds without one."""
         deadline = deadline_after(timeout)
-        while isinstance(event := self._next_event(deadline), Gap):
+        while True:
+            self._lock.refuse_if_inherited("subscriber")
+            with self._lock.held(deadline=0):
+                event = self._next_event(deadline)
+            if not isinstance(event, Gap):
+                return event
             if self._on_gap:
                 self._on_gap(event)
-        return event
 
     def __iter__(self) -> Iterator[Delivery]:
         return iter(self.next, None)

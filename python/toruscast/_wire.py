@@ -31,7 +31,6 @@ class Request:
     KEEP_ALIVE = 22
     FORGET_APPLIER = 23
     ASK_RESULTS = 24
-    AWAIT_SETTLED = 35
     KEEP_ORDER = 38
     ANSWER_EARLY = 39
     OPEN_VALUE = 48

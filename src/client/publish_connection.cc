@@ -49,24 +49,8 @@ TryAnswer to_answer(Connection& connection, const Reply& reply) {
 
 }  // namespace
 
-// A daemon of release 0.2.0 answers early unless it gets AwaitSettled, and does not know
-// AnswerEarly. The former goes out with the first message, so that it costs no round trip.
-PublishConnection::PublishConnection(const std::string& socket, Wait wait)
-    : socket_(socket), connection_(socket), awaits_done_(wait != Wait::kEarly) {
-  if (awaits_done_) {
-    append_request(unwritten_, request::AwaitSettled{});
-  } else {
-    try_terms(request::AnswerEarly{});
-  }
-}
-
-bool PublishConnection::try_terms(const Request& request) try {
-  set_terms(request);
-  return true;
-} catch (const Error& error) {
-  if (error.what() != kNotOurProtocol) throw;
-  connection_ = Connection(socket_);
-  return false;
+PublishConnection::PublishConnection(const std::string& socket, Wait wait) : connection_(socket) {
+  if (wait == Wait::kEarly) set_terms(request::AnswerEarly{});
 }
 
 void PublishConnection::set_terms(const Request& request) {
@@ -126,8 +110,6 @@ void PublishConnection::write_file(const ValueFile& file) try {
 }
 
 TryAnswer PublishConnection::read_answer() try {
-  if (std::exchange(awaits_done_, false))
-    expect<reply::Done>(connection_, *connection_.read(kNever));
   while (true) {
     const Reply reply = *connection_.read(kNever);
     if (const auto* sent = std::get_if<reply::Sent>(&reply))

@@ -23,13 +23,11 @@ class PublishConnection {
 
   // Makes a request that sets the terms of all later publishes. Throws Error unless it is done.
   void set_terms(const Request& request);
-  // The same for a request that release 0.2.0 does not know. Such a daemon hangs up, so this then
-  // connects again, without any earlier terms, and returns false.
-  bool try_terms(const Request& request);
 
   // Returns the message's number on this connection, from 1. It may wait in memory for write().
   uint64_t append(const Message& message, std::optional<Seq> first_tried_after = std::nullopt);
   void write();
+  uint64_t messages_sent() const { return sent_; }
   // There is one for each message, in order, also when the connection is lost.
   TryAnswer next_answer();
   // Empties the socket, so that the daemon need not hold answers back, where a crash would lose
@@ -48,9 +46,7 @@ class PublishConnection {
   void write_file(const ValueFile& file);
   TryAnswer read_answer();
 
-  std::string socket_;
   Connection connection_;
-  bool awaits_done_;  // for AwaitSettled, ahead of the first answer
   Bytes unwritten_;
   uint64_t sent_ = 0;
   uint64_t answered_ = 0;

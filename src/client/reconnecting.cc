@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <deque>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
 #include "client/publish_connection.h"
+#include "client/sharing.h"
 
 namespace toruscast::client {
 namespace {
@@ -63,8 +65,7 @@ struct ReconnectingPublisher::Parts {
     throw Error("node " + node.at("node").dump() + " is not a controller");
   }
 
-  // A daemon that does not know KeepOrder, as during an upgrade, gets one message at a time.
-  void connect() { keeps_order = connection.emplace(socket, wait).try_terms(request::KeepOrder{}); }
+  void connect() { connection.emplace(socket, wait).set_terms(request::KeepOrder{}); }
 
   void send(Kept& kept) {
     if (!kept.may_be_admitted) {
@@ -77,8 +78,8 @@ struct ReconnectingPublisher::Parts {
     // A write to a daemon that has already gone would count as a try that may have been admitted.
     if (!connection->is_connected()) throw Error("the connection to " + socket + " was lost");
     connection->read_ahead();
-    const bool states_age = keeps_order && kept.has_callers_id;
-    connection->append(kept.message, states_age ? std::optional(kept.tried_after) : std::nullopt);
+    connection->append(kept.message,
+                       kept.has_callers_id ? std::optional(kept.tried_after) : std::nullopt);
     connection->write();
   }
 
@@ -118,7 +119,7 @@ struct ReconnectingPublisher::Parts {
     Kept& kept = *sent.front();
     sent.pop_front();
     if (answer.outcome != Answer::kUnknown) {
-      pipelines |= keeps_order && answer.outcome == Answer::kAcknowledged;
+      pipelines |= answer.outcome == Answer::kAcknowledged;
       has_unsettled_orders &= answer.outcome != Answer::kAcknowledged;
       kept.answer = std::move(answer);
       return std::nullopt;
@@ -185,11 +186,28 @@ struct ReconnectingPublisher::Parts {
     unanswered.pop_front();
   }
 
+  void submit(Message message) {
+    unanswered_bytes += bytes_of(message);
+    const bool has_id = !message.id.empty();
+    unanswered.push_back({std::move(message), has_id});
+    unsent.push_back(&unanswered.back());
+    try {
+      send_unsent();
+    } catch (const Error&) {
+      disconnect();
+    }
+    while (must_wait()) take_answer(/*only_to_send=*/true);
+  }
+
+  std::unique_lock<std::mutex> begin_call() {
+    process.require_owner("publisher");
+    return std::unique_lock(calling);
+  }
+
   std::string socket;
   milliseconds give_up_after{};
   Wait wait = Wait::kUsual;
   std::optional<PublishConnection> connection{};
-  bool keeps_order = false;  // the connection's daemon has agreed to KeepOrder
   // Nothing is sent again between the caller's calls. So until a connection has got a
   // message out it carries only the oldest message, and send() blocks on the others.
   bool pipelines = false;
@@ -204,6 +222,8 @@ struct ReconnectingPublisher::Parts {
   Time seq_learned_at{};
   std::string id_prefix{};
   uint32_t ids_given = 0;
+  OwningProcess process{};
+  std::mutex calling{};
 };
 
 ReconnectingPublisher::ReconnectingPublisher(const std::string& socket, milliseconds give_up_after,
@@ -215,7 +235,8 @@ ReconnectingPublisher::ReconnectingPublisher(const std::string& socket, millisec
 ReconnectingPublisher::~ReconnectingPublisher() = default;
 
 Answer ReconnectingPublisher::publish(Message message) {
-  send(std::move(message));
+  const auto lock = parts_->begin_call();
+  parts_->submit(std::move(message));
   while (!parts_->unanswered.empty()) parts_->take_answer();
   Answer answer = std::move(parts_->answers.back());
   parts_->answers.pop_back();
@@ -223,21 +244,13 @@ Answer ReconnectingPublisher::publish(Message message) {
 }
 
 void ReconnectingPublisher::send(Message message) {
-  Parts& parts = *parts_;
-  parts.unanswered_bytes += bytes_of(message);
-  const bool has_id = !message.id.empty();
-  parts.unanswered.push_back({std::move(message), has_id});
-  parts.unsent.push_back(&parts.unanswered.back());
-  try {
-    parts.send_unsent();
-  } catch (const Error&) {
-    parts.disconnect();
-  }
-  while (parts.must_wait()) parts.take_answer(/*only_to_send=*/true);
+  const auto lock = parts_->begin_call();
+  parts_->submit(std::move(message));
 }
 
 Answer ReconnectingPublisher::next_answer() {
   Parts& parts = *parts_;
+  const auto lock = parts.begin_call();
   if (parts.answers.empty() && parts.unanswered.empty())
     throw Error("every message has had its answer");
   if (parts.answers.empty()) parts.take_answer();
@@ -252,6 +265,7 @@ struct ReconnectingSubscriber::Parts {
   bool is_lost = false;
   bool is_in_callback = false;  // so an Error is the user's own
   Time give_up_at = kNever;     // until something fails
+  SoleCaller caller{};
 };
 
 ReconnectingSubscriber::ReconnectingSubscriber(const std::string& socket, Subscription subscription,
@@ -273,6 +287,7 @@ Delivery ReconnectingSubscriber::next() { return *next(milliseconds::max()); }
 
 std::optional<Delivery> ReconnectingSubscriber::next(milliseconds timeout) {
   Parts& parts = *parts_;
+  const auto call = parts.caller.enter("subscriber");
   parts.is_in_callback = false;
   for (const Time deadline = deadline_after(timeout);; pause(deadline)) {
     Time began = kNever;

@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <deque>
+#include <mutex>
 #include <random>
 #include <thread>
 
 #include "client/connection.h"
 #include "client/failed_start.h"
+#include "client/sharing.h"
 #include "toruscast/results.h"
 
 namespace toruscast::client {
@@ -76,7 +78,7 @@ struct Reporter::Parts {
     }
     unwritten.clear();
     unanswered = dropped = 0;
-    send(std::exchange(is_daemon_older, false) ? plain_greeting : greeting);
+    send(greeting);
     for (const Bytes& frame : unsaved) send(frame);
     for (const auto& [message, frame] : running) send(frame);
     talk(Time::min());
@@ -91,9 +93,8 @@ struct Reporter::Parts {
       while (const auto reply = connection->read(unanswered > 0 ? until : Time::min()))
         take(*reply);
     } while (unanswered > 0 && steady_clock::now() < deadline);
-  } catch (const Error& error) {
+  } catch (const Error&) {
     connection.reset();
-    is_daemon_older = error.what() == kNotOurProtocol;
   }
 
   void take(const Reply& reply) {
@@ -123,10 +124,13 @@ struct Reporter::Parts {
     }
   }
 
+  std::unique_lock<std::recursive_mutex> begin_call() {
+    process.require_owner("Reporter");
+    return std::unique_lock(calling);
+  }
+
   std::string socket;
   Bytes greeting;
-  Bytes plain_greeting;  // without the instance, at which a daemon of release 0.2.0 hangs up
-  bool is_daemon_older = false;
   std::optional<Connection> connection;
   Time connect_at = Time::min();
   Time keep_alive_at = Time::min();
@@ -140,6 +144,9 @@ struct Reporter::Parts {
   std::string told_refusal;
   uint64_t given = 0;
   bool has_left = false;
+  OwningProcess process;
+  // It is recursive because a WhileWaiting chore may report while a report waits for the daemon.
+  std::recursive_mutex calling;
 };
 
 Reporter::Reporter(std::string socket, const std::string& name,
@@ -152,17 +159,17 @@ Reporter::Reporter(std::string socket, const std::string& name,
                                   .stuck_after_s = static_cast<uint32_t>(
                                       std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
                                   .topics = {topics.begin(), topics.end()}};
-  parts_->plain_greeting = encode(greeting);
   greeting.instance = {instance};
   parts_->greeting = encode(greeting);
   parts_->exchange();
 }
 
 Reporter::~Reporter() {
-  if (!parts_->has_left) parts_->flush(/*leaves=*/false);
+  if (parts_->process.is_owner() && !parts_->has_left) parts_->flush(/*leaves=*/false);
 }
 
 void Reporter::began(const Delivery& delivery, bool holds_up_others) {
+  const auto lock = parts_->begin_call();
   if (parts_->has_left) return;
   auto report = report_on(delivery, ResultGroup::kRunning);
   Bytes& frame = parts_->running[{report.source, report.seq}];
@@ -174,6 +181,7 @@ void Reporter::began(const Delivery& delivery, bool holds_up_others) {
 
 void Reporter::finished(const Delivery& delivery, int exit_code, std::string_view error,
                         bool will_retry) {
+  const auto lock = parts_->begin_call();
   if (parts_->has_left) return;
   auto report =
       report_on(delivery, exit_code == 0 ? ResultGroup::kSucceeded : ResultGroup::kFailed);
@@ -184,10 +192,12 @@ void Reporter::finished(const Delivery& delivery, int exit_code, std::string_vie
 }
 
 void Reporter::expired(const Delivery& delivery) {
+  const auto lock = parts_->begin_call();
   if (!parts_->has_left) parts_->send_final(report_on(delivery, ResultGroup::kExpired));
 }
 
 void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint64_t seq) {
+  const auto lock = parts_->begin_call();
   if (parts_->has_left) return;
   parts_->send_final({.source = Source(source),
                       .seq = Seq(seq),
@@ -195,14 +205,19 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
                       .scope = {request::ReportResult::kOtherDeletions}});
 }
 
-uint64_t Reporter::results_given() const { return parts_->given; }
+uint64_t Reporter::results_given() const {
+  const auto lock = parts_->begin_call();
+  return parts_->given;
+}
 
 uint64_t Reporter::results_pending() const {
+  const auto lock = parts_->begin_call();
   return parts_->refusal.empty() ? parts_->unsaved.size() : 0;
 }
 
 std::optional<std::string> Reporter::keep_alive() {
   Parts& parts = *parts_;
+  const auto lock = parts.begin_call();
   if (parts.has_left) return std::nullopt;
   if (const Time now = steady_clock::now(); now >= parts.keep_alive_at) {
     parts.keep_alive_at = now + kKeepAliveEvery;
@@ -214,6 +229,7 @@ std::optional<std::string> Reporter::keep_alive() {
 }
 
 void Reporter::leave() {
+  const auto lock = parts_->begin_call();
   if (!std::exchange(parts_->has_left, true)) parts_->flush(/*leaves=*/true);
 }
 

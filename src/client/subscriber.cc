@@ -1,6 +1,7 @@
 #include "base/limits.h"
 #include "client/connection.h"
 #include "client/open_value.h"
+#include "client/sharing.h"
 #include "client/state_keys.h"
 #include "toruscast/client.h"
 #include "wire/lz4_decoder.h"
@@ -100,6 +101,7 @@ struct Subscriber::Parts {
   // By source: the messages that gaps have covered since its last delivery, for the next one's
   // `gap`.
   std::map<uint32_t, uint64_t> missed{};
+  SoleCaller caller{};
 
   // Waits for the daemon's word, so that "from now on" misses nothing that is published next.
   void subscribe() {
@@ -173,6 +175,7 @@ Subscriber::~Subscriber() = default;
 Delivery Subscriber::next() { return *next(std::chrono::milliseconds::max()); }
 
 std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
+  const auto call = parts_->caller.enter("subscriber");
   Connection& connection = parts_->connection;
   const Time deadline = deadline_after(timeout);
   while (!parts_->unopened || parts_->open(deadline)) {
@@ -241,16 +244,10 @@ reply::Streams describe_topics(const std::string& socket, const std::vector<std:
 }
 
 reply::CursorRegistered register_cursor(const std::string& socket,
-                                        const request::RegisterCursor& request) try {
+                                        const request::RegisterCursor& request) {
   Connection connection(socket);
   const Reply reply = connection.ask(request, kStateTimeout);
   return expect<reply::CursorRegistered>(connection, reply);
-} catch (const Error& error) {
-  // The node may have gone back to release 0.2.0 while `apply` runs.
-  if (error.what() != kNotOurProtocol || !request.known_as.is_set()) throw;
-  request::RegisterCursor plain = request;
-  plain.known_as = {};
-  return register_cursor(socket, plain);
 }
 
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source) {

@@ -133,13 +133,6 @@ class EitherClient:
         publisher.call("send launch k job-3")
         self.assertEqual([publisher.call("answer") for _ in range(2)], ["unknown", str(MORE_THAN_REMEMBERED + 3)])
 
-    def test_it_works_with_a_daemon_that_cannot_be_asked_to_keep_the_order(self):
-        proxy = Proxy(self, lambda frame: raw.frame(255) if frame == raw.frame(KEEP_ORDER) else frame)
-        publisher = self.publisher(proxy.server_address)
-        for id in "-a-":
-            publisher.call(f"send launch k {id}")
-        self.assertEqual([publisher.call("answer") for _ in range(3)], ["1", "2", "3"])
-
 
 class Cpp(EitherClient, ClusterTest):
     PROGRAM = IN_CPP

@@ -3,13 +3,10 @@
 import signal
 import unittest
 
-import raw_client as raw
 from faults import send_signal
 from harness import ClusterTest, json_lines, message_line
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient, toruscast
-from test_resending import Proxy
 
-AWAIT_SETTLED, ANSWER_EARLY = 35, 39
 MORE_THAN_IS_KEPT = 8300  # by a reconnecting publisher
 
 
@@ -68,22 +65,6 @@ class Publishers(ClusterTest):
             for data in (b"", bytes(70_000)):
                 publisher.send("launch", "k", data)
             self.assertRaises(toruscast.Unknown, publisher.flush, timeout=0.1)
-
-    def test_they_get_either_answer_from_a_daemon_that_answers_early_unasked(self):
-        frames = []
-
-        def as_release_0_2_0(frame):
-            frames.append(frame)
-            return raw.frame(255) if frame == raw.frame(ANSWER_EARLY) else frame
-
-        path = Proxy(self, as_release_0_2_0).server_address
-        for seq, publisher in enumerate(self.in_both_languages("Publisher", path), 1):
-            self.assertEqual(publisher.call("publish launch k -"), str(seq))
-            self.assertEqual(frames.count(raw.frame(AWAIT_SETTLED)), seq)
-        with toruscast.Publisher(path, wait="early") as publisher:
-            self.assertEqual(publisher.publish("launch", "k", b""), (0, 3))
-        self.nodes[0].socket = path
-        self.assertEqual(self.nodes[0].publish(b"", "--wait", "early")["seq"], 4)
 
 
 if __name__ == "__main__":
