@@ -214,9 +214,20 @@ Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
     return fail("the number {0} has white space around it; remove that, or write [{0}] for a node",
                 bare);
   }
+  // Beside a host's name, a number is a count of slots, as in LSF's "cn11 4", or the end of another
+  // name, as in "cn02,3". The node that has that id is one which the writer never meant.
+  const auto is_number = [](const std::string& name) { return to_number(name).has_value(); };
+  const auto number = std::ranges::find_if(*names, is_number);
+  const auto host = std::ranges::find_if(*names, [&](auto& name) { return ids_.contains(name); });
+  if (number != names->end() && host != names->end()) {
+    return fail(
+        "the hostlist has the name {} and the bare number {}; give only whole host names, without "
+        "counts of slots, or only node ids",
+        *host, *number);
+  }
   std::vector<NodeId> nodes;
   for (const std::string& name : *names) {
-    // "cn[01-04],07" is a slip for cn07, and the node with the id 7 may well be cn08.
+    // "07" is a slip for cn07, and the node with the id 7 may well be cn08.
     if (!names_.empty() && name.size() > 1 && name.starts_with('0') && to_number(name)) {
       return fail("{} is neither a host nor an id; write the whole name, as in {}", name,
                   names_[0]);

@@ -34,7 +34,7 @@ class Hosts {
   // `hostlist` names every node once, in the order of their ids, or is empty.
   static Result<Hosts> parse(std::string_view hostlist, uint32_t nodes);
 
-  // Host names, ids or both: "cn[01-04]", "0-3,7", "[0-3,7]". Sorted, and each node once.
+  // Host names or ids, but not both: "cn[01-04]", "0-3,7", "[0-3,7]". Sorted, and each node once.
   Result<std::vector<NodeId>> resolve(std::string_view hostlist) const;
   std::string name(NodeId node) const;
   // Ids come in brackets, so that "[7]" is never taken for a count.

@@ -78,19 +78,31 @@ TEST(Hostlist, RefusesNonsenseAndBombs) {
 
 TEST(Hosts, TakesNamesAndIdsAndPrintsNames) {
   const Hosts hosts = *Hosts::parse("cn[01-08]", 8);
-  EXPECT_EQ(hosts.fold(*hosts.resolve("7,cn[02-03],0-1")), "cn[01-03,08]");
+  EXPECT_EQ(hosts.fold(*hosts.resolve("7,[1-2],0-1")), "cn[01-03,08]");
+  EXPECT_EQ(hosts.fold(*hosts.resolve("cn08,cn[02-03],cn01")), "cn[01-03,08]");
   EXPECT_FALSE(hosts.resolve("8"));
   EXPECT_FALSE(hosts.resolve("cn09"));
   EXPECT_FALSE(hosts.resolve("  3"));
-  EXPECT_EQ(hosts.resolve("cn03,2,cn01"), (std::vector{NodeId(0), NodeId(2)}));
-  EXPECT_FALSE(hosts.resolve("cn[01-04],07"));
+  EXPECT_EQ(hosts.resolve("cn03,cn03,cn01"), (std::vector{NodeId(0), NodeId(2)}));
+  EXPECT_FALSE(hosts.resolve("07"));
   EXPECT_EQ(Hosts::parse("", 8)->fold({NodeId(5)}), "[5]");
+}
+
+TEST(Hosts, ANumberBesideANameIsNoId) {
+  const Hosts hosts = *Hosts::parse("cn[01-08]", 8);
+  for (const char* list : {"cn01 4 cn02 4", "4 cn01", "cn01\t4\ncn02\t4\n", "cn02,3,4", "cn02,3-4",
+                           "cn[01-02],[3-4]", "cn[01-04],07"}) {
+    const auto nodes = hosts.resolve(list);
+    ASSERT_FALSE(nodes) << list;
+    EXPECT_THAT(nodes.error(), testing::HasSubstr("bare number"));
+  }
+  EXPECT_FALSE(Hosts::parse("[1-3]-[1-9]", 27)->resolve("3-1 4"));
 }
 
 TEST(Hosts, ANameOfDigitsAndAHyphenIsNoRangeOfIds) {
   const Hosts hosts = *Hosts::parse("[1-3]-[1-9]", 27);
   EXPECT_EQ(hosts.resolve("2-5"), std::vector{NodeId(13)});
-  EXPECT_EQ(hosts.resolve("3-1 0,2-5"), (std::vector{NodeId(0), NodeId(13), NodeId(18)}));
+  EXPECT_EQ(hosts.resolve("3-1 1-1,2-5"), (std::vector{NodeId(0), NodeId(13), NodeId(18)}));
   EXPECT_EQ(hosts.resolve("[2-3]"), (std::vector{NodeId(2), NodeId(3)}));
   EXPECT_FALSE(hosts.resolve("2-10"));
   EXPECT_EQ(expand_hostlist(hosts.fold({NodeId(13)})), std::vector<std::string>{"2-5"});
