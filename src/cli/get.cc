@@ -15,7 +15,7 @@ Result<> get(const GetOptions& options) {
   if (!newest) return fail("that key has not been published, or has been deleted");
   if (options.json) return {};
   const client::Message& message = newest->message;
-  if (message.file) message.file->write_to(::fileno(stdout));
+  if (message.file) message.file->write_to(STDOUT_FILENO);
   std::fwrite(message.data.data(), 1, message.data.size(), stdout);
   return {};
 }

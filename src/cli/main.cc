@@ -682,5 +682,6 @@ int dispatch(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   toruscast::occupy_standard_descriptors();
+  toruscast::cli::make_output_wait_for_its_reader();
   return toruscast::cli::dispatch(argc, argv);
 }

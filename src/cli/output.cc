@@ -1,9 +1,47 @@
 #include "cli/output.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
 
 namespace toruscast::cli {
+namespace {
+
+// It returns less than `size` only at an error, which stdio then records in the stream.
+template <int kDescriptor>
+ssize_t write_when_ready(void* /*cookie*/, const char* bytes, size_t size) {
+  size_t done = 0;
+  while (done < size) {
+    const ssize_t count = ::write(kDescriptor, bytes + done, size - done);
+    if (count >= 0) {
+      done += count;
+    } else if (errno == EAGAIN) {
+      pollfd writable{.fd = kDescriptor, .events = POLLOUT};
+      ::poll(&writable, 1, -1);
+    } else if (errno != EINTR) {
+      break;
+    }
+  }
+  return static_cast<ssize_t>(done);
+}
+
+template <int kDescriptor>
+std::FILE* open_waiting_stream(int buffering) {
+  std::FILE* stream = ::fopencookie(nullptr, "w", {.write = write_when_ready<kDescriptor>});
+  INVARIANT(stream != nullptr);
+  std::setvbuf(stream, nullptr, buffering, BUFSIZ);
+  return stream;
+}
+
+}  // namespace
+
+void make_output_wait_for_its_reader() {
+  stdout = open_waiting_stream<STDOUT_FILENO>(::isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
+  stderr = open_waiting_stream<STDERR_FILENO>(_IONBF);
+}
 
 void print_line(std::string_view line) {
   std::fwrite(line.data(), 1, line.size(), stdout);

@@ -188,7 +188,7 @@ Result<> history(const HistoryOptions& options) {
   if (options.show) {
     const client::Message value = client::get_version(options.socket, options.topic, options.key,
                                                       *options.show, options.source);
-    if (value.file) value.file->write_to(::fileno(stdout));
+    if (value.file) value.file->write_to(STDOUT_FILENO);
     std::fwrite(value.data.data(), 1, value.data.size(), stdout);
     return {};
   }
