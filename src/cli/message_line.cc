@@ -3,7 +3,6 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <chrono>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -111,18 +110,6 @@ Result<> take_key(Json& object, std::string& key) {
   return {};
 }
 
-// Seconds would be read as a day in 1970, and the finer units as never. Since any large number is a
-// fair way to say never, those are recognised only within a year of the present.
-const char* other_unit_of(uint64_t time) {
-  using namespace std::chrono;
-  if (time >= 1'000'000'000 && time < 100'000'000'000) return "seconds";
-  const auto is_near = [now = floor<seconds>(system_clock::now().time_since_epoch())](uint64_t s) {
-    return abs(seconds(s) - now) < years(1);
-  };
-  if (is_near(time / 1'000'000)) return "microseconds";
-  return is_near(time / 1'000'000'000) ? "nanoseconds" : nullptr;
-}
-
 Result<> take_operations(const Json& object, std::vector<client::Operation>& operations) {
   if (object.contains("key") || object.contains("key_base64") || object.contains("data"))
     return fail(
@@ -151,16 +138,6 @@ Result<> take_conditions(const Json& object, client::Message& message) {
         place.is_string() && place.get<std::string>().find(':') != std::string::npos;
     if (!add_condition(message, key, names_source ? place.get<std::string>() : place.dump()))
       return fail("{}", kTransactionForm);
-  }
-  return {};
-}
-
-Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
-  if (!expiry.is_number_unsigned()) return fail("\"expires_unix_ms\" must be a whole number");
-  unix_ms = expiry;
-  if (const char* const unit = other_unit_of(unix_ms)) {
-    return fail("\"expires_unix_ms\" is {}, which is a time in {}; give it in milliseconds",
-                unix_ms, unit);
   }
   return {};
 }
@@ -236,10 +213,13 @@ Result<MessageLine> parse_message(std::string_view line) {
   TRY(take_conditions(object, message));
   TRY(take_value(object, message));
   if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
-  if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
-    TRY(take_expiry(expiry, message.expires_unix_ms));
+  // Null stands neither for never nor for every node, since it is what a script makes of a value
+  // that it lacks.
+  if (const auto expiry = object.find("expires_unix_ms"); expiry != object.end()) {
+    if (!expiry->is_number_unsigned())
+      return fail(R"("expires_unix_ms" must be a whole number; for never, leave it out)");
+    message.expires_unix_ms = *expiry;
   }
-  // Not even null stands for every node, since it is what a script makes of a list that it lacks.
   if (object.contains("to")) TRY(take_string(object, "to", message.to.emplace()));
   Result<std::string> data = from_base64(message.data, "data");
   TRY(data);

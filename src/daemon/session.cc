@@ -1,5 +1,6 @@
 #include "daemon/session.h"
 #include "consensus/dedup_cache.h"
+#include "daemon/expiry_unit.h"
 #include "daemon/first_try.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
@@ -200,6 +201,8 @@ Session::Progress Session::skip_input(Time now) {
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
+  if (const Result<> unit = check_expiry_unit(message.expires_unix_ms); !unit)
+    return turn_down(request, unit.error());
   message.transaction = request.transaction.value;
   standby::StandbyService* standby = core_.assembly().standby();
   const auto& [names_source, source] = request.if_source.value;

@@ -11,6 +11,7 @@ import unittest
 from pathlib import Path
 
 from harness import ClusterTest, json_lines, message_line, run
+from scripted_client import toruscast
 
 
 class JsonLines(ClusterTest):
@@ -36,6 +37,17 @@ class JsonLines(ClusterTest):
             (message_line(b"", expires_unix_ms=1_800_000_000), "a time in seconds"),
             (message_line(b"", expires_unix_ms=time.time_ns() // 1000), "a time in microseconds"),
             (message_line(b"", expires_unix_ms=time.time_ns()), "a time in nanoseconds")])
+
+    def test_an_expiry_of_null_does_not_mean_never(self):
+        self.assert_refused([(message_line(b"", expires_unix_ms=None), "for never, leave it out")])
+
+    def test_a_library_cannot_give_an_expiry_in_another_unit_either(self):
+        with toruscast.Publisher(self.nodes[0].socket) as publisher:
+            for data in b"", bytes(100_000):
+                for per_second, unit in (1, "seconds"), (10**6, "microseconds"), (10**9, "nanoseconds"):
+                    with self.assertRaisesRegex(toruscast.Refused, f"a time in {unit}"):
+                        publisher.publish_large("launch", "k", data, expires_unix_ms=int(time.time()) * per_second)
+            self.assertEqual(publisher.publish("launch", "k", b"", expires_unix_ms=int(time.time()) * 1000), (0, 1))
 
     def test_a_line_that_cannot_be_read_says_why(self):
         line = message_line(b"")
