@@ -67,11 +67,6 @@ constexpr Field kOfLink[] = {
     {"link_bad_copies_total", "/bad_copies", "Copies that were outvoted."},
     {"link_bad_frames_total", "/bad_frames", "Frames that no healthy neighbour sends."},
 };
-constexpr Field kOfApplier[] = {
-    {"apply_running", "/running", "Messages whose command is running."},
-    {"apply_succeeded_total", "/succeeded", "Commands that have succeeded."},
-    {"apply_failed_total", "/failed", "Commands that have failed."},
-};
 constexpr Field kOfSource[] = {
     {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
     {"source_settled_seq", "/settled", "The source's last seq that is known to be settled."},
@@ -133,11 +128,17 @@ class NodeScrape : public Scrape {
             double(std::ranges::count_if(all, is_so)), {{"topic", topic}, {"state", state}});
       }
     }
-    for (const Field& field : kOfApplier) {
+    for (const auto& [topic, all] : by_topic) {
+      double running = 0;
+      for (const Json* applier : all) running += applier->at("running").get<double>();
+      add("apply_running", "Messages whose command is running.", running, {{"topic", topic}});
+    }
+    // A sum over the programs would fall when one of them left, and Prometheus takes any fall for a
+    // reset.
+    for (const std::string outcome : {"succeeded", "failed"}) {
       for (const auto& [topic, all] : by_topic) {
-        double sum = 0;
-        for (const Json* applier : all) sum += value_of(field, *applier);
-        add(field.name, field.help, sum, {{"topic", topic}});
+        add("apply_" + outcome + "_total", "Commands that have " + outcome + ".",
+            all.front()->value("topic_" + outcome, 0.0), {{"topic", topic}});
       }
     }
   }
@@ -203,14 +204,20 @@ uint16_t port_of(const Fd& listener) {
   return ntohs(address.sin6_port);
 }
 
+// A bare port is on every address of both families, or of IPv4 where the kernel has no IPv6.
+std::string address_to_listen_on(const std::string& listen) {
+  if (listen.find(':') != std::string::npos) return listen;
+  const bool has_ipv6 = static_cast<bool>(Fd(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)));
+  return (has_ipv6 ? "[::]:" : "0.0.0.0:") + listen;
+}
+
 Result<> serve(const MetricsOptions& options) {
   const sigset_t stops = stop_signal_set();
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   const Fd stop(::signalfd(-1, &stops, SFD_CLOEXEC));
   INVARIANT(stop);
 
-  const bool has_host = options.listen.find(':') != std::string::npos;
-  Result<Fd> listener = listen_on(has_host ? options.listen : "0.0.0.0:" + options.listen);
+  Result<Fd> listener = listen_on(address_to_listen_on(options.listen));
   if (!listener) return fail("cannot listen at {}; give a free PORT or IP:PORT", options.listen);
   print_line(fmt::format("serving /metrics on port {}", port_of(*listener)));
   TRY(flush_output());

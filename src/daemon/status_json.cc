@@ -232,7 +232,9 @@ Json describe_appliers(const results::ResultStore& store, Time now) {
                         {"detail", each.detail},
                         {"running", each.running},
                         {"succeeded", each.succeeded},
-                        {"failed", each.failed}});
+                        {"failed", each.failed},
+                        {"topic_succeeded", each.of_topic.succeeded},
+                        {"topic_failed", each.of_topic.failed}});
   }
   return appliers;
 }

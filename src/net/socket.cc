@@ -50,6 +50,9 @@ Fd open_socket(const SocketAddress& address) {
   turn_on(socket, IPPROTO_TCP, TCP_NODELAY);
   // When dialling too, or a passing source port would keep a node on this host from listening.
   turn_on(socket, SOL_SOCKET, SO_REUSEADDR);
+  // So that [::] takes IPv4 too, whatever the host's net.ipv6.bindv6only says.
+  if (const int off = 0; address.bytes.ss_family == AF_INET6)
+    setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   return socket;
 }
 

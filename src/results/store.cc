@@ -122,6 +122,9 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
         most);
   }
   Applier& applier = appliers_[name];
+  std::erase_if(counts_by_topic_, [this](const auto& counts) {
+    return std::ranges::count(appliers_ | std::views::keys, counts.first, &ApplierName::topic) == 0;
+  });
   if (applier.is_connected) return fail("another program reports on that topic under this name");
   if (!is_known) {
     for (const auto& [source, seq] : greeting.delivered) {
@@ -183,6 +186,9 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
     applier.last_finished = message;
     applier.succeeded += outcome == Outcome::kSucceeded;
     applier.failed += outcome == Outcome::kFailed;
+    RunCounts& counts = counts_by_topic_[name.topic];
+    counts.succeeded += outcome == Outcome::kSucceeded;
+    counts.failed += outcome == Outcome::kFailed;
     applier.failures_in_a_row = outcome == Outcome::kFailed ? applier.failures_in_a_row + 1 : 0;
   }
   if (outcome != Outcome::kFailed) report.result = {outcome};
@@ -411,6 +417,8 @@ std::vector<ApplierStatus> ResultStore::status(Time now) const {
     auto [state, detail] = applier.health(now);
     all.push_back({name, state, std::move(detail), applier.running.size(), applier.succeeded,
                    applier.failed});
+    if (const auto counts = counts_by_topic_.find(name.topic); counts != counts_by_topic_.end())
+      all.back().of_topic = counts->second;
   }
   return all;
 }

@@ -34,6 +34,12 @@ struct Report {
 // In such a report, this stands for all keys that have none: the applier had nothing to undo.
 constexpr KeyHash kOtherKeys{UINT64_MAX};
 
+// How many commands have ended in each way since the daemon started.
+struct RunCounts {
+  uint64_t succeeded = 0;
+  uint64_t failed = 0;
+};
+
 struct ApplierStatus {
   enum class State { kWell, kStarting, kFailing, kStuck, kDead };
 
@@ -43,6 +49,7 @@ struct ApplierStatus {
   size_t running = 0;
   uint64_t succeeded = 0;  // since the daemon started
   uint64_t failed = 0;
+  RunCounts of_topic{};  // with those of appliers that have gone, so that it does not fall
 };
 
 std::string_view to_string(ApplierStatus::State state);
@@ -171,6 +178,7 @@ class ResultStore final : public RecordStore {
   bool may_track_more() const;
 
   std::map<ApplierName, Applier> appliers_;
+  std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   uint64_t version_ = 0;
   std::optional<Bytes> records_ = Bytes();
   const Applier* last_written_ = nullptr;  // whose record is the last of its kind in `records_`

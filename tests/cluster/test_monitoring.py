@@ -14,6 +14,7 @@ from pathlib import Path
 from faults import FaultTest, send_signal, start, start_rogue, stop, stream
 from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, wait_until
 from prometheus_server import RULES, start_prometheus
+from scripted_client import toruscast
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
@@ -213,6 +214,39 @@ class Metrics(ClusterTest):
             self.assertRegex(plain, rf"\ntoruscast_{name}_seconds \d")
         for name in re.findall(r"toruscast_\w+", RULES.read_text()):
             self.assertRegex(plain, rf"\n{name}[ {{]")
+
+    def test_a_bare_port_is_served_over_both_ipv4_and_ipv6(self):
+        if "0" * 31 + "1" not in Path("/proc/net/if_inet6").read_text():
+            self.skipTest("this host has no IPv6 loopback")
+        exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--listen", "0", stdout=subprocess.PIPE)
+        port = int(exporter.stdout.readline().split()[-1])
+        for host in "127.0.0.1", "::1":
+            scraper = http.client.HTTPConnection(host, port, timeout=PATIENCE_S)
+            self.addCleanup(scraper.close)
+            scraper.request("GET", "/metrics")
+            self.assertIn(b"\ntoruscast_up 1", scraper.getresponse().read())
+
+    def test_the_counts_of_commands_do_not_fall_when_a_program_leaves_or_is_forgotten(self):
+        node = self.nodes[0]
+
+        def counts():
+            return re.findall(r'apply_(\w+)_total{topic="launch"} (\d+)', node.command("metrics").decode())
+
+        with toruscast.Subscriber(node.socket) as subscriber:
+            node.publish_lines([message_line(b"")] * 3)
+            orders = [subscriber.next() for _ in range(3)]
+        staying, leaving = (toruscast.Reporter(name, "launch", node.socket) for name in ("staying", "leaving"))
+        self.addCleanup(staying.close)
+        for reporter in staying, leaving:
+            for order, exit_code in zip(orders, (0, 0, 1)):
+                reporter.finished(order, exit_code)
+        both = [("succeeded", "4"), ("failed", "2")]
+        wait_until(lambda: counts() == both, "every command is counted")
+        leaving.close()
+        wait_until(lambda: len(node.status()["appliers"]) == 1, "one has left")
+        self.assertEqual(counts(), both)
+        toruscast.forget_applier("leaving", node.socket)
+        self.assertEqual(counts(), both)
 
     def test_no_crowd_of_idle_connections_keeps_a_scrape_out(self):
         exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--listen", "127.0.0.1:0",
