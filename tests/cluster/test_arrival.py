@@ -43,7 +43,7 @@ class Waiting(ClusterTest):
         start(self.nodes)
         controller.wait_ready()
         stop([late])
-        for whom, arrived in (("8", 8), ("cn[02-04]", 3), ("[7]", 1), ("0-2,8", 4)):
+        for whom, arrived in (("8", 8), ("cn[02-04]", 3), ("[7]", 1), ("0-2,7", 4)):
             done, answer = publish(controller, whom)
             self.assertEqual((done.returncode, answer["seq"], answer["arrived"]), (0, 1, arrived))
         wait_until_only_these_lack_it(self, controller, "cn09")
