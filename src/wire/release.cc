@@ -4,6 +4,6 @@ namespace toruscast {
 
 std::string_view release() { return TORUSCAST_VERSION; }
 
-LevelRange supported_levels() { return {Level(1), Level(2)}; }
+LevelRange supported_levels() { return {kFirstLevel, kThirdLevel}; }
 
 }  // namespace toruscast

@@ -12,6 +12,8 @@ namespace toruscast {
 // cluster is at. A node sends and writes the formats of that level, and reads all that it knows.
 using Level = Number<struct LevelTag, uint32_t>;
 constexpr Level kFirstLevel{1};
+constexpr Level kSecondLevel{2};
+constexpr Level kThirdLevel{3};
 
 struct LevelRange {
   Level oldest;

@@ -2,8 +2,8 @@
 
 namespace toruscast {
 
-std::string_view release() { return "0.3.0"; }
+std::string_view release() { return "0.5.0"; }
 
-LevelRange supported_levels() { return {Level(1), Level(3)}; }
+LevelRange supported_levels() { return {kFirstLevel, Level(4)}; }
 
 }  // namespace toruscast
