@@ -31,8 +31,9 @@ toruscast_folder(config    toruscast_broadcast toruscast_log toruscast_net)
 toruscast_folder(site      toruscast_config)
 toruscast_folder(daemon    toruscast_config toruscast_assembly nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
-toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall toruscast_state
-                           toruscast_reconfig nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
+toruscast_folder(command   toruscast_client toruscast_config nlohmann_json::nlohmann_json)
+toruscast_folder(apply     toruscast_command toruscast_state toruscast_reconfig)
+toruscast_folder(cli       toruscast_apply toruscast_site toruscast_rollcall ${PROMETHEUS_CORE})
 
 # The client library takes rollout/ and these files from wire/, so that its users need link nothing
 # else.

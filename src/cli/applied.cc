@@ -6,10 +6,10 @@
 #include <cwchar>
 #include <ranges>
 
-#include "cli/json.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "client/ask_results.h"
+#include "command/json.h"
+#include "command/node_status.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

@@ -5,10 +5,10 @@
 #include <future>
 
 #include "cli/applied.h"
-#include "cli/json.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "client/connection.h"
+#include "command/json.h"
+#include "command/node_status.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
-#include "cli/output.h"
 #include "cli/quorum_status.h"
 #include "cli/survey.h"
+#include "command/output.h"
 #include "rollcall/restart_plan.h"
 
 namespace toruscast::cli {

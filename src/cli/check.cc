@@ -2,9 +2,9 @@
 
 #include "base/force_advice.h"
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "cli/quorum_status.h"
 #include "cli/survey.h"
+#include "command/output.h"
 #include "torus/sentinels.h"
 #include "toruscast/client.h"
 

@@ -2,9 +2,9 @@
 
 #include "broadcast/quorum.h"
 #include "cli/config_commands.h"
-#include "cli/output.h"
 #include "cli/survey.h"
 #include "client/connection.h"
+#include "command/output.h"
 #include "config/files.h"
 #include "manifest/encoding.h"
 #include "rollcall/level_survey.h"

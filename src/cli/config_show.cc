@@ -1,9 +1,9 @@
 #include <fmt/ranges.h>
 
 #include "cli/config_commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "client/connection.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "config/config.h"
 #include "config/files.h"
 #include "log/level_mark.h"

@@ -1,6 +1,6 @@
 // config sign and config cosign. Both print what the change does, and reach no node.
-#include "cli/output.h"
 #include "cli/planned_change.h"
+#include "command/output.h"
 #include "config/files.h"
 #include "site/racks.h"
 

@@ -1,7 +1,7 @@
 #include "cli/arrival.h"
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "wire/end_of_epoch.h"
 
 namespace toruscast::cli {

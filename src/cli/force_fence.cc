@@ -1,6 +1,6 @@
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "client/connection.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 

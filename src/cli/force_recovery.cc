@@ -2,9 +2,9 @@
 
 #include "base/force_advice.h"
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "cli/remote_shell.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {

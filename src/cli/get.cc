@@ -1,9 +1,9 @@
 #include <cstdio>
 
 #include "cli/commands.h"
-#include "cli/json.h"
 #include "cli/keys.h"
-#include "cli/output.h"
+#include "command/json.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 

@@ -1,8 +1,8 @@
 #include "wire/good_state.h"
 
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/node_status.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

@@ -1,7 +1,7 @@
 // init prints one line: the hosts that need their new files.
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "cli/planned_change.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "site/racks.h"
 
 namespace toruscast::cli {

@@ -1,6 +1,6 @@
 // key make writes a secret where it is to be used, and prints only its public half.
-#include "cli/output.h"
 #include "cli/site_commands.h"
+#include "command/output.h"
 #include "config/files.h"
 #include "site/inventory.h"
 #include "site/key_files.h"

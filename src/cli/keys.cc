@@ -6,10 +6,10 @@
 #include <set>
 
 #include "base/limits.h"
-#include "cli/json.h"
-#include "cli/message_line.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/json.h"
+#include "command/message_line.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "wire/transaction.h"
 
 namespace toruscast::cli {

@@ -1,6 +1,6 @@
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "log/log.h"
 
 namespace toruscast::cli {

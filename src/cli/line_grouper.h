@@ -1,7 +1,7 @@
 // Makes requests of the lines of `publish --jsonl`.
 #pragma once
 
-#include "cli/message_line.h"
+#include "command/message_line.h"
 
 namespace toruscast::cli {
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "cli/json.h"
-#include "cli/output.h"
+#include "command/json.h"
+#include "command/output.h"
 #include "config/hostlist.h"
 #include "log/log.h"
 #include "wire/targets.h"

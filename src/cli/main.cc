@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "apply/apply.h"
 #include "base/fd.h"
 #include "base/parse_number.h"
 #include "cli/applied.h"
@@ -9,12 +10,12 @@
 #include "cli/commands.h"
 #include "cli/config_commands.h"
 #include "cli/keys.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "cli/rollout.h"
 #include "cli/site_commands.h"
 #include "cli/take_over.h"
 #include "client/connection.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "wire/release.h"
 
 namespace toruscast::cli {

@@ -6,10 +6,10 @@
 
 #include "base/signals.h"
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "cli/page_server.h"
 #include "cli/torus_metrics.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "net/socket.h"
 #include "toruscast/client.h"
 

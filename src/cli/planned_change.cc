@@ -1,7 +1,7 @@
 #include "cli/planned_change.h"
 
-#include "cli/output.h"
 #include "cli/revocation_options.h"
+#include "command/output.h"
 #include "config/files.h"
 #include "config/hostlist.h"
 #include "reconfig/saved_history.h"

@@ -12,12 +12,12 @@
 #include "base/limits.h"
 #include "cli/arrival.h"
 #include "cli/commands.h"
-#include "cli/json.h"
 #include "cli/keys.h"
 #include "cli/line_grouper.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "client/read_value.h"
+#include "command/json.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "wire/blob_ref.h"
 
 namespace toruscast::cli {

@@ -1,7 +1,7 @@
 // What `status` and `check` say of the sentinels.
 #pragma once
 
-#include "cli/node_status.h"
+#include "command/node_status.h"
 
 namespace toruscast::cli {
 

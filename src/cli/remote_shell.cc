@@ -5,7 +5,7 @@
 #include <cstring>
 #include <memory>
 
-#include "cli/output.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

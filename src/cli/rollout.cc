@@ -7,9 +7,9 @@
 #include <csignal>
 
 #include "cli/applied.h"
-#include "cli/json.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/json.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "toruscast/rollout.h"
 
 namespace toruscast::cli {

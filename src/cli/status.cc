@@ -1,7 +1,7 @@
 #include "cli/commands.h"
-#include "cli/node_status.h"
-#include "cli/output.h"
 #include "cli/quorum_status.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {

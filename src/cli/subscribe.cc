@@ -2,13 +2,13 @@
 
 #include <ranges>
 
+#include "apply/apply_plan.h"
 #include "base/parse_number.h"
 #include "base/time.h"
-#include "cli/apply_plan.h"
 #include "cli/commands.h"
-#include "cli/json.h"
-#include "cli/output.h"
 #include "client/state_keys.h"
+#include "command/json.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

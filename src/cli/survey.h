@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cli/node_status.h"
 #include "client/connection.h"
+#include "command/node_status.h"
 #include "rollcall/findings.h"
 
 namespace toruscast::cli {

@@ -1,7 +1,7 @@
 #include "cli/take_over.h"
 
-#include "cli/node_status.h"
-#include "cli/output.h"
+#include "command/node_status.h"
+#include "command/output.h"
 #include "toruscast/standby.h"
 
 namespace toruscast::cli {

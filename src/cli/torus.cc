@@ -1,6 +1,6 @@
 #include "cli/commands.h"
-#include "cli/output.h"
 #include "cli/survey.h"
+#include "command/output.h"
 
 namespace toruscast::cli {
 namespace {

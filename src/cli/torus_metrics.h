@@ -1,8 +1,8 @@
 // The series that a controller's exporter has for the whole torus. They come from a roll call.
 #pragma once
 
-#include "cli/node_status.h"
 #include "cli/scrape.h"
+#include "command/node_status.h"
 
 namespace toruscast::cli {
 

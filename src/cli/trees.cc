@@ -1,6 +1,6 @@
 #include "torus/trees.h"
 #include "cli/commands.h"
-#include "cli/output.h"
+#include "command/output.h"
 #include "torus/verifier.h"
 
 namespace toruscast::cli {

@@ -1,6 +1,6 @@
 // A line of `publish --jsonl`: any bytes, and a sound line that may be spoilt.
-#include "cli/json.h"
-#include "cli/message_line.h"
+#include "command/json.h"
+#include "command/message_line.h"
 #include "tests/fuzz/choices.h"
 
 using namespace toruscast;

@@ -1,0 +1,447 @@
+#include <poll.h>
+
+#include <cstring>
+#include <ranges>
+
+#include "apply/apply.h"
+#include "apply/order_reader.h"
+#include "apply/stop_requests.h"
+#include "apply/unsaved_results.h"
+#include "client/failed_start.h"
+#include "client/state_keys.h"
+#include "client/while_waiting.h"
+#include "command/node_status.h"
+#include "command/output.h"
+#include "toruscast/results.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Delivery;
+using std::chrono::steady_clock;
+using Run = RunQueue::Run;
+
+// This often it asks the node how its streams stand, and saves a cursor that has only passed other
+// messages. Losing that much of the cursor repeats nothing.
+constexpr Duration kRefreshEvery = 1s;
+// The same while it waits for the daemon, or for the node to catch up with a source.
+constexpr Duration kRetryEvery = 100ms;
+// The same while the witnesses of the cursor are about to answer.
+constexpr Duration kPollEvery = 10ms;
+// A request to stop must not wait long for a daemon that hangs.
+constexpr Duration kLastAnswerWait = 1s;
+
+// What a shell reports for a program that it cannot run.
+constexpr int kCannotRun = 127;
+
+// The event loop. The OrderReader fills the RunQueue with orders, and each state topic's Reconciler
+// gets a turn in it while a key is due.
+class Applier {
+ public:
+  Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held)
+      : options_(options),
+        cursor_(cursor),
+        restore_check_(options, cursor),
+        plan_(options, cursor),
+        queue_(options.jobs),
+        reporter_(options.socket, cursor.path(), options.topics,
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s),
+                  cursor_instance(cursor.path())),
+        unsaved_results_(cursor, reporter_),
+        trials_(options, cursor.path(), reporter_, held) {
+    for (const std::string& topic : options.topics)
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, held, cursor, topic);
+  }
+
+  Result<> run() {
+    while (true) {
+      revert_trials();
+      talk_to_node();
+      if (is_stopping_ || is_over()) trials_.wind_down();
+      revert_trials();
+      keep_alive();
+      save_if_due();
+      report_hold_ups();
+      if (is_over() && trials_.is_at_rest()) break;
+      wait();
+    }
+    TRY(cursor_.save());
+    report_last_version();
+    TRY(cursor_.save());  // with what the answer has said
+    // Any other end must show in the node's health.
+    if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
+    unsaved_results_.drop_saved();
+    TRY(cursor_.save());
+    TRY(obstacle_);
+    // The cursor stays before a gap, so a run that has done its count need not complain of one.
+    if (counted_ < options_.count || options_.count == 0) TRY(end_of_log_);
+    if (failed_ > 0 && !is_stopping_) return fail("{} of the orders failed", failed_);
+    return {};
+  }
+
+ private:
+  bool may_start() const {
+    return !is_stopping_ && obstacle_ && counted_ + queue_.running().size() < options_.count;
+  }
+  bool may_read() const { return reader_ && end_of_log_ && may_start() && !queue_.is_full(); }
+  bool is_over() const {
+    if (!queue_.running().empty()) return false;
+    return is_stopping_ || (!end_of_log_ && !queue_.has_waiting()) ||
+           (!may_start() && has_checked_);
+  }
+
+  void talk_to_node() try {
+    const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
+    give_up_at_ = Time::max();
+    const client::WhileWaiting chore([this] { mind_runs(); });
+    if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
+    if (is_stopping_) return;
+    if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
+    if (may_read()) stop_reading_at(reader_->read());
+    if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
+    if (reader_) ask_about_state([this] { reader_->refresh_state(); });
+    if (reader_) start_runs();
+  } catch (const client::Error& error) {
+    if (std::exchange(is_connected_, false))
+      warn(fmt::format("{}{}", error.what(), is_stopping_ ? "" : "; trying again"));
+    reader_.reset();
+    queue_.set_waiting_aside();
+    end_of_log_ = {};  // it is found again, after the orders that were waiting before it
+    refresh_at_ = steady_clock::now() + kRetryEvery;
+  }
+
+  // For every wait for the daemon. It throws once a request to stop has waited long enough.
+  void mind_runs() {
+    finish_ended_runs();
+    keep_alive();
+    const Time now = steady_clock::now();
+    if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
+    if (now >= give_up_at_)
+      throw client::Error("the daemon does not answer, and `apply` is stopping");
+  }
+
+  // An answer about state can wait for the sentinels for seconds, and orders do not need those.
+  void ask_about_state(const std::function<void()>& ask) {
+    const Time slow_at = steady_clock::now() + kRetryEvery;
+    std::exception_ptr failure;  // It is kept from the Reconciler, which would only try again.
+    const client::WhileWaiting chore([&] {
+      mind_runs();
+      if (failure || steady_clock::now() < slow_at) return;
+      try {
+        const client::WhileWaiting inner_chore([this] { mind_runs(); });
+        if (may_read()) stop_reading_at(reader_->read_orders());
+        reader_->expect_same_daemon();
+        start_waiting_runs(/*only_orders=*/true);
+      } catch (const client::Error&) {
+        failure = std::current_exception();
+      }
+    });
+    ask();
+    if (failure) std::rethrow_exception(failure);
+  }
+
+  void keep_alive() {
+    if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
+    unsaved_results_.drop_saved();
+  }
+
+  void refresh() {
+    if (!reader_ || reader_->is_outdated())
+      reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_);
+    stop_reading_at(reader_->refresh());
+    // A trial that was left behind may end before the cursor's witnesses have spoken.
+    for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);
+    for (const Source source : reader_->checked()) unsaved_results_.report_leftovers(source);
+    is_connected_ = true;
+    has_checked_ |= reader_->is_subscribed();
+    refresh_at_ = steady_clock::now() + (!reader_->is_subscribed()    ? kPollEvery
+                                         : reader_->awaits_a_source() ? kRetryEvery
+                                                                      : kRefreshEvery);
+  }
+
+  void stop_reading_at(Result<> outcome) {
+    // A failed order that has gone in a gap counts, or the next would be given up in its place.
+    for (Place& place : cursor_.places | std::views::values)
+      counted_ += std::erase_if(place.failed, [&](Seq seq) { return !place.has_failed(seq); });
+    end_of_log_ = std::move(outcome);
+    if (!end_of_log_ && !queue_.running().empty())
+      warn("stopping once the orders in hand have run: " + end_of_log_.error());
+  }
+
+  void start_runs() {
+    // A daemon that has come back may have another stream, or have revoked these orders.
+    reader_->expect_same_daemon();
+    for (auto& [topic, reconciler] : reconcilers_) {
+      if (reconciler.owes_report() && !queue_.has_state_turn(topic))
+        reconciler.report_passed_deletions();
+      if (state_due_at(topic) <= steady_clock::now())
+        queue_.add({{.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true});
+    }
+    start_waiting_runs(/*only_orders=*/false);
+  }
+
+  void start_waiting_runs(bool only_orders) {
+    for (Run* run = nullptr; may_start() && (run = queue_.take_next(only_orders)) != nullptr;)
+      run->is_order() ? start(*run) : ask_about_state([&] { start(*run); });
+  }
+
+  // When the topic should get a turn in the queue.
+  Time state_due_at(const std::string& topic) const {
+    if (reader_->takes_only_failed_orders()) return Time::max();
+    const Time due = reconcilers_.at(topic).due_at();
+    return due == Time::max() || !end_of_log_ || queue_.has_state_turn(topic) ? Time::max() : due;
+  }
+
+  // The order stays due. The next subscription has the node mend the value, or reports a gap.
+  void expect_intact(const Run& run) try {
+    const Delivery& order = run.delivery;
+    if (order.message.file && !run.check.is_intact(*order.message.file))
+      throw client::Error(
+          fmt::format("the order {}:{} was damaged while it waited", order.source, order.seq));
+  } catch (const client::Error&) {
+    queue_.remove(run);
+    throw;
+  }
+
+  void start(Run& run) {
+    expect_intact(run);
+    if (!run.is_order()) {
+      std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
+      if (!value) return queue_.remove(run);
+      run.delivery = std::move(*value);
+    } else if (pass_over_if_expired(run.delivery, reporter_)) {
+      // Whoever means to give up a failed order must not use up the next in its place.
+      counted_ +=
+          cursor_.places.at(Source(run.delivery.source)).failed.count(Seq(run.delivery.seq));
+      pass(run.delivery, std::nullopt);
+      return queue_.remove(run);
+    }
+    launch(run);
+  }
+
+  void revert_trials() {
+    while (std::optional<Delivery> earlier = trials_.take_overdue(queue_))
+      launch(queue_.add_running(std::move(*earlier)));
+  }
+
+  void launch(Run& run) {
+    Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock(),
+                                             trials_.is_on_trial(run.delivery));
+    run.holds_up_others = run.is_serial;
+    reporter_.began(run.delivery, run.holds_up_others);
+    run.delivery.message.data = std::string();  // a job may last for days
+    run.delivery.message.file.reset();
+    if (!handler) return finish(run, tl::unexpected(handler.error()));
+    run.handler = std::move(*handler);
+  }
+
+  // Until there is something to do. It finishes the runs that have ended.
+  void wait() {
+    std::vector<pollfd> events{{stops_.fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
+    for (const auto& run : queue_.running()) events.push_back({run->handler->fd(), POLLIN});
+    const Time now = steady_clock::now();
+    Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
+    wake = std::min(wake, now + trials_.time_left());
+    if (reader_) wake = std::min(wake, restore_check_.report_due_at());
+    if (reader_ && may_start()) {
+      for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
+    }
+    if (may_read() && reader_->has_more()) wake = now;
+    const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
+    ::poll(events.data(), events.size(), static_cast<int>(patience.count()));
+    finish_ended_runs();
+  }
+
+  void take_stop_request() {
+    const StopRequests::Sender sender = stops_.take();
+    is_stopping_ |= sender != StopRequests::kNobody;
+    // The runs are outside the terminal's group, so Ctrl-C would not reach them by itself.
+    for (const auto& run : queue_.running()) {
+      if (sender == StopRequests::kTerminal && run->handler) run->handler->interrupt();
+    }
+  }
+
+  void finish_ended_runs() {
+    // A Reconciler that is choosing the value for its turn must not be told of another run.
+    const bool only_orders =
+        std::ranges::any_of(queue_.running(), [](const auto& run) { return !run->handler; });
+    std::vector<Run*> runs;
+    std::vector<pollfd> events;
+    for (const auto& run : queue_.running()) {
+      if (!run->handler || (only_orders && !run->is_order())) continue;
+      runs.push_back(run.get());
+      events.push_back({run->handler->fd(), POLLIN});
+    }
+    ::poll(events.data(), events.size(), 0);
+    take_stop_request();  // before any of them is judged, since it may have got the signal too
+    bool has_finished_an_order = false;
+    for (size_t i = 0; i < runs.size(); ++i) {
+      if (events[i].revents == 0) continue;
+      has_finished_an_order |= runs[i]->is_order();
+      finish(*runs[i], runs[i]->handler->finish());
+    }
+    // Before the next order starts, so that a crash repeats only those that were running.
+    if (has_finished_an_order) save();
+  }
+
+  void finish(const Run& run, const Result<Exit>& exit) {
+    const Delivery& delivery = run.delivery;
+    Reconciler& reconciler = reconcilers_.at(delivery.message.topic);
+    const bool has_failed = !exit || exit->code != 0;
+    const std::string& program = options_.command.front();
+    const std::string failure =
+        fmt::format("{} on {}:{}",
+                    exit ? program + " " + exit->describe()
+                         : fmt::format("cannot run {}: {}", program, exit.error()),
+                    delivery.source, delivery.seq);
+    const Exit outcome = exit.value_or(Exit{kCannotRun, failure});
+    if (!run.is_order() && trials_.finish(delivery, outcome)) {
+      if (has_failed) warn(failure);
+      reconciler.note_trial_run(delivery);
+      return queue_.remove(run);
+    }
+    // A program that cannot be run would fail every order, and one that fails during a stop may
+    // have got the signal too.
+    const bool comes_again =
+        has_failed && (!run.is_order() || !exit || is_stopping_ || options_.stop_on_failure);
+    reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
+    counted_ += comes_again ? 0 : 1;
+    if (!run.is_order()) {
+      has_failed ? reconciler.note_failure(delivery, outcome, failure)
+                 : reconciler.note_success(delivery);
+    } else if (comes_again) {
+      if (exit && !is_stopping_)
+        cursor_.places.at(Source(delivery.source)).failed.emplace(delivery.seq);
+      if (!obstacle_ || is_stopping_) warn(failure);
+      if (obstacle_) obstacle_ = fail("{}, which the next start hands over again", failure);
+    } else {
+      if (has_failed) warn(failure);
+      failed_ += has_failed ? 1 : 0;
+      reconciler.note_order(Source(delivery.source), delivery.message.key);
+      pass(delivery, outcome);
+    }
+    queue_.remove(run);
+  }
+
+  void pass(const Delivery& order, const std::optional<Exit>& exit) {
+    unsaved_results_.add(order, exit);
+    Place& place = cursor_.places.at(Source(order.source));
+    place.unfinished.erase(Seq(order.seq));
+    place.failed.erase(Seq(order.seq));
+    place.last_finished = std::max(place.last_finished, Seq(order.seq));
+    if (cursor_.version < UINT64_MAX) ++cursor_.version;
+  }
+
+  void report_last_version() try {
+    give_up_at_ = Time::max();
+    const client::WhileWaiting chore([this] { mind_runs(); });
+    if (reader_) restore_check_.report(/*is_last=*/true);
+  } catch (const client::Error& error) {
+    warn(error.what());
+  }
+
+  void save_if_due() {
+    if (steady_clock::now() < save_at_) return;
+    save_at_ = steady_clock::now() + kRefreshEvery;
+    save();
+  }
+
+  // To exit at a failure would kill the jobs that are running.
+  void save() {
+    Result<> saved = cursor_.save();
+    if (saved || !obstacle_) return;
+    obstacle_ = std::move(saved);
+    if (!queue_.running().empty())
+      warn("stopping once the running orders have ended: " + obstacle_.error());
+  }
+
+  // A job may last for days, but the node must not look well while something waits for it. If
+  // `apply` only waits for it in order to exit, that is every later order.
+  void report_hold_ups() {
+    const bool is_winding_down = is_stopping_ || !obstacle_ || !end_of_log_;
+    const std::set<const Run*> awaited = queue_.awaited_jobs();
+    for (const auto& run : queue_.running()) {
+      const bool is_so = run->is_serial || is_winding_down || awaited.contains(run.get());
+      if (std::exchange(run->holds_up_others, is_so) != is_so)
+        reporter_.began(run->delivery, is_so);
+    }
+  }
+
+  StopRequests stops_;  // first, so that a stop takes effect last
+  const ApplyOptions& options_;
+  CursorFile& cursor_;
+  RestoreCheck restore_check_;
+  ApplyPlan plan_;
+  RunQueue queue_;
+  client::Reporter reporter_;
+  UnsavedResults unsaved_results_;
+  Trials trials_;
+  Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
+  std::optional<OrderReader> reader_;
+  Time refresh_at_;
+  Time save_at_;
+  Time give_up_at_;       // on the answers that it is waiting for
+  uint64_t counted_ = 0;  // towards --count
+  uint64_t failed_ = 0;   // orders that do not come again
+  // Why no more is read from the log. The orders before that point still run.
+  Result<> end_of_log_;
+  // Why no more runs are started.
+  Result<> obstacle_;
+  bool is_stopping_ = false;
+  bool is_connected_ = true;
+  bool has_checked_ = false;  // the node's streams, at least once
+};
+
+Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
+  const NodeStatus node(options.socket);
+  const reply::Streams description = client::describe_topics(options.socket, options.topics);
+  TRY(check_topics(options.topics, description));
+  const uint64_t epoch = node.json.at("epoch");
+  const uint64_t first_epoch = node.json.at("manifest").value("first_epoch", epoch);
+  Result<CursorFile> cursor = CursorFile::open(
+      options.cursor, {text(node.json, "cluster"), epoch, node.self.value, first_epoch},
+      {options.topics.begin(), options.topics.end()});
+  TRY(cursor);
+  const bool is_new = cursor->is_new();
+  const bool is_foreign = cursor->origin() == CursorFile::Origin::kOfAnotherNode;
+  if (is_foreign)
+    warn(fmt::format("{} was kept for another node, so a new cursor takes its place",
+                     options.cursor));
+  if (is_new && options.from_now && options.count == 0 && node.json.at("state") != "ready") {
+    return fail("the node's log has not reached the present; use --from-now once it is ready");
+  }
+  const bool is_first_use =
+      client::register_cursor(options.socket, cursor->registration()).is_first_use;
+  if (is_new) {
+    const bool from_start =
+        options.from_start || (is_first_use && !is_foreign && !options.from_now);
+    for (const StreamDescription& stream : description.streams)
+      cursor->places[stream.source].begin =
+          from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
+  }
+  if (cursor->is_of_earlier_epoch()) doubt_earlier_epochs(*cursor, description);
+  // Before the save, which erases the trace of an earlier release.
+  Result<HeldKeys> held = HeldKeys::open(*cursor);
+  TRY(held);
+  // Before any order starts, since one that cannot be recorded would run again at every start.
+  TRY(cursor->save());
+  has_started = true;
+  return Applier(options, *cursor, *held).run();
+} catch (const client::Error& error) {
+  return fail("{}", error.what());
+}
+
+}  // namespace
+
+Result<> apply(const ApplyOptions& options) {
+  bool has_started = false;
+  Result<> outcome = open_and_run(options, has_started);
+  if (!outcome && !has_started) {
+    client::report_failed_start(options.socket, canonical_cursor_path(options.cursor),
+                                options.topics, cursor_instance(options.cursor));
+  }
+  if (!outcome) revert_leftover_trials(options);
+  return outcome;
+}
+
+}  // namespace toruscast::cli

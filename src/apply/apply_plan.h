@@ -1,0 +1,86 @@
+// Which orders are due to a cursor, and when a topic's state may follow them.
+#pragma once
+
+#include "apply/apply.h"
+#include "apply/cursor_file.h"
+#include "wire/apply_frames.h"
+#include "wire/key_requests.h"
+
+namespace toruscast::cli {
+
+// The rule is that every order after the cursor is due, whatever has become of its topic since, and
+// that state comes from the node's table, never from the log. This class holds the rest: where a
+// new cursor begins, what a gap may have taken, and when a source's last orders on a topic are
+// over. It does no I/O.
+class ApplyPlan {
+ public:
+  ApplyPlan(const ApplyOptions& options, CursorFile& cursor) : options_(options), cursor_(cursor) {}
+
+  // Takes the node's answer to DescribeTopics. `is_same_daemon` as gave the last one.
+  void renew(reply::Streams description, bool is_same_daemon);
+  const std::vector<StreamDescription>& streams() const { return description_.streams; }
+  bool knows(Source source) const;
+  const StreamDescription& stream(Source source) const;
+  // With --source, that of another controller is kNone once its last orders are over.
+  const TopicRole& role(const StreamDescription& stream, const std::string& topic) const;
+  bool has_any_role(const StreamDescription& stream) const;
+
+  // Gives the cursor a place in a source that it has not begun, if the node knows enough for that.
+  void begin(const StreamDescription& stream);
+  // For a stream that is known to be the cursor's: records which orders are over, and moves the
+  // cursor to the end if no order can lie before that.
+  void catch_up(const StreamDescription& stream);
+  // For a stream that may not be the cursor's: whether to pass over it could lose an order.
+  bool follows_orders(const StreamDescription& stream) const;
+
+  bool is_due(Source source, Seq seq, const std::string& topic) const;
+  enum class Loss {
+    kNone,
+    kOldOrders,  // perhaps orders of a topic that has since become state, which must not wait
+    kOrders,
+  };
+  Loss loss_in_gap(const StreamDescription& stream, Seq first, Seq last) const;
+
+  // Null unless the topic has standbys. Only its owner's keys are then taken.
+  const TopicOwner* owner(const std::string& topic) const { return description_.owner_of(topic); }
+  // Whether the topic's owner has inherited that value of the source, unless its key has changed.
+  bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
+  // The source's latest fence, if it has kept the topic since before that.
+  std::optional<Index> fence(Source source, const std::string& topic) const;
+  bool may_be_withheld(Source source, Seq seq, bool only_if_certain = false) const;
+  // Whether the node's description shows that the value has gone with its topic, or that a
+  // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known.
+  bool is_void(const std::string& topic, Source source, const HeldValue& value) const;
+  bool takes_state(const StreamDescription& stream, const std::string& topic) const;
+  // Whether the node has too little of the stream to tell if the source keeps the topic.
+  bool is_undecided(const StreamDescription& stream, const std::string& topic) const;
+  // Whether new orders on the topic are still to be expected of the source.
+  bool sends_orders(const StreamDescription& stream, const std::string& topic) const;
+  // Whether orders from before a topic became state, or was retired, have yet to finish. The
+  // topic's state waits for those, so that it has the last word.
+  bool has_last_orders(const std::string& topic) const;
+
+ private:
+  bool is_excluded(Source source) const {
+    return options_.source && *options_.source != source.value;
+  }
+  Place place_of_new_source() const;
+  const StreamDescription* chosen() const;
+  bool chosen_keeps(const std::string& topic) const;
+  bool is_state_anywhere(const std::string& topic) const;
+  // The source sends no more orders on the topic that count, but the cursor may have some to come.
+  bool is_ending(const StreamDescription& stream, const std::string& topic) const;
+  bool has_ended(const StreamDescription& stream, const std::string& topic) const;
+  void update_exclusive(const std::string& topic);
+
+  const ApplyOptions& options_;
+  CursorFile& cursor_;
+  reply::Streams description_;
+  // Where the stream stood when a topic was first seen to be ending. Its last orders lie before.
+  std::map<std::pair<Source, std::string>, NoOrders> ends_;
+};
+
+// Says on standard error which of the topics no controller has. Fails if that is all of them.
+Result<> check_topics(const std::vector<std::string>& topics, const reply::Streams& description);
+
+}  // namespace toruscast::cli

@@ -1,0 +1,555 @@
+#include "apply/reconciler.h"
+
+#include <fmt/ranges.h>
+#include <sysexits.h>
+
+#include "apply/handler.h"
+#include "client/state_keys.h"
+#include "command/output.h"
+#include "state/value.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Delivery;
+using std::chrono::steady_clock;
+
+constexpr Duration kFirstRetry = 1s;
+constexpr Duration kSlowestRetry = 60s;
+
+}  // namespace
+
+void Reconciler::start_over() {
+  for (auto& [source, seq] : listed_) seq.reset();
+  trials_.note_new_daemon();
+}
+
+void Reconciler::start_over(Source source) {
+  forget(source);
+  knows_every_source_ = false;
+}
+
+void Reconciler::refresh(std::optional<Source> only) {
+  for (const auto& [source, seq] : std::map(listed_)) {
+    if (!plan_.knows(source)) forget(source);
+  }
+  unready_.clear();
+  if (awaits_owner()) return;
+  bool all_listed = true;
+  for (const StreamDescription& stream : plan_.streams()) {
+    const Source source = stream.source;
+    if (!stream.is_ready) unready_.insert(source);
+    note_revocation(stream);
+    if (plan_.takes_state(stream, topic_)) {
+      if (!only && stream.is_ready) ask_again(source);
+      if (only.value_or(source) == source) list_changes(source);
+      if (stream.is_ready) note_keys_past_fence(source);
+      all_listed &= listed_[source].has_value();
+    } else if (plan_.is_undecided(stream, topic_)) {
+      all_listed &= options_.source.value_or(source.value) != source.value;
+    } else if (listed_.contains(source)) {
+      for (const auto& [slot, key] : keys_) stop_retrying(key, source);
+      forget(source);
+    }
+    if (plan_.sends_orders(stream, topic_)) continue;
+    for (const Digest& slot : std::exchange(overwritten_[source], {})) note_change(slot);
+  }
+  knows_every_source_ |= all_listed;
+  if (knows_every_source_ && !heard_) heard_.emplace();
+  for (const auto& [source, seq] : listed_) {
+    if (heard_ && seq) (*heard_)[source] = std::max((*heard_)[source], *seq);
+  }
+}
+
+// Each step of a revocation changes what the node serves under old seqs, so all is listed again.
+void Reconciler::note_revocation(const StreamDescription& stream) {
+  const std::optional<Index> fence = plan_.fence(stream.source, topic_);
+  const Revocation now{plan_.role(stream, topic_).withheld, fence,
+                       fence && stream.newest.index > *fence};
+  const Revocation before = std::exchange(revocations_[stream.source], now);
+  if (now.withheld != before.withheld && !now.withheld.empty()) warn(now.withheld);
+  if (now != before && listed_.contains(stream.source)) listed_.at(stream.source).reset();
+  // Until the fence all values are withheld, and a good one must not be taken from a canary.
+  if (!fence || !stream.is_ready || stream.newest.index < *fence) return;
+  try {
+    trials_.note_fence(topic_, stream.source, plan_, fmt::format("{} {}", *fence, now.withheld));
+  } catch (const client::Error& error) {
+    report_waiting(error.what());
+  }
+}
+
+// Some of those steps show only in the answers. They concern many keys at once, so one will do.
+void Reconciler::ask_again(Source source) try {
+  std::deque<Digest>& slots = unanswered_[source];
+  if (slots.empty()) return;
+  slots.push_back(slots.front());
+  slots.pop_front();
+  if (ask_for(slots.back(), source)) listed_[source].reset();
+} catch (const client::Error&) {
+  return;  // The listing reports why the node does not answer.
+}
+
+bool Reconciler::awaits_owner() {
+  const TopicOwner* owner = plan_.owner(topic_);
+  if (!owner) return false;
+  if (!owner->obstacle.empty()) {
+    report_waiting(owner->obstacle);
+  } else if (options_.source.value_or(owner->source.value) != owner->source.value) {
+    report_waiting(fmt::format("source {} owns it; run `apply` without --source", owner->source));
+  } else {
+    trials_.note_owner(topic_, owner->source);
+    return false;
+  }
+  knows_every_source_ = false;
+  return true;
+}
+
+// The owner also answers for the keys of the earlier owners.
+const HeldKeys::Key* Reconciler::find_held(const Digest& slot, Source source) const {
+  const auto found = held_.by_slot().find(slot);
+  if (found == held_.by_slot().end()) return nullptr;
+  const HeldKeys::Key& held = found->second;
+  return held.source == source || plan_.owner(topic_) ? &held : nullptr;
+}
+
+// What lets the node infer a deletion that it no longer knows of.
+HeldValue Reconciler::held_value(const Digest& slot, Source source) const {
+  const HeldKeys::Key* held = find_held(slot, source);
+  if (!held) return {};
+  // An owner answers for the values of its own earlier terms as it does for those of other owners.
+  const TopicOwner* owner = plan_.owner(topic_);
+  const bool is_own = held->source == source;
+  if (is_own && (!owner || held->value.seq > owner->copied_after)) return held->value;
+  if (!plan_.is_inherited(topic_, held->source, held->value))
+    return is_own ? held->value : HeldValue();
+  return {Seq(), plan_.role(plan_.stream(source), topic_).kept_from};
+}
+
+void Reconciler::note_order(Source source, std::string_view key) {
+  if (keys_.empty()) return;
+  const Digest slot = state::slot_of(topic_, key);
+  if (!keys_.contains(slot)) return;
+  if (plan_.knows(source) && plan_.sends_orders(plan_.stream(source), topic_)) {
+    overwritten_[source].insert(slot);
+  } else {
+    note_change(slot);
+  }
+}
+
+void Reconciler::list_changes(Source source) try {
+  std::optional<Seq>& listed = listed_[source];
+  const Time asked_at = Trials::now();
+  auto listing = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
+  const bool has_missed_deletions =
+      listed && listing.forgotten > std::max(*listed, forgotten_[source]);
+  if (has_missed_deletions) listing = client::list_keys(options_.socket, topic_, source, Seq());
+  const auto& changes = listing.keys;
+  if (!listed || has_missed_deletions) note_missing_keys(source, changes);
+  forgotten_[source] = listing.forgotten;
+  listed = changes.empty() ? listed.value_or(Seq()) : changes.back().first;
+  dates_[source].note(*listed, asked_at);
+  std::vector<Digest> records;
+  for (const auto& [seq, slot] : changes) {
+    Seq& newest = keys_[slot].newest[source];
+    if (seq <= newest) continue;
+    newest = seq;
+    if (heard_ && seq > (*heard_)[source]) keys_[slot].with_news.insert(source);
+    note_change(slot);
+    if (trials_.awaits_record(slot)) records.push_back(slot);
+  }
+  // A lease must be renewed while the program is busy, so these do not wait for their turn.
+  for (const Digest& slot : records) {
+    if (auto record = client::get_slot(options_.socket, topic_, source, slot)) note_record(*record);
+  }
+} catch (const client::Error& error) {
+  report_waiting(error.what());
+}
+
+void Reconciler::note_keys_past_fence(Source source) try {
+  const std::optional<Index> fence = plan_.fence(source, topic_);
+  if (!fence || noted_fences_[source] == *fence) return;
+  for (const Digest& slot : client::list_rows(options_.socket, topic_, source)) {
+    if (const Result<> noted = held_.note_outlasted(slot, source, *fence); !noted)
+      return report_waiting(noted.error());
+  }
+  noted_fences_[source] = *fence;
+} catch (const client::Error&) {
+  return;  // Nothing waits for this, and the next refresh asks again.
+}
+
+// The key's name stays in `held_`, so a later deletion of it is handed over.
+void Reconciler::report_doubt(const Delivery& deletion) {
+  const std::string reason = fmt::format(
+      "a key has gone, perhaps by an attacker's doing, so the program keeps its "
+      "value; publish or delete it again: {} {}",
+      topic_, printable(deletion.message.key));
+  warn(reason);
+  reporter_.finished(deletion, EX_TEMPFAIL, reason, /*will_retry=*/true);
+}
+
+// The node is asked about each in its turn, since it may also have gone with its topic.
+void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all) {
+  owes_report_.insert(source);
+  unanswered_.erase(source);
+  std::set<Digest> present;
+  for (const auto& [seq, slot] : all) present.insert(slot);
+  for (const auto& [slot, held] : held_.by_slot()) {
+    if (held.topic != topic_ || present.contains(slot) || !find_held(slot, source)) continue;
+    keys_[slot].newest.try_emplace(source);
+    note_change(slot);
+  }
+}
+
+// Any key that still waits for a result may be one whose deleted value the program holds.
+void Reconciler::report_passed_deletions() {
+  const auto has_failed = [this](const auto& queued) {
+    const Key& key = keys_.at(queued.second);
+    return key.backoff > 0s && key.newest.size() == 1;
+  };
+  if (!std::ranges::all_of(queue_, has_failed)) return;
+  const bool has_forgotten =
+      std::ranges::any_of(forgotten_, [](const auto& each) { return each.second > Seq(); });
+  if (cursor_.with_unlisted_keys.contains(topic_) && has_forgotten) {
+    warn(fmt::format(
+        "keys of {} were deleted too long ago for this node to name them, and the program may "
+        "still hold some from before the upgrade; compare its keys with `toruscast list`",
+        topic_));
+    return owes_report_.clear();
+  }
+  if (knows_every_source_) cursor_.with_unlisted_keys.erase(topic_);
+  for (const Source source : std::exchange(owes_report_, {})) {
+    report_orphans(source);
+    reporter_.passed_deletions(source.value, topic_, forgotten_[source].value);
+  }
+}
+
+// Any deletion that the node has forgotten may have been meant for a value that no source serves.
+void Reconciler::report_orphans(Source source) {
+  if (forgotten_[source] == Seq()) return;
+  std::set<Digest> unanswered;
+  for (const auto& [any, slots] : unanswered_) unanswered.insert(slots.begin(), slots.end());
+  for (const auto& [slot, held] : held_.by_slot()) {
+    const bool has_expired = keys_.contains(slot) && keys_.at(slot).has_expired;
+    const bool is_served =
+        listed_.contains(held.source) && !unanswered.contains(slot) && !has_expired;
+    if (held.topic != topic_ || find_held(slot, source) || is_served) continue;
+    reporter_.finished({.source = source.value,
+                        .message = {topic_, held.name},
+                        .seq_at_most = forgotten_[source].value},
+                       EX_TEMPFAIL,
+                       "the program keeps another source's value; delete the key again");
+  }
+}
+
+void Reconciler::note_record(const Delivery& record) {
+  const Source source(record.source);
+  const std::optional<Digest> slot = trials_.note_record(
+      record, plan_.role(plan_.stream(source), topic_).kept_from, dates_[source]);
+  if (!slot) return;
+  keys_.try_emplace(*slot);
+  note_change(*slot);
+}
+
+void Reconciler::forget(Source source) {
+  dates_.erase(source);
+  unanswered_.erase(source);
+  owes_report_.erase(source);
+  listed_.erase(source);
+  for (auto& [slot, key] : keys_) {
+    if (key.newest.erase(source) > 0) note_change(slot);
+  }
+}
+
+// A key that is already due keeps its place, so that one that changes all the time gets its turn.
+void Reconciler::note_change(const Digest& slot) {
+  Key& key = keys_.at(slot);
+  key.backoff = {};
+  const Time now = steady_clock::now();
+  if (!key.queued || (*key.queued)->first > now) enqueue(slot, now);
+}
+
+void Reconciler::enqueue(const Digest& slot, Time at) {
+  Key& key = keys_.at(slot);
+  if (key.queued) queue_.erase(*key.queued);
+  key.queued = queue_.emplace(at, slot);
+}
+
+Time Reconciler::due_at() const {
+  const bool waits = queue_.empty() || !knows_every_source_ || plan_.has_last_orders(topic_);
+  return waits ? Time::max() : queue_.begin()->first;
+}
+
+std::optional<Delivery> Reconciler::take_next() {
+  if (due_at() > steady_clock::now()) return std::nullopt;
+  const Digest slot = queue_.extract(queue_.begin()).mapped();
+  keys_.at(slot).queued.reset();
+  try {
+    std::optional<Delivery> chosen = choose(slot);
+    if (!chosen || trials_.is_on_trial(*chosen)) return chosen;
+    // The search for a way back may have taken long.
+    if (pass_over_if_expired(*chosen, reporter_)) return std::nullopt;
+    held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
+    return chosen;
+  } catch (const client::Error& error) {
+    report_waiting(error.what());
+    enqueue(slot, steady_clock::now() + kFirstRetry);
+    return std::nullopt;
+  }
+}
+
+void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& newest) {
+  if (cursor_.with_unlisted_keys.contains(topic_) && !held_.by_slot().contains(slot)) hold(newest);
+}
+
+void Reconciler::hold(const Delivery& newest) {
+  const Source source(newest.source);
+  const HeldValue held{Seq(newest.seq), plan_.role(plan_.stream(source), topic_).kept_from};
+  if (const Result<> noted = held_.add({topic_, newest.message.key, source, held}); !noted)
+    throw client::Error(noted.error());
+}
+
+// Returns the deletion that the program must be told of, if there is one.
+std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& fetched) {
+  Key& key = keys_.at(slot);
+  key.pending_deletions.clear();
+  // The program holds a value that its source neither serves nor has deleted, as after a removal.
+  const auto is_of_holder = [&](const Delivery& each) {
+    return find_held(slot, Source(each.source)) != nullptr;
+  };
+  const bool is_orphan = held_.by_slot().contains(slot) && fetched.values.empty() &&
+                         std::ranges::none_of(fetched.deletions, is_of_holder);
+  std::optional<Delivery> of_held_value;
+  for (Delivery& deletion : fetched.deletions) {
+    hold_if_unlisted(slot, deletion);
+    const Source source(deletion.source);
+    // If the program has rejected a rival's value since, it still holds this source's.
+    const HeldKeys::Key* accepted = held_.accepted(slot);
+    const bool is_own = find_held(slot, source) || (accepted && accepted->source == source);
+    if (!is_own && is_orphan && !key.with_news.contains(source)) {
+      // There is no order between two sources, so the value may be the later of the two.
+      warn(
+          fmt::format("the program keeps a value that is not source {}'s; to remove that, delete "
+                      "the key again: {} {}",
+                      source, topic_, printable(deletion.message.key)));
+      key.newest.erase(source);
+    } else if (!is_own && !is_orphan) {
+      reporter_.finished(deletion, 0);  // the program has nothing to undo
+      key.newest.erase(source);
+    } else if (fetched.values.empty() && !of_held_value) {
+      // From here on the key is this source's, so that the deletion is due at every start.
+      if (!is_own) hold(deletion);
+      of_held_value = std::move(deletion);
+    } else {
+      key.pending_deletions.push_back(std::move(deletion));
+    }
+  }
+  return of_held_value;
+}
+
+KeyStanding Reconciler::standing_of(const Digest& slot, std::optional<Delivery> current) const {
+  const Key& key = keys_.at(slot);
+  KeyStanding standing{.is_deleted = key.is_deleted};
+  if (!current) return standing;
+  standing.kept_from = plan_.role(plan_.stream(Source(current->source)), topic_).kept_from;
+  standing.is_rejected = key.rejected && key.rejected->value.source == current->source &&
+                         key.rejected->value.seq == current->seq;
+  standing.current = std::move(current);
+  return standing;
+}
+
+std::optional<Delivery> Reconciler::choose(const Digest& slot) {
+  Fetched fetched = fetch(slot);
+  for (const Delivery& expired : fetched.expired) hold_if_unlisted(slot, expired);
+  std::vector<Delivery>& values = fetched.values;
+  keys_.at(slot).has_expired = values.empty() && !fetched.expired.empty();
+  if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
+    return choose_deletion(slot, std::move(*deletion));
+  Key& key = keys_.at(slot);
+  if (values.empty()) {
+    KeyStanding standing = standing_of(
+        slot, fetched.expired.empty() ? std::nullopt : std::optional(fetched.expired.front()));
+    standing.has_expired = standing.current.has_value();
+    std::optional<Delivery> trial = trials_.choose(slot, standing, key.newest);
+    if (!trial && key.newest.empty()) erase_if_idle(slot);
+    return trial;
+  }
+
+  if (values.size() > 1) {
+    std::vector<uint32_t> sources;
+    for (const Delivery& value : values) sources.push_back(value.source);
+    back_off(slot,
+             fmt::format("sources {} have each published {} {}, and there is no order between "
+                         "them; withdraw all but one, or choose with --source",
+                         fmt::join(sources, ", "), topic_, printable(values[0].message.key)));
+    return std::nullopt;
+  }
+  list_rivals(Source(values[0].source));
+  if (key.queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
+  const Source source(values[0].source);
+  const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
+  if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
+    throw client::Error(noted.error());
+  if (const std::optional<Index> fence = plan_.fence(source, topic_)) {
+    if (const Result<> noted = held_.note_outlasted(slot, source, *fence); !noted)
+      warn(noted.error());
+  }
+  key.kept_from = held.kept_from;
+  return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
+}
+
+// A rival may have come since the last refresh, even before this source's message did.
+void Reconciler::list_rivals(Source of) {
+  for (const auto& [source, seq] : listed_) {
+    if (source != of && !unready_.contains(source)) list_changes(source);
+  }
+}
+
+std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery deletion) {
+  const Source source(deletion.source);
+  list_rivals(source);
+  if (keys_.at(slot).queued) return std::nullopt;
+  // A deletion whose seq the node has forgotten is yet later than any value that the key has had.
+  const Seq seq(deletion.seq > 0 ? deletion.seq : UINT64_MAX);
+  std::optional<Delivery> chosen =
+      trials_.choose(slot, standing_of(slot, std::move(deletion)), {{source, seq}});
+  if (options_.deletions || !chosen || chosen->kind != Delivery::kDeleted) return chosen;
+  const std::string reason = fmt::format(
+      "the program has not been told of a deletion; teach it TORUSCAST_KIND=deleted, and give "
+      "`apply` --deletions: {} {}",
+      topic_, printable(chosen->message.key));
+  keys_.at(slot).newest.erase(source);  // so that a later trial of the key can begin
+  keys_.at(slot).is_deleted = true;
+  warn(reason);
+  reporter_.finished(*chosen, EX_CONFIG, reason, /*will_retry=*/true);
+  return std::nullopt;
+}
+
+void Reconciler::note_success(const Delivery& value) {
+  const Digest slot = state::slot_of(topic_, value.message.key);
+  Key& key = keys_.at(slot);
+  key.rejected.reset();
+  if (!key.queued) key.with_news.clear();
+  key.is_deleted = false;
+  for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
+    reporter_.finished(deletion, 0);
+  if (trials_.wants_to_try(slot)) note_change(slot);
+  if (value.kind != Delivery::kDeleted)
+    return held_.accept(
+        {topic_, value.message.key, Source(value.source), {Seq(value.seq), key.kept_from}});
+  if (const Result<> removed = held_.remove(slot); !removed) warn(removed.error());
+  erase_if_idle(slot);
+}
+
+// The trial has taken the turn of a value that is being tried again, or has left the program none.
+void Reconciler::note_trial_run(const Delivery& value) {
+  const auto found = keys_.find(state::slot_of(topic_, value.message.key));
+  if (found != keys_.end() && (found->second.rejected || value.seq == 0) && !found->second.queued)
+    enqueue(found->first, steady_clock::now() + kFirstRetry);
+}
+
+void Reconciler::erase_if_idle(const Digest& slot) {
+  if (keys_.at(slot).queued) return;
+  keys_.erase(slot);
+  for (auto& [source, slots] : overwritten_) slots.erase(slot);
+}
+
+void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::string_view reason) {
+  const Digest slot = state::slot_of(topic_, value.message.key);
+  held_.note_rejection(slot);
+  keys_.at(slot).rejected = {value, exit};
+  for (const Delivery& deletion : keys_.at(slot).pending_deletions)
+    reporter_.finished(deletion, exit.code, exit.error, /*will_retry=*/true);
+  const std::string failure =
+      fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
+  // If the key has changed while the program ran, the new value must not wait.
+  keys_.at(slot).queued ? warn(failure) : back_off(slot, failure);
+}
+
+// The result stands, but the node must no longer count the key as failing.
+void Reconciler::stop_retrying(const Key& key, Source source) {
+  if (key.rejected && key.rejected->value.source == source.value)
+    reporter_.finished(key.rejected->value, key.rejected->exit.code, key.rejected->exit.error);
+}
+
+std::optional<Delivery> Reconciler::ask_for(const Digest& slot, Source source) const {
+  // An owner's answer may be in doubt because of the revocation of an earlier one.
+  const bool takes_doubt = std::ranges::any_of(plan_.streams(), [&](const StreamDescription& each) {
+    return (each.source == source || plan_.owner(topic_)) && plan_.fence(each.source, topic_);
+  });
+  const auto outlasted =
+      takes_doubt ? std::optional(held_.outlasted_fence(slot, source)) : std::nullopt;
+  return client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source),
+                          outlasted);
+}
+
+// The source has dropped its state, or the node withholds it.
+void Reconciler::note_no_answer(const Digest& slot, Source source) {
+  keys_.at(slot).newest.erase(source);
+  unanswered_[source].push_back(slot);
+  stop_retrying(keys_.at(slot), source);
+  // An owner may be unable to tell what a revoked one had deleted from what it has only left out.
+  const HeldKeys::Key* held = find_held(slot, source);
+  if (held && plan_.owner(topic_) && plan_.fence(held->source, topic_) &&
+      (held->source != source || held->value.seq <= plan_.owner(topic_)->copied_after) &&
+      !plan_.is_inherited(topic_, held->source, held->value))
+    report_doubt({.source = held->source.value,
+                  .message = {topic_, held->name},
+                  .seq_at_most = held->value.seq.value});
+}
+
+// The value is fetched only now, so that the program never gets one that was replaced in the queue.
+Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
+  Fetched fetched;
+  std::vector<Delivery> values;
+  std::map<Source, Seq>& newest = keys_.at(slot).newest;
+  for (const auto& [source, seq] : std::map(newest)) {
+    if (unready_.contains(source)) {  // thousands of keys may wait, and need not each ask the node
+      throw client::Error(
+          fmt::format("this node is not ready on source {}; see its status", source));
+    }
+    const HeldKeys::Key* held = find_held(slot, source);
+    std::optional<Delivery> value = ask_for(slot, source);
+    if (!value) {
+      note_no_answer(slot, source);
+      continue;
+    }
+    if (value->kind == Delivery::kDeleted) {
+      if (held) value->message.key = held->name;
+      if (value->seq == 0) value->seq_at_most = forgotten_[source].value;
+      if (value->is_withheld) {
+        report_doubt(*value);
+        newest.erase(source);
+        continue;
+      }
+      newest[source] = std::max(seq, Seq(value->seq));
+      fetched.deletions.push_back(std::move(*value));
+      continue;
+    }
+    if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
+    newest[source] = Seq(value->seq);
+    is_record_key(value->message.key) ? note_record(*value) : values.push_back(std::move(*value));
+  }
+  // Only now, since any fetch may have waited.
+  for (Delivery& value : values) {
+    const bool has_expired = pass_over_if_expired(value, reporter_);
+    (has_expired ? fetched.expired : fetched.values).push_back(std::move(value));
+  }
+  return fetched;
+}
+
+// The cause may pass by itself: a device that is not up yet, or a rival value that expires.
+void Reconciler::back_off(const Digest& slot, std::string_view reason) {
+  Duration& backoff = keys_.at(slot).backoff;
+  backoff = std::clamp(2 * backoff, kFirstRetry, kSlowestRetry);
+  warn(fmt::format("{}; trying again in {} s, or when the key changes", reason, backoff / 1s));
+  enqueue(slot, steady_clock::now() + backoff);
+}
+
+void Reconciler::report_waiting(const std::string& reason) {
+  const Time now = steady_clock::now();
+  std::erase_if(quiet_until_, [&](const auto& each) { return each.second <= now; });
+  if (quiet_until_.emplace(reason, now + kSlowestRetry).second) warn(topic_ + " waits: " + reason);
+}
+
+}  // namespace toruscast::cli

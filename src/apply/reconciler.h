@@ -1,0 +1,145 @@
+// Hands the newest value of each key of one state topic to the operator's program.
+#pragma once
+
+#include <deque>
+
+#include "apply/apply_plan.h"
+#include "apply/held_keys.h"
+#include "apply/trials.h"
+#include "base/time.h"
+#include "rollout/listing_dates.h"
+#include "toruscast/results.h"
+#include "wire/hash.h"
+
+namespace toruscast::cli {
+
+// It compares the node's state with what this process has handed over, and never reads the log.
+// A gap or a restart of the daemon therefore needs no special case. It saves only the keys' names:
+// the program's effects may not have survived since the last process, so each start hands over
+// every key again.
+class Reconciler {
+ public:
+  Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
+             Trials& trials, HeldKeys& held, CursorFile& cursor, std::string topic)
+      : options_(options),
+        plan_(plan),
+        reporter_(reporter),
+        trials_(trials),
+        held_(held),
+        cursor_(cursor),
+        topic_(std::move(topic)) {}
+
+  // After a new connection, since the daemon may have come back with another disk.
+  void start_over();
+  // The source's stream may be another one now, so all its keys are listed and handed over again.
+  void start_over(Source source);
+  // Asks the node which keys have changed: for the source `only`, or for all.
+  void refresh(std::optional<Source> only = std::nullopt);
+  // An order may undo this key's value, which is handed over again once the source's orders end.
+  void note_order(Source source, std::string_view key);
+
+  // When the next key is due, or Time::max().
+  Time due_at() const;
+  // The value of the key that has been due for longest, if there is one to hand over now.
+  std::optional<client::Delivery> take_next();
+  // The program has failed on that value, so it comes again.
+  void note_failure(const client::Delivery& value, const Exit& exit, std::string_view reason);
+  void note_success(const client::Delivery& value);
+  // In place of those two, for a value on trial or one that the node has gone back to.
+  void note_trial_run(const client::Delivery& value);
+  bool owes_report() const { return !owes_report_.empty(); }
+  // Call it while no value of the topic is running.
+  void report_passed_deletions();
+
+ private:
+  using Queue = std::multimap<Time, Digest>;
+  struct Rejection {
+    client::Delivery value;  // without its data
+    Exit exit;
+  };
+  struct Key {
+    std::map<Source, Seq> newest;  // of each source that has published it
+    std::optional<Queue::iterator> queued;
+    Duration backoff{};  // after the last failure, or zero if the key has changed since
+    Index kept_from;     // of the value that was last chosen
+    std::optional<Rejection> rejected;  // if the last run has failed
+    // Those whose newest message has come while this process watched, and after the last success.
+    std::set<Source> with_news;
+    bool is_deleted = false;   // and the program could not be told
+    bool has_expired = false;  // at its last turn, and no source had another value
+    // These take effect only when a rival's value has taken the place of the deleted one.
+    std::vector<client::Delivery> pending_deletions;
+  };
+  // Each source's newest message for one key.
+  struct Fetched {
+    std::vector<client::Delivery> values, expired, deletions;
+  };
+
+  // What the node says of a source's revocation.
+  struct Revocation {
+    std::string withheld;
+    std::optional<Index> fence;
+    bool has_successor = false;
+    bool operator==(const Revocation&) const = default;
+  };
+
+  bool awaits_owner();
+  void note_revocation(const StreamDescription& stream);
+  void ask_again(Source source);
+  std::optional<client::Delivery> ask_for(const Digest& slot, Source source) const;
+  void note_no_answer(const Digest& slot, Source source);
+  void stop_retrying(const Key& key, Source source);
+  // Null unless the program has a value of the key that this source may have deleted.
+  const HeldKeys::Key* find_held(const Digest& slot, Source source) const;
+  HeldValue held_value(const Digest& slot, Source source) const;
+  void list_changes(Source source);
+  void note_keys_past_fence(Source source);
+  void report_doubt(const client::Delivery& deletion);
+  void list_rivals(Source of);
+  void note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all);
+  void erase_if_idle(const Digest& slot);
+  void note_record(const client::Delivery& record);
+  void forget(Source source);
+  void note_change(const Digest& slot);
+  void enqueue(const Digest& slot, Time at);
+  void back_off(const Digest& slot, std::string_view reason);
+  void report_waiting(const std::string& reason);
+  void report_orphans(Source source);
+  void hold(const client::Delivery& newest);
+  void hold_if_unlisted(const Digest& slot, const client::Delivery& newest);
+  std::optional<client::Delivery> sort_deletions(const Digest& slot, Fetched& fetched);
+  KeyStanding standing_of(const Digest& slot, std::optional<client::Delivery> current) const;
+  std::optional<client::Delivery> choose(const Digest& slot);
+  std::optional<client::Delivery> choose_deletion(const Digest& slot, client::Delivery deletion);
+  Fetched fetch(const Digest& slot);
+
+  const ApplyOptions& options_;
+  const ApplyPlan& plan_;
+  client::Reporter& reporter_;
+  Trials& trials_;
+  HeldKeys& held_;
+  CursorFile& cursor_;
+  const std::string topic_;
+  std::map<Digest, Key> keys_;  // by slot
+  Queue queue_;
+  std::map<Source, std::set<Digest>> overwritten_;  // slots, by the source of the order
+  // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
+  // until the node has answered for that source on this connection.
+  std::map<Source, std::optional<Seq>> listed_;
+  std::map<Source, Seq> forgotten_;  // of the last listing that is known to have missed no deletion
+  std::set<Source> owes_report_;     // on the deletions up to that seq, which were in no listing
+  std::map<Source, rollout::ListingDates> dates_;
+  std::map<Source, Index> noted_fences_;  // `held_` has been told which keys have outlasted these
+  // Nothing is handed over until every source has been listed once, because any of them may have
+  // published the same key. What is known of that outlasts a restart of the daemon.
+  bool knows_every_source_ = false;
+  std::map<Source, Revocation> revocations_;
+  // The slots that were listed or are held, and for which the node had neither value nor deletion.
+  std::map<Source, std::deque<Digest>> unanswered_;
+  // The highest seqs that have ever been listed. It is empty until every source has been, once.
+  std::optional<std::map<Source, Seq>> heard_;
+  std::set<Source> unready_;                 // at the last refresh
+  std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported
+};
+
+}  // namespace toruscast::cli

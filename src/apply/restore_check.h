@@ -1,0 +1,51 @@
+// Keeps a cursor that has come back from a backup from running orders again.
+#pragma once
+
+#include "apply/apply.h"
+#include "apply/cursor_file.h"
+#include "base/time.h"
+
+namespace toruscast::cli {
+
+// The witnesses of an earlier epoch are gone. A cursor that has seen its end needs none of them.
+void doubt_earlier_epochs(CursorFile& cursor, const reply::Streams& description);
+
+// No order is read until the cursor's witnesses have spoken, or the user has spoken for it. From
+// then on this process knows what has run, and only reports. See docs/design/cursors.md.
+//
+// Each call throws client::Error if the daemon does not answer.
+class RestoreCheck {
+ public:
+  RestoreCheck(const ApplyOptions& options, CursorFile& cursor)
+      : options_(options), cursor_(cursor) {}
+
+  // Call it for each new connection, since the daemon may have come back in another epoch.
+  void follow_epoch();
+  // Asks the node, unless the check is done. If the cursor is old or in doubt, it changes its
+  // places.
+  Result<> advance();
+  bool is_done() const { return is_done_; }
+  // It is not done, though the witnesses normally answer within milliseconds.
+  bool is_overdue() const { return is_overdue_; }
+
+  // Tells the node of the version that is on disk, if the check is done.
+  void report(bool is_last = false);
+  // When to call that for a version that the node lacks, or Time::max().
+  Time report_due_at() const;
+
+ private:
+  // Returns whether the cursor is current, and otherwise changes its places.
+  bool confirm(const reply::CursorRegistered& known);
+
+  const ApplyOptions& options_;
+  CursorFile& cursor_;
+  const Time started_ = std::chrono::steady_clock::now();
+  bool is_done_ = false;
+  bool is_overdue_ = false;
+  bool is_confirmed_ = false;  // the witnesses that spoke in time found the cursor current
+  bool has_guessed_generation_ = false;
+  uint64_t reported_version_ = 0;
+  Time reported_at_;
+};
+
+}  // namespace toruscast::cli

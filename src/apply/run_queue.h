@@ -1,0 +1,69 @@
+// Decides when `toruscast apply` may start each run of its program.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "apply/handler.h"
+#include "apply/value_check.h"
+
+namespace toruscast::cli {
+
+// Runs start in the order in which they were added, except that one is passed over while it has to
+// wait. A serial run waits until the serial run before it has ended, and an order until the order
+// before it with the same topic and key has. A run that is not serial also needs a free job slot.
+class RunQueue {
+ public:
+  struct Run {
+    // Of a turn for a state topic, only the topic is known until it starts.
+    client::Delivery delivery;
+    bool is_serial = false;
+    ValueCheck check;                // of an order's large value
+    std::optional<Handler> handler;  // once it has started
+    std::weak_ptr<Run> serial_before, same_key_before;
+    bool holds_up_others = false;  // as the node was last told
+
+    bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
+  };
+  using RunPtr = std::shared_ptr<Run>;
+
+  explicit RunQueue(size_t job_slots);
+
+  // The caller should add no more orders.
+  bool is_full() const;
+  void add(Run run);
+  // Moves the first run that need not wait to running(), and returns it. Null if there is none.
+  Run* take_next(bool only_orders = false);
+  // Puts a value straight into running(). No serial run starts until it has ended.
+  Run& add_running(client::Delivery value);
+  // The run has ended, or will not be started after all.
+  void remove(const Run& run);
+  // Nothing that waits starts until it is added again. The orders are kept meanwhile, since the log
+  // may no longer have them.
+  void set_waiting_aside();
+  // Takes out the orders of this range that were set aside.
+  std::vector<Run> take_set_aside(uint32_t source, uint64_t first, uint64_t last);
+
+  const std::list<RunPtr>& running() const { return running_; }
+  bool has_waiting() const { return !waiting_.empty(); }
+  // The running jobs that an order waits for, because of its key or for a free slot.
+  std::set<const Run*> awaited_jobs() const;
+  bool has_state_turn(const std::string& topic) const;
+  bool is_running(uint32_t source, uint64_t seq) const;
+
+ private:
+  size_t cost_of(const client::Message& message) const;
+  // Makes the run the last of its kinds.
+  void link(const RunPtr& run);
+
+  const size_t job_slots_;
+  const size_t most_files_;  // of orders that wait
+  std::list<RunPtr> waiting_;
+  std::list<RunPtr> running_;
+  std::map<std::pair<uint32_t, uint64_t>, Run> set_aside_;  // by source and seq
+  size_t waiting_bytes_ = 0;
+  std::weak_ptr<Run> last_serial_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Run>> last_by_key_;
+};
+
+}  // namespace toruscast::cli

@@ -1,0 +1,56 @@
+#include "apply/stream_check.h"
+
+#include "client/state_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+constexpr auto kLongerThanAnyLag = 5s;  // of a node that says `ready`
+
+}  // namespace
+
+StreamCheck::Verdict StreamCheck::check(const StreamDescription& stream, const Place& place) {
+  const Source source = stream.source;
+  const EntryId& anchor = place.anchor;
+  if (!place.passes_over_messages()) return kSame;
+  const bool is_short = std::max(stream.delivered, stream.newest_seq) < place.passed ||
+                        stream.newest.index < anchor.index;
+  // Nodes do not catch up on a dropped source, so its stream may be short and yet the same.
+  if (is_short && stream.is_ready && stream.is_configured) {
+    const Time now = std::chrono::steady_clock::now();
+    const Time since = short_since_.emplace(source, now).first->second;
+    return now - since > kLongerThanAnyLag ? kDiffers : kNotYet;
+  }
+  short_since_.erase(source);
+  if (is_short) return kNotYet;
+  if (anchor.index == Index() || anchor == stream.newest) return kSame;
+
+  auto found = client::find_entry(socket_, {source, anchor.index});
+  // Damage to the anchor alone must not hold up later messages, and the next entry names it too.
+  if (!found) found = client::find_entry(socket_, {source, anchor.index + 1});
+  if (!found) return kNotYet;
+  if (found->index <= anchor.index + 1) {
+    const Digest& digest = found->index == anchor.index ? found->digest : found->previous;
+    return digest == anchor.digest ? kSame : kDiffers;
+  }
+  // In the cursor's stream, no entry after the anchor has a message that the cursor has passed.
+  if (found->first_seq <= place.after()) return kDiffers;
+  return found->first_seq == place.after() + 1 ? kUnproven : kGap;
+}
+
+bool were_never_used(const std::string& socket, Source source, Seq first, Seq last) {
+  Index before;
+  if (first > Seq(1)) {
+    const auto found = client::find_entry(socket, {source, Index(), first - 1});
+    if (!found || found->first_seq >= first) return false;
+    before = found->index;
+  }
+  // Only entries without messages lie between, one for each start of the controller.
+  for (;; ++before) {
+    const auto next = client::find_entry(socket, {source, before + 1});
+    if (!next || next->index != before + 1) return false;
+    if (next->first_seq > last) return true;
+  }
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,96 @@
+#include "command/node_status.h"
+
+#include <fmt/ranges.h>
+
+#include "command/output.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+NodeStatus::NodeStatus(const std::string& socket)
+    : json(Json::parse(client::status(socket))),
+      shape(Shape::parse(text(json, "shape")).value()),
+      hosts(Hosts::parse(json.value("hosts", ""), shape.nodes()).value()),
+      self(json.at("node").get<uint32_t>()) {}
+
+std::string NodeStatus::name(const Json& object, const char* field) const {
+  return hosts.name(NodeId(object.at(field).get<uint32_t>()));
+}
+
+bool NodeStatus::is_controller_of(const Json& source) const {
+  return source.at("node") == self.value && source.at("removed") == false;
+}
+
+std::string NodeStatus::lost_messages() const {
+  std::vector<std::string> ranges;
+  for (const Json& loss : json.at("log").at("lost")) {
+    ranges.push_back(fmt::format("source {} seq {} to {}", text(loss, "source"),
+                                 text(loss, "first_seq"), text(loss, "last_seq")));
+  }
+  if (ranges.empty()) return {};
+  return fmt::format("the log has lost old messages that the neighbours no longer keep: {}",
+                     fmt::join(ranges, ", "));
+}
+
+std::string NodeStatus::missing_state() const {
+  std::vector<std::string> sources;
+  for (const Json& kept : json.at("kept")) {
+    if (lacks_state(kept)) sources.push_back("source " + text(kept, "source"));
+  }
+  if (sources.empty()) return {};
+  return fmt::format("this node lacks part of the state of {}, and is asking its neighbours",
+                     fmt::join(sources, ", "));
+}
+
+std::string NodeStatus::withheld_state() const {
+  std::vector<std::string> reasons;
+  for (const Json& kept : json.at("kept")) {
+    for (const Json& topic : kept.value("withheld", Json::object()))
+      reasons.push_back(text(topic, "reason"));
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+std::string NodeStatus::time_left() const {
+  const Json left = json.value("retention_left_ms", Json());
+  if (left.is_null() || json.at("state") == "behind-retention") return {};
+  return fmt::format("this node is falling behind, and retention will pass it in about {}",
+                     roughly(left));
+}
+
+std::string NodeStatus::held_back() const {
+  const Json pressure = json.value("back_pressure", Json());
+  if (pressure.is_null() || pressure.at("held_back") == false) return {};
+  if (pressure.at("held_back_by").empty()) return "until the nodes next report, though none lags";
+  return "to the pace of " + names(pressure.at("held_back_by"));
+}
+
+std::string NodeStatus::names(const Json& ids) const {
+  std::vector<NodeId> nodes;
+  for (const Json& id : ids) nodes.emplace_back(id.get<uint32_t>());
+  std::ranges::sort(nodes);
+  return hosts.fold(nodes);
+}
+
+bool lacks_state(const Json& kept) {
+  return kept.at("lacks_keys") == true || kept.at("lacking_values") > 0;
+}
+
+std::string text(const Json& object, const char* field) {
+  const Json& value = object.at(field);
+  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+
+std::string roughly(uint64_t milliseconds) {
+  const std::chrono::milliseconds time(milliseconds);
+  if (time < 2s) return fmt::format("{} ms", milliseconds);
+  if (time < 2min) return fmt::format("{} s", time / 1s);
+  return time < 2h ? fmt::format("{} min", time / 1min) : fmt::format("{} h", time / 1h);
+}
+
+Time after_seconds(double seconds) {
+  return std::chrono::steady_clock::now() +
+         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace toruscast::cli
