@@ -61,6 +61,7 @@ void LargeValues::note_entry(const Entry& entry) {
   const Source source = entry.source();
   if (!log_) note_shown(entry.header());
   if (service_) service_->charge_entry(source, entry.counted_size());
+  store_.note_entry(source, entry.header().first_seq, entry.header().next_seq());
   if (entry.names_blobs()) {
     Seq next = entry.header().first_seq;
     for (const StoredMessage& message : entry.messages()) {

@@ -350,6 +350,7 @@ void BlobService::announce(Transfer& transfer, const Blob& blob) {
   BlobStatus::Holding holding = BlobStatus::kSome;
   if (!blob.refusal.empty()) holding = BlobStatus::kNoRoom;
   if (blob.phase == Blob::kStored && !blob.is_suspect) holding = BlobStatus::kAll;
+  if (!store_.can_vouch(transfer.id.source, blob)) holding = BlobStatus::kNoRoom;
   if (holding != BlobStatus::kSome) transfer.receipts.sign(holding == BlobStatus::kAll);
   for (Port port; port.value < peers_.size(); ++port) {
     Transfer::Neighbour& child = transfer.neighbours[port.value];

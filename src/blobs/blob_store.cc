@@ -1,6 +1,7 @@
 #include "blobs/blob_store.h"
 
 #include "blobs/eviction_queue.h"
+#include "blobs/ticket.h"
 
 namespace toruscast::blobs {
 namespace {
@@ -98,6 +99,7 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   }
   for (auto& [source, floor] : floors_) floor.seq = std::min(floor.seq, last_seq(source));
   for (auto& [source, time] : offered_at_) time = now;
+  for (auto& [source, stream] : streams_) stream.last_missed = stream.newest;
   has_started_ = true;
   now_ = now;
   // The controller may be dead, so an offer takes no room until it is repeated.
@@ -110,11 +112,36 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   sweep();
 }
 
+void BlobStore::note_entry(Source source, Seq first, Seq end) {
+  Stream& stream = streams_[source];
+  if (first > stream.newest + 1) note_missed(source, first - 1);
+  stream.newest = std::max(stream.newest, end - 1);
+}
+
+void BlobStore::note_missed(Source source, Seq seq) {
+  Seq& last_missed = streams_[source].last_missed;
+  last_missed = std::max(last_missed, seq);
+}
+
+Seq BlobStore::newest(Source source) const {
+  const auto found = streams_.find(source);
+  return found == streams_.end() ? Seq() : found->second.newest;
+}
+
+bool BlobStore::can_vouch(Source source, const Blob& blob) const {
+  const std::optional<Seq> seq = seq_in_ticket(blob.ticket, newest(source));
+  if (!seq) return true;
+  if (*seq == Seq()) return false;
+  return (blob.first_seq <= *seq && *seq <= blob.last_seq) ||
+         *seq > streams_.at(source).last_missed;
+}
+
 void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key,
                              bool is_revoked) {
   const auto found = blobs_.try_emplace(id).first;
   Blob& blob = found->second;
   if (!key && !blob.is_named() && blob.phase != Blob::kStored && seq <= floors_[id.source].seq) {
+    note_missed(id.source, seq);
     blob.ticket = 0;
     return update(found);
   }
@@ -272,6 +299,7 @@ void BlobStore::forget(BlobId id) {
   floor.seq = std::max(floor.seq, blob.known_seq > Seq() ? blob.known_seq : blob.last_seq);
   // Otherwise a start would find the message without its file, and wait for it in vain.
   if (blob.phase == Blob::kStored) save_floor(id.source);
+  if (blob.phase != Blob::kStored) note_missed(id.source, blob.last_seq);
   blob.first_seq = blob.last_seq = blob.known_seq = {};
   blob.keys.clear();
   ++version_;

@@ -109,6 +109,9 @@ class BlobStore {
   // Once the log is open. It gives the last seq of the source that the log holds, even staged.
   void start(const std::function<Seq(Source)>& last_seq, Time now);
 
+  // The log has a new entry, whose messages run from `first` to just before `end`. Call it before
+  // noting those and its offers.
+  void note_entry(Source source, Seq first, Seq end);
   void note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key, bool is_revoked);
   // Replaces the source's offers.
   void note_offers(Source source, const BlobOffers& offers);
@@ -149,6 +152,11 @@ class BlobStore {
   const std::set<BlobId>& pending() const { return pending_; }
   // Whether a blob of that message which is not here never will be.
   bool is_gone(Source source, Seq seq) const;
+  // The seq of the source's last message that has been noted.
+  Seq newest(Source source) const;
+  // Whether this node's word on the blob's offer would be true once the blob is stored. After the
+  // message, that takes a node which keeps the blob for it, or which kept it for its time.
+  bool can_vouch(Source source, const Blob& blob) const;
   // No blob of a later message has been evicted or given up.
   Seq floor(Source source) const;
   // Goes up whenever a reader that waits for a blob may be able to go on.
@@ -163,6 +171,13 @@ class BlobStore {
     Seq saved;
   };
 
+  struct Stream {
+    Seq newest;
+    // Each later message was logged in this run, and none has lost its blob before that was whole.
+    Seq last_missed;
+  };
+
+  void note_missed(Source source, Seq seq);
   void check_unnamed(const BlobId& id, Blob& blob);
   void update(Blobs::iterator blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
@@ -181,6 +196,7 @@ class BlobStore {
   Blobs blobs_;
   std::set<BlobId> pending_;
   std::map<Source, Floor> floors_;  // the last message of each source whose blob was dropped
+  std::map<Source, Stream> streams_;
   std::map<Source, BlobOffers> offers_;
   std::map<Source, Time> offered_at_;  // until those offers have had their lifetime
   bool has_started_ = false;

@@ -16,7 +16,7 @@ struct BlobStatus {
   enum Holding : uint8_t {
     kSome,    // what the marks say, which may be nothing
     kAll,     // and it is synced
-    kNoRoom,  // its disk cannot take the blob
+    kNoRoom,  // its disk cannot take the blob, or it would not keep it for the offer's message
     // Its retention has passed the message, so it never will have the blob. With marks, it only
     // passes on that word from its parent in the tree in which the receiver is its child.
     kGone,
@@ -49,7 +49,7 @@ struct ChunkReply {
   auto fields() { return std::tie(bytes); }
 };
 
-// A sentinel's signed word that it has synced an offered blob, or that it has no room for it.
+// A sentinel's signed word that it has synced an offered blob, or that it will not keep it.
 struct Receipt {
   static constexpr uint8_t kType = 131;
   BlobId id;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/fits.h"
+#include "blobs/ticket.h"
 
 namespace toruscast::blobs {
 namespace {
@@ -23,7 +24,7 @@ constexpr Duration kReceiptLifetime = kOfferLifetime - 5s;
 void give_up(Outgoing& outgoing, std::string error) {
   outgoing.phase = Outgoing::kFailed;
   outgoing.error =
-      outgoing.is_sent ? "the message is sent, but is not settled: " + error : std::move(error);
+      outgoing.is_sent() ? "the message is sent, but is not settled: " + error : std::move(error);
 }
 
 }  // namespace
@@ -102,10 +103,10 @@ void Outbox::admit(Time now) {
   size_t held = 0;
   ptrdiff_t second_offers = 0;
   for (const Outgoing& each : outgoing_) {
-    held += each.is_held && !each.is_sent;
+    held += each.is_held && !each.is_sent();
     const bool is_due = each.phase == Outgoing::kSent ||
-                        (each.phase == Outgoing::kSafe && now >= each.vouched_until);
-    second_offers += each.is_sent && (each.is_held || is_due);
+                        (each.phase == Outgoing::kSafe && now >= each.quorum_until);
+    second_offers += each.is_sent() && (each.is_held || is_due);
   }
   held += std::min(second_offers, kMaxSecondOffers);
   for (Outgoing& outgoing : outgoing_) {
@@ -171,50 +172,46 @@ void Outbox::rename(Outgoing& outgoing) {
 
 void Outbox::offer(Outgoing& outgoing) {
   for (const Outgoing& other : outgoing_) {
-    if (other.id != outgoing.id || other.ticket == 0) continue;
+    if (other.id != outgoing.id || other.seq != outgoing.seq || other.ticket == 0) continue;
     outgoing.ticket = other.ticket;
     outgoing.vouched_until = other.vouched_until;
   }
-  if (outgoing.ticket == 0) outgoing.ticket = ++serial_;
+  if (outgoing.ticket == 0) outgoing.ticket = make_ticket(++serial_, outgoing.seq);
   outgoing.phase = Outgoing::kOffered;
   propose_at_ = Time::min();
 }
 
-void Outbox::await_receipts(Outgoing& outgoing, Time now) {
-  vacate(outgoing);
-  outgoing.phase = Outgoing::kSent;
-  outgoing.is_sent = outgoing.must_settle = true;
-  outgoing.is_on_a_quorum = false;
-  outgoing.confirmations = 0;
-  outgoing.offered_at = {};
-  outgoing.progress_at = now;
-}
-
-std::shared_ptr<Outgoing> Outbox::keep_receipts(const Outgoing& outgoing) {
-  Outgoing& kept = outgoing_.emplace_back(Outgoing{.id = outgoing.id,
-                                                   .phase = Outgoing::kSafe,
-                                                   .is_on_a_quorum = true,
-                                                   .vouched_until = outgoing.vouched_until,
-                                                   .is_sent = true});
-  return {&kept, [this](Outgoing* ended) { end(*ended); }};
-}
-
-std::shared_ptr<Outgoing> Outbox::confirm(const BlobRef& ref, Time now) {
+// Words that were given ahead of a message count only if that follows their offer in the log. A
+// retry's message may lie before it, and the nodes may have given up its value for good.
+std::shared_ptr<const Outgoing> Outbox::confirm(const BlobRef& ref, Seq seq, bool must_settle,
+                                                const Outgoing* first_round, Time now) {
   const BlobId id{source_, ref};
-  store_.set_suspect(id, true);  // its file may have rotted since
-  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{.id = id});
-  await_receipts(outgoing, now);
+  Outgoing& outgoing =
+      outgoing_.emplace_back(Outgoing{.id = id, .must_settle = must_settle, .seq = seq});
+  if (!first_round) store_.set_suspect(id, true);  // Its file may have rotted since.
+  if (first_round && (first_round->has_sentinels || !must_settle) && seq > store_.newest(source_)) {
+    outgoing.phase = Outgoing::kSafe;
+    outgoing.quorum_until = first_round->vouched_until;
+  } else {
+    await_receipts(outgoing, now);
+  }
   return {&outgoing, [this](Outgoing* ended) { end(*ended); }};
 }
 
+void Outbox::await_receipts(Outgoing& outgoing, Time now) {
+  outgoing.phase = Outgoing::kSent;
+  outgoing.quorum_until = Time::min();
+  outgoing.progress_at = now;
+}
+
 // Its message has ended the first offer, and nodes pass on receipts only for an offer that stands.
-// Returns when it will run out of patience.
+// Returns when to look again.
 Time Outbox::offer_again(Outgoing& outgoing, QuorumView quorum, Time now) {
-  const auto is_second = [](const Outgoing& each) { return each.is_sent && each.is_held; };
-  const Blob* blob = store_.find(outgoing.id);
-  if (!blob || now >= outgoing.progress_at + kPublishPatience) {
+  const auto is_second = [](const Outgoing& each) { return each.is_sent() && each.is_held; };
+  if (!store_.find(outgoing.id) || now >= outgoing.progress_at + kPublishPatience) {
     give_up(outgoing, "no quorum of the sentinels has confirmed its value; see `toruscast torus`");
-  } else if (quorum.is_heard && std::ranges::count_if(outgoing_, is_second) < kMaxSecondOffers &&
+  } else if (outgoing.seq <= store_.newest(source_) && (quorum.is_heard || !outgoing.must_settle) &&
+             std::ranges::count_if(outgoing_, is_second) < kMaxSecondOffers &&
              size_t(std::ranges::count(outgoing_, true, &Outgoing::is_held)) < kMaxOffers) {
     outgoing.is_held = true;
     store_.hold(outgoing.id);
@@ -223,17 +220,34 @@ Time Outbox::offer_again(Outgoing& outgoing, QuorumView quorum, Time now) {
   return outgoing.progress_at + kPublishPatience;
 }
 
+// A node has one ticket for each blob, so publishes of the same bytes that ask for different words
+// take turns.
+bool Outbox::waits_for_other_offer(const Outgoing& outgoing) const {
+  const auto first = std::ranges::find_if(
+      outgoing_, [&](const Outgoing& each) { return each.id == outgoing.id && each.ticket != 0; });
+  return first->ticket != outgoing.ticket;
+}
+
 // The offers may have lapsed while this node was paused, so no earlier word of a node may count.
 void Outbox::renew_tickets() {
-  const uint64_t ticket = ++serial_;
+  ++serial_;
   for (Outgoing& outgoing : outgoing_) {
-    if (outgoing.ticket == 0) continue;
-    outgoing.ticket = ticket;
-    propose_at_ = Time::min();
-    if (outgoing.phase != Outgoing::kOffered) continue;
+    if (outgoing.ticket == 0 || outgoing.phase == Outgoing::kFailed) continue;
+    outgoing.ticket = make_ticket(serial_, outgoing.seq);
+    outgoing.phase = Outgoing::kOffered;
     outgoing.confirmations = 0;
     outgoing.offered_at = {};
     outgoing.vouched_until = Time::max();
+    propose_at_ = Time::min();
+  }
+}
+
+void Outbox::note_suspension(Duration length) {
+  stepped_at_ -= length;
+  for (Outgoing& outgoing : outgoing_) {
+    for (Time* until : {&outgoing.vouched_until, &outgoing.quorum_until}) {
+      if (*until != Time::min() && *until != Time::max()) *until -= length;
+    }
   }
 }
 
@@ -245,7 +259,11 @@ void Outbox::vacate(Outgoing& outgoing) {
 
 // A message ends the offer of its blob by itself, so only a failure needs an entry at once.
 void Outbox::end(Outgoing& outgoing) {
-  if (outgoing.ticket != 0 && outgoing.phase != Outgoing::kSafe) propose_at_ = Time::min();
+  const bool is_awaited = std::ranges::any_of(outgoing_, [&](const Outgoing& other) {
+    return other.id == outgoing.id && other.ticket != 0 && other.ticket != outgoing.ticket;
+  });
+  if (outgoing.ticket != 0 && (outgoing.phase != Outgoing::kSafe || is_awaited))
+    propose_at_ = Time::min();
   if (outgoing.slot && outgoing.phase == Outgoing::kSafe)
     unlogged_state_[outgoing.id] = outgoing.ticket;
   vacate(outgoing);
@@ -256,11 +274,11 @@ Time Outbox::step(QuorumView quorum, Time now) {
   Time wake = Time::max();
   if (now - std::exchange(stepped_at_, now) > kOfferLifetime / 2) renew_tickets();
   for (Outgoing& outgoing : outgoing_) {
-    if (!outgoing.is_sent || !outgoing.is_on_a_quorum) continue;
-    if (now >= outgoing.vouched_until) {
+    if (!outgoing.is_sent() || outgoing.phase != Outgoing::kSafe) continue;
+    if (now >= outgoing.quorum_until) {
       await_receipts(outgoing, now);
     } else {
-      wake = std::min(wake, outgoing.vouched_until);
+      wake = std::min(wake, outgoing.quorum_until);
     }
   }
   for (Outgoing& outgoing : outgoing_) {
@@ -282,7 +300,7 @@ Time Outbox::step(QuorumView quorum, Time now) {
     } else if (has_room && store_.find(outgoing.id)->phase == Blob::kAllocated) {
       outgoing.phase = Outgoing::kUploading;
     }
-    if (outgoing.is_sent && outgoing.phase != Outgoing::kOffered) {
+    if (outgoing.is_sent() && outgoing.phase != Outgoing::kOffered) {
       vacate(outgoing);
       propose_at_ = Time::min();
     }
@@ -295,8 +313,8 @@ Time Outbox::step(QuorumView quorum, Time now) {
 bool Outbox::propose(Time now) {
   BlobOffers offers;
   for (const Outgoing& outgoing : outgoing_) {
-    if (outgoing.ticket == 0) continue;
-    const bool is_new = !outgoing.is_sent && !store_.find(outgoing.id)->is_named();
+    if (outgoing.ticket == 0 || waits_for_other_offer(outgoing)) continue;
+    const bool is_new = !outgoing.is_sent() && !store_.find(outgoing.id)->is_named();
     const BlobOffer offer{outgoing.id.ref, outgoing.ticket, is_new};
     if (std::ranges::count(offers, offer) == 0) offers.push_back(offer);
   }
@@ -314,10 +332,11 @@ bool Outbox::propose(Time now) {
 
 // Returns when it will run out of patience.
 Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
-  if (outgoing.offered_at == Time()) outgoing.offered_at = outgoing.progress_at = now;
-  // A node that hears a second offer has the message, which keeps the blob.
+  if (outgoing.offered_at == Time() || waits_for_other_offer(outgoing))
+    outgoing.offered_at = outgoing.progress_at = now;
+  // A word that follows the message does not expire, since the message keeps the blob.
   outgoing.vouched_until =
-      outgoing.is_sent ? Time::max() : std::min(outgoing.vouched_until, now + kReceiptLifetime);
+      outgoing.is_sent() ? Time::max() : std::min(outgoing.vouched_until, now + kReceiptLifetime);
   const Holders holders = count_holders(outgoing);
   const size_t confirmations = holders.neighbours + holders.sentinels;
   if (holders.sent_bytes > outgoing.sent_bytes || confirmations > outgoing.confirmations)
@@ -339,14 +358,17 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
   const bool is_overdue = now >= outgoing.progress_at + patience;
 
   if ((is_kept && holders.sentinels >= quorum.size) ||
-      (is_enough && (is_overdue || !can_have_quorum || !quorum.is_heard))) {
+      (is_enough && (is_overdue || outgoing.is_sent() || !can_have_quorum || !quorum.is_heard))) {
     outgoing.phase = Outgoing::kSafe;
-    outgoing.is_on_a_quorum = holders.sentinels >= quorum.size;
+    outgoing.has_sentinels = holders.sentinels >= quorum.size;
+    if (outgoing.is_sent()) outgoing.quorum_until = outgoing.vouched_until;
   } else if (holders.full_neighbours + majority > links ||
              (outgoing.must_settle && !can_have_quorum)) {
-    give_up(outgoing, fmt::format("the disks of nodes {} have no room for the value; `toruscast "
-                                  "check` there says how much they have",
-                                  fmt::join(holders.full_nodes, ", ")));
+    give_up(outgoing,
+            fmt::format("the disks of nodes {} have no room for the value{}; `toruscast check` "
+                        "there says how much they have",
+                        fmt::join(holders.full_nodes, ", "),
+                        outgoing.is_sent() ? ", or retention has passed it there" : ""));
   } else if (is_overdue) {
     give_up(outgoing,
             fmt::format("the value has reached only {} of the {} {} that must have it; see "

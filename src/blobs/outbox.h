@@ -17,25 +17,35 @@ struct Outgoing {
     kRenaming,
     kOffered,
     kSafe,  // enough nodes have synced it, so its message may be proposed
-    kSent,  // its message has gone ahead of its receipts, and it waits to be offered again
+    kSent,  // its message has no receipts that count, and it waits to be offered again
     kFailed,
   };
+
+  // The one rule for whether a publish may be acknowledged as far as its value goes. Ask it of the
+  // result of Outbox::confirm(), at the moment of the answer. It is true while a majority of the
+  // neighbours vouch for the whole value, and a quorum of the sentinels if it must settle. False
+  // means that their words are being collected, and an error that they will not come.
+  Result<bool> is_on_a_quorum(Time now) const {
+    if (phase == kFailed) return tl::unexpected(error);
+    return now < quorum_until;
+  }
 
   BlobId id;  // until the bytes are known, a stand-in of the same size
   bool must_settle = false;
   Phase phase = kQueued;
   std::string error;
-  bool is_on_a_quorum = false;  // of the sentinels
-  bool is_over_limit = false;   // that on state is why it has failed
-  uint64_t sent_bytes = 0;      // that a majority of the neighbours have
-  // Until then, no node that has vouched for it can have let its offer lapse.
-  Time vouched_until = Time::max();
+  bool is_over_limit = false;  // that on state is why it has failed
+  uint64_t sent_bytes = 0;     // that a majority of the neighbours have
 
   // The rest is for the Outbox alone.
+  Time quorum_until = Time::min();
+  // Until then, no node that has vouched for it can have let its offer lapse.
+  Time vouched_until = Time::max();
+  bool has_sentinels = false;  // a quorum of them is among those nodes
+  Seq seq;                     // of its message, for a result of confirm()
   std::optional<Digest> slot;
   std::optional<BlobRef> ref;  // once the bytes are known
   bool is_copy = false;
-  bool is_sent = false;  // it has been in the phase kSent
   std::weak_ptr<Outgoing> self;
   bool waits_for_state = false;
   bool is_held = false;  // in the store
@@ -43,6 +53,8 @@ struct Outgoing {
   size_t confirmations = 0;  // by neighbours and sentinels
   Time offered_at;
   Time progress_at;
+
+  bool is_sent() const { return seq > Seq(); }
 };
 
 // The message follows its blob, and is proposed only when the blob is on a majority of the
@@ -78,13 +90,13 @@ class Outbox {
   // The same for state that is taken over, which a limit that was lowered since does not bind.
   std::shared_ptr<Outgoing> begin_copy(const BlobRef& ref, const Digest& slot, Time now);
   void finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref);
-  // For a value that is safe but not on a quorum, and whose message has been admitted. It ends on a
-  // quorum, or as failed.
-  void await_receipts(Outgoing& outgoing, Time now);
-  // For one that is on a quorum. If the result outlives those receipts, it collects new ones.
-  std::shared_ptr<Outgoing> keep_receipts(const Outgoing& outgoing);
-  // Like await_receipts(), for the value of an earlier message, which is being retried.
-  std::shared_ptr<Outgoing> confirm(const BlobRef& ref, Time now);
+  // The value's message has been admitted under `seq`, which for a retry is the first try's. While
+  // the result lives, the nodes' words are collected whenever they are lacking or too old.
+  // `first_round` is what has brought the value to kSafe, or null if its bytes were only hashed.
+  std::shared_ptr<const Outgoing> confirm(const BlobRef& ref, Seq seq, bool must_settle,
+                                          const Outgoing* first_round, Time now);
+  // The machine has been suspended, and its clock may not show that.
+  void note_suspension(Duration length);
 
   bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
   // Returns when to call it again.
@@ -93,7 +105,7 @@ class Outbox {
  private:
   struct Holders {
     uint64_t sent_bytes = 0;
-    // Those that have synced the blob, and those that have no room for it.
+    // Those that have synced the blob, and those that will not keep it.
     size_t neighbours = 0;
     size_t sentinels = 0;
     size_t full_neighbours = 0;
@@ -110,7 +122,9 @@ class Outbox {
   void rename(Outgoing& outgoing);
   void admit(Time now);
   void offer(Outgoing& outgoing);
+  void await_receipts(Outgoing& outgoing, Time now);
   Time offer_again(Outgoing& outgoing, QuorumView quorum, Time now);
+  bool waits_for_other_offer(const Outgoing& outgoing) const;
   void renew_tickets();
   void vacate(Outgoing& outgoing);
   void end(Outgoing& outgoing);

@@ -51,10 +51,10 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
   bytes_since_answer_ = static_cast<uint32_t>(
       std::min<size_t>(kManyBytes, bytes_since_answer_ + message.key.size() + message.data.size()));
   core_.settle_watch().note_admitted(seq);
-  if (!must_settle(unanswered_.back())) return;
-  if (seq > core_.assembly().quorum().settled_seq(*core_.node().own_source()))
+  const bool settles = must_settle(unanswered_.back());
+  if (settles && seq > core_.assembly().quorum().settled_seq(*core_.node().own_source()))
     core_.node().mark_awaited();
-  if (auto outgoing = value_ ? value_->upload->await_receipts(core_, now) : nullptr) {
+  if (auto outgoing = value_ ? value_->upload->await_receipts(core_, seq, settles, now) : nullptr) {
     if (!spreading_) spreading_ = std::make_unique<std::list<SpreadingValue>>();
     spreading_->push_back({seq, now, std::move(outgoing)});
   }
@@ -79,16 +79,16 @@ void Session::forget_value(Unanswered publish) {
 
 standby::Verdict Session::is_done(Unanswered publish, Time now) const {
   const Seq seq(publish.seq);
+  // An entry says nothing of the bytes that it names.
+  if (const blobs::Outgoing* value = spreading_value(publish)) {
+    const Result<bool> is_whole = value->is_on_a_quorum(now);
+    if (!is_whole) return tl::unexpected(std::string_view(value->error));
+    if (!*is_whole) return false;
+  }
   if (must_settle(publish)) {
     if (!publish.is_state && core_.settle_watch().was_trimmed_unsettled(seq))
       return tl::unexpected(kTrimmed);
     if (!publish.is_state && core_.settle_watch().is_looking_for_trim(seq)) return false;
-    // A settled entry says nothing of the bytes that it names.
-    if (const blobs::Outgoing* value = spreading_value(publish)) {
-      if (value->phase == blobs::Outgoing::kFailed)
-        return tl::unexpected(std::string_view(value->error));
-      if (!value->is_on_a_quorum || now >= value->vouched_until) return false;
-    }
     const auto is_final = core_.assembly().standby()->may_acknowledge(publish.ticket, seq, now);
     if (!is_final.value_or(false)) return is_final;
   }
@@ -101,7 +101,7 @@ std::optional<std::string_view> Session::why_not_to_wait(Unanswered publish, Tim
   const bool is_in_the_way = is_behind_answers_ || bytes_since_answer_ >= kManyBytes ||
                              unanswered_.size() >= kMaxUnansweredPublishes;
   const blobs::Outgoing* value = spreading_value(publish);
-  if (is_in_the_way && value && !value->is_on_a_quorum &&
+  if (is_in_the_way && value && !value->is_on_a_quorum(now).value_or(false) &&
       now > spreading_->front().sent_at + kFreshFor)
     return kStillSpreading;
   return core_.settle_watch().obstacle(is_in_the_way ? kFreshFor : kQuorumPatience, now);

@@ -79,11 +79,10 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const Pi
   return outgoing_->phase == Outgoing::kSafe ? attribute_ : ByteSpan();
 }
 
-std::shared_ptr<const Outgoing> ValueUpload::await_receipts(Core& core, Time now) {
-  if (is_retry()) return core.large_values().outbox()->confirm(*(*upload_)->ref, now);
-  if (outgoing_->is_on_a_quorum) return core.large_values().outbox()->keep_receipts(*outgoing_);
-  core.large_values().outbox()->await_receipts(*outgoing_, now);
-  return outgoing_;
+std::shared_ptr<const Outgoing> ValueUpload::await_receipts(Core& core, Seq seq, bool must_settle,
+                                                            Time now) {
+  return core.large_values().outbox()->confirm(*(*upload_)->ref, seq, must_settle, outgoing_.get(),
+                                               now);
 }
 
 void ValueUpload::report_progress(ClientSocket& socket, Time now) {

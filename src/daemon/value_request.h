@@ -30,9 +30,9 @@ class ValueUpload {
   void report_progress(ClientSocket& socket, Time now);
   // Whether its topic was state when it began.
   bool is_state() const { return slot_.has_value(); }
-  // Once its message is admitted. The sentinels' receipts are collected for as long as the result
-  // lives, if they are lacking or have grown too old.
-  std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Time now);
+  // Once its message is admitted under that seq. See Outbox::confirm().
+  std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Seq seq, bool must_settle,
+                                                        Time now);
   // Another thread is reading the socket, so the request cannot be answered yet.
   bool is_reading() const { return upload_ && !*upload_; }
   // Of the bytes that follow the request, those that have been taken out of the socket.

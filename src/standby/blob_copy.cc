@@ -20,6 +20,13 @@ Result<bool> BlobCopy::advance(Time now) {
   return is_safe;
 }
 
+void BlobCopy::note_sent(Seq seq, Time now) {
+  sent_ = parts_.outbox->confirm(original_.ref, seq, /*must_settle=*/true, outgoing_.get(), now);
+  outgoing_.reset();
+}
+
+BlobCopy BlobCopy::anew() const { return {parts_, original_, slot_}; }
+
 Result<bool> BlobCopy::try_to_advance(Time now) {
   const blobs::Blob* blob = parts_.store ? parts_.store->find(original_) : nullptr;
   const bool is_here = blob && blob->phase == blobs::Blob::kStored;

@@ -19,6 +19,11 @@ class BlobCopy {
 
   // True once its message may be proposed. An error says what it waits for: it goes on trying.
   Result<bool> advance(Time now);
+  // Its message has been admitted under this seq. From then on only is_on_a_quorum() may be asked.
+  void note_sent(Seq seq, Time now);
+  // See blobs::Outgoing. After an error, the value must be copied and sent anew.
+  Result<bool> is_on_a_quorum(Time now) const { return sent_->is_on_a_quorum(now); }
+  BlobCopy anew() const;
   // Whether the last try has found the controller at its `max_state_value_bytes`.
   bool is_over_limit() const { return is_over_limit_; }
 
@@ -29,6 +34,7 @@ class BlobCopy {
   blobs::BlobId original_;
   Digest slot_;
   std::shared_ptr<blobs::Outgoing> outgoing_;
+  std::shared_ptr<const blobs::Outgoing> sent_;
   std::shared_ptr<std::optional<blobs::BlobDisk::Write>> written_;  // null until the disk is asked
   bool is_over_limit_ = false;
   std::string error_;

@@ -36,7 +36,8 @@ const state::Row* TableCopy::donors_row(const state::Slot& slot) const {
   return row == rows.end() || state::is_withheld(*donor_, row->second) ? nullptr : &row->second;
 }
 
-Result<TableCopy::Progress> TableCopy::step(Time now) {
+Result<TableCopy::Progress> TableCopy::step(Seq settled, Time now) {
+  TRY(confirm_blobs(settled, now));
   for (bytes_in_step_ = 0; bytes_in_step_ < kBytesInStep; bytes_in_step_ += kLeastMessageBytes) {
     // Deletions go first, so that a table at its limit has room for the rest.
     if (!has_all_values_) find_deleted_keys();
@@ -45,8 +46,11 @@ Result<TableCopy::Progress> TableCopy::step(Time now) {
       has_moved = delete_next();
     } else if (!has_all_values_) {
       const Result<bool> has_read_all = read_ahead(now);
+      const bool awaits_only_quorum =
+          queue_.empty() && !unconfirmed_.empty() && has_read_all.value_or(false);
+      if (awaits_only_quorum) return Progress::kWaiting;
       has_moved = queue_.empty() ? has_read_all : publish_next(now);
-      has_all_values_ = queue_.empty() && has_read_all.value_or(false);
+      has_all_values_ = queue_.empty() && unconfirmed_.empty() && has_read_all.value_or(false);
     } else if (!records_.empty()) {
       has_moved = publish_next_record();
     } else {
@@ -56,6 +60,20 @@ Result<TableCopy::Progress> TableCopy::step(Time now) {
     if (!*has_moved) return Progress::kWaiting;
   }
   return Progress::kMoving;
+}
+
+// A value that no quorum confirms is copied again, while the donor's table still keeps it.
+Result<> TableCopy::confirm_blobs(Seq settled, Time now) {
+  while (!unconfirmed_.empty()) {
+    Queued& oldest = unconfirmed_.front();
+    const Result<bool> is_whole = oldest.blob->is_on_a_quorum(now);
+    if (is_whole && (!*is_whole || settled < oldest.sent_as)) break;
+    if (!is_whole)
+      queue_.push_back({oldest.slot, oldest.seq, std::move(oldest.value), oldest.blob->anew()});
+    unconfirmed_.pop_front();
+    TRY(is_whole);
+  }
+  return {};
 }
 
 void TableCopy::find_deleted_keys() {
@@ -177,6 +195,11 @@ Result<bool> TableCopy::publish_next(Time now) {
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
     copied_[next.slot] = {std::string(old.key), {next.seq, **seq, was_kept}};
     stale_.erase(next.slot);
+    if (next.blob) {
+      next.sent_as = **seq;
+      next.blob->note_sent(next.sent_as, now);
+      unconfirmed_.push_back(std::move(next));
+    }
   }
   queue_.pop_front();
   return true;

@@ -23,7 +23,9 @@ class TableCopy {
 
   enum class Progress { kMoving, kWaiting, kDone };
   // It does about a millisecond's work. An error says what it waits for: it goes on trying.
-  Result<Progress> step(Time now);
+  // `settled` is the last seq of its own that has settled. It is done only once each large value
+  // has been on a quorum together with its message, as for an acknowledgement.
+  Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
 
@@ -38,6 +40,7 @@ class TableCopy {
     Seq seq;
     Bytes value;
     std::optional<BlobCopy> blob;
+    Seq sent_as;
   };
 
   // Null unless the donor has a value in force for it.
@@ -49,6 +52,7 @@ class TableCopy {
   Result<bool> publish_next_record();
   // Nothing if the controller has no room just now.
   Result<std::optional<Seq>> try_publish(const MessageView& message);
+  Result<> confirm_blobs(Seq settled, Time now);
   void find_deleted_keys();
   // False if there are none.
   bool delete_stale_blobs();
@@ -65,6 +69,7 @@ class TableCopy {
   std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted
   std::map<state::Slot, Copied> copied_;
   std::deque<Queued> queue_;
+  std::deque<Queued> unconfirmed_;  // large values whose messages have been published, in order
   Seq read_until_;
   Seq last_seq_;
   std::optional<Index> checked_at_;  // the donor's newest entry at the last search for deleted keys

@@ -295,7 +295,8 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
     copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
                   std::bind_front(&Node::publish, &parts_.node), parts_.blobs);
   }
-  const Result<TableCopy::Progress> progress = copy_->step(now);
+  const Result<TableCopy::Progress> progress =
+      copy_->step(parts_.quorum.settled_seq(parts_.own), now);
   TRY(progress);
   if (*progress != TableCopy::Progress::kDone) return *progress == TableCopy::Progress::kMoving;
 

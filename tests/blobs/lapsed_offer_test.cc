@@ -31,6 +31,11 @@ class LapsedOffer : public testing::Test {
     }
   }
 
+  std::shared_ptr<const Outgoing> confirm(Seq seq, bool must_settle) {
+    return torus[0].outbox->confirm(id.ref, seq, must_settle, std::exchange(outgoing, {}).get(),
+                                    torus.now);
+  }
+
   Torus torus{"3x3"};
   const Value value{8 * MiB, 1};
   const BlobId id{Source(0), value.ref};
@@ -68,30 +73,30 @@ TEST_F(LapsedOffer, HasNoReceiptsThatItsPausedControllerCounts) {
 TEST_F(LapsedOffer, IsMadeAgainIfItsMessageIsStillUnanswered) {
   outgoing = torus.upload(0, value, /*key=*/1);
   ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
-  outgoing = torus[0].outbox->keep_receipts(*outgoing);
+  const auto sent = confirm(Seq(1), /*must_settle=*/true);
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), true);
   torus[0].is_paused = true;
   torus.run(1min);
   delete_on_the_others();
   torus.log_message(id, /*key=*/1);
   torus[0].is_paused = false;
-  EXPECT_GE(torus.now, outgoing->vouched_until);
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), false);
   torus.tick();
-  EXPECT_FALSE(outgoing->is_on_a_quorum);
-  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->is_on_a_quorum; }));
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), false);
+  ASSERT_TRUE(torus.run(1min, [&] { return sent->is_on_a_quorum(torus.now) == true; }));
   EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
 }
 
 TEST_F(LapsedOffer, HasItsSecondRoundAheadOfNewValues) {
   outgoing = torus.upload(0, value, /*key=*/1);
   ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
-  torus.log_message(id, /*key=*/1);
-  outgoing = torus[0].outbox->keep_receipts(*outgoing);
-  torus.now = outgoing->vouched_until;
+  const auto sent = confirm(torus.log_message(id, /*key=*/1), /*must_settle=*/true);
+  torus.now = sent->quorum_until;
   std::vector<std::shared_ptr<Outgoing>> others(kMaxOffers);
   for (auto& other : others)
     other = torus[0].outbox->begin(MiB, {}, /*must_settle=*/false, torus.now);
   torus.tick();
-  EXPECT_TRUE(torus.run(1min, [&] { return outgoing->is_on_a_quorum; }));
+  EXPECT_TRUE(torus.run(1min, [&] { return sent->is_on_a_quorum(torus.now) == true; }));
 }
 
 TEST_F(LapsedOffer, OutlastsTheRetentionOfAnEarlierOrderWithItsBytes) {
@@ -116,8 +121,8 @@ TEST_F(LapsedOffer, KnownIssueOfAnotherValueThatNeedsItsRoom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus[4].holds(other->id)), "holds(other->id)");
 }
 
-// See journal/bugs/receipts-outlived-their-offer.md. A safe value gets the early answer.
-TEST_F(LapsedOffer, KnownIssueOfAValueThatStaysSafeWhileAllDisksFill) {
+// See journal/bugs/receipts-outlived-their-offer.md.
+TEST_F(LapsedOffer, IsNoLongerSafeAfterAPauseOfItsController) {
   outgoing = torus.upload(0, value);
   ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
   torus[0].is_paused = true;
@@ -125,7 +130,31 @@ TEST_F(LapsedOffer, KnownIssueOfAValueThatStaysSafeWhileAllDisksFill) {
   delete_on_the_others();
   torus[0].is_paused = false;
   torus.tick();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outgoing->phase, Outgoing::kSafe), "outgoing->phase");
+  EXPECT_NE(outgoing->phase, Outgoing::kSafe);
+}
+
+TEST_F(LapsedOffer, GetsTheEarlyAnswerOnlyOnceTheNeighboursHaveItAgain) {
+  outgoing = torus.upload(0, value);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  const auto sent = confirm(Seq(1), /*must_settle=*/false);
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), true);
+  torus[0].is_paused = true;
+  torus.run(1min);
+  delete_on_the_others();
+  torus.log_message(id);
+  torus[0].is_paused = false;
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), false);
+  ASSERT_TRUE(torus.run(1min, [&] { return sent->is_on_a_quorum(torus.now) == true; }));
+  EXPECT_GE(std::ranges::count_if(torus.members, [&](Member& each) { return each.holds(id); }), 4);
+}
+
+TEST_F(LapsedOffer, HasNoReceiptsAfterASuspensionThatTheClockHides) {
+  outgoing = torus.upload(0, value);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  const auto sent = confirm(Seq(1), /*must_settle=*/true);
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), true);
+  torus[0].outbox->note_suspension(kOfferLifetime);
+  EXPECT_EQ(sent->is_on_a_quorum(torus.now), false);
 }
 
 TEST_F(LapsedOffer, StaysForItsMessageIfTheNodeHasVouchedForIt) {

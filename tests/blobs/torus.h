@@ -112,12 +112,14 @@ class Torus {
     entries_.emplace_back([=](Member& member) { member.store->note_offers(source, offers); });
   }
   // With a key, the message is state.
-  void log_message(const BlobId& id, std::optional<uint8_t> key = {}, bool is_revoked = false) {
+  Seq log_message(const BlobId& id, std::optional<uint8_t> key = {}, bool is_revoked = false) {
     entries_.emplace_back([=, seq = ++seqs_[id.source]](Member& member) {
+      member.store->note_entry(id.source, seq, seq + 1);
       if (key) member.host.rows[{id.source, {*key}}] = seq;
       member.store->note_message(
           id, seq, key ? std::optional(Blob::Key{{*key}, seq}) : std::nullopt, is_revoked);
     });
+    return seqs_[id.source];
   }
 
   // Runs a publish until its value has been uploaded, or it has failed.

@@ -1,0 +1,31 @@
+// The ticket of an offer tells the nodes what they are asked to vouch for.
+//
+// An offer ahead of a message asks whether a node has synced the blob. An offer that follows its
+// message asks whether the node also keeps the blob for that message. Its ticket has the highest
+// bit set, and ends in the low half of the message's seq. Release 0.3.0 never sets that bit, and
+// only compares tickets, so this takes no level.
+#pragma once
+
+#include <optional>
+
+#include "blobs/tuning.h"
+#include "wire/entry.h"
+
+namespace toruscast::blobs {
+
+constexpr uint64_t kFollowsMessageBit = uint64_t{1} << 63;
+
+// The seq is 0 for an offer that goes ahead of its message.
+constexpr uint64_t make_ticket(uint64_t serial, Seq seq) {
+  if (seq == Seq()) return serial & ~kFollowsMessageBit;
+  return kFollowsMessageBit | serial << 32 | static_cast<uint32_t>(seq.value);
+}
+
+// The message that the offer follows, given the source's newest seq. Nothing if it goes ahead.
+constexpr std::optional<Seq> seq_in_ticket(uint64_t ticket, Seq newest) {
+  if ((ticket & kFollowsMessageBit) == 0) return std::nullopt;
+  const uint64_t age = static_cast<uint32_t>(newest.value - ticket);
+  return Seq(newest.value - std::min(newest.value, age));
+}
+
+}  // namespace toruscast::blobs
