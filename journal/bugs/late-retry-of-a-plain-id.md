@@ -1,4 +1,4 @@
-# A late retry with a plain id is delivered twice
+# A late retry with a plain id was delivered twice
 
 **How it shows.** A publish gets no answer. 65,536 other ids pass its controller, which takes 22 s at 3,000 a second. The retry is then sent as a new message.
 
@@ -11,10 +11,24 @@ Both `ReconnectingPublisher`s state it for every id that their caller gives, so 
 
 **Put off for a retry that the caller makes.** 22 s is less than the timeout after which a script tries again. So the controller now keeps a fingerprint of 63 bits for at least 700,000 older ids, and answers *unknown* on a match.
 By calculation that reaches back four minutes at the peak, and nearly three hours at 75 a second. A fresh id matches by chance once in 10^13 tries.
-It costs up to 8 MiB outside [the sum of the bounds](../../docs/design/memory.md), which has 0.4 MiB to spare. The fingerprints are not saved, so a restart loses them.
 
-**Still open past that, for a retry that the caller makes,** as with a second `toruscast publish --id job-7`. No fix with bounded storage is possible. That request has the same bytes as a first try, so only the controller's memory can tell the two apart.
+**Those fingerprints were lost at each restart.** They lay in the proposer, under a random number of that run, and were made when an id left the index. So a restart took the reach back to 15 minutes at 75 a second.
+They now belong to the log's id history. Each is made when its entry is logged, and is saved by the step that already saves the records before a trim. So no publish waits for another sync, and a crash loses none, since the log still has what the files lack.
+A start that finds a stretch between the end of the files and the part of the log that it has read now reads the whole log. Nine tables hold at least the latest 800,000 ids. They take up to 9 MiB outside [the sum of the bounds](../../docs/design/memory.md), and 7 MiB on the disk.
+
+| considered for a restart or a lost disk | verdict |
+|---|---|
+| Save the fingerprints at a clean stop | It does nothing for SIGKILL or a power cut. |
+| Make a fingerprint when its record is dropped, as before | A record can be dropped between two pieces of a save, and is then in no file. |
+| Keep the hash tables with linear probing | They need a secret against publishers that aim at one slot, and the log has none. Sorted buckets need none. |
+| Have the neighbours keep the fingerprints too | It would cover a lost disk, and the argument below does not rule it out. It was not built. Each neighbour would need 9 MiB more than its bound of 64. The id chain cannot vouch for a fingerprint, so a liar could block ids that it can guess, unless three neighbours had to agree. That is a second protocol for fetching ids. |
+| Keep 800,000 whole records on the neighbours | The chain vouches for those, but they take 38 MB for each source, by calculation. |
+
+So a controller that has lost its disk is sure only of the latest 65,536 ids, which its neighbours have. That is a stated limit.
+
+**Some limit must remain for a retry that the caller makes,** as with a second `toruscast publish --id job-7`. That request has the same bytes as a first try, so only the controller's memory can tell the two apart.
 There are more sets of used ids than a bounded memory has states. So two histories lead to one state, and some id is used in one and fresh in the other. The controller must then either send a retry twice, or withhold a fresh message.
+This shows that there is a limit. It says nothing of where that lies, and does not excuse one that a restart shortens.
 
 | considered, and not built | why not |
 |---|---|
@@ -27,4 +41,4 @@ An id of the form `after:SEQ:NAME` carries its age, and is never sent twice.
 
 **Cost.** One extension in the client protocol. A `ReconnectingPublisher` now asks for the status, at most ten times a second, also when its caller gives the ids.
 
-**Test.** `test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message` in `tests/cluster/test_resending.py`. `test_a_plain_id_is_not_sent_again_once_its_seq_is_forgotten` tests the fingerprints. `test_a_plain_id_is_never_forgotten` shows the rest with a restart, and is expected to fail.
+**Test.** `test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message` in `tests/cluster/test_resending.py`. `tests/cluster/test_plain_ids.py` restarts a controller, and `OlderPublishIdsTest` in `tests/log/publish_ids_test.cc` cuts its power.

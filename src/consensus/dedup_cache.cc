@@ -2,7 +2,6 @@
 
 #include "base/limits.h"
 #include "base/parse_number.h"
-#include "wire/codec.h"
 #include "wire/content_hash.h"
 
 namespace toruscast {
@@ -65,7 +64,7 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
                   fmt::format("the id names seq {}, which this controller has not sent", *bound));
   }
   if (bound) TRY(check_ids_reach_back(*bound, pinned ? pinned->complete_after : complete_after_));
-  if (evicted_.contains(fingerprint_of(key))) {
+  if (was_used_long_ago(key)) {
     return refuse(Refusal::kForgotten,
                   "this id has been used, but so long ago that this controller no longer knows for "
                   "which message. Nothing was sent");
@@ -116,11 +115,8 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::judge_retry(const MessageV
 }
 
 void DedupCache::remember(const IdRecord& record) {
-  if (count_ >= kRememberedPublishIds) {
-    const KnownId oldest = known(count_ + 1 - kRememberedPublishIds);
-    complete_after_ = oldest.seq;
-    evicted_.add(fingerprint_of(oldest.key));
-  }
+  if (count_ >= kRememberedPublishIds)
+    complete_after_ = known(count_ + 1 - kRememberedPublishIds).seq;
   const uint64_t unlogged = count_ - std::min(count_, history_.chain().count);
   while (unlogged_.size() > unlogged) unlogged_.pop_front();
   unlogged_.push_back({record.id, record.seq, record.content_hash});
@@ -147,14 +143,19 @@ KnownId DedupCache::known(uint64_t number) const {
   return {record.id, record.seq, record.content_hash};
 }
 
-// Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.
-uint64_t DedupCache::fingerprint_of(const ShortDigest& key) const {
-  uint64_t word;
-  Reader{key}(word);
-  return word * (secret_ | 1);
+// The history has fingerprints only of logged ids, and a window of tiny messages can push an id out
+// of the index before that.
+bool DedupCache::was_used_long_ago(const ShortDigest& key) const {
+  for (size_t i = 0; i + kRememberedPublishIds < unlogged_.size(); ++i) {
+    if (unlogged_[i].key == key) return true;
+  }
+  return history_.fingerprints().contains(key);
 }
 
-uint16_t DedupCache::hash_of(const ShortDigest& key) const { return fingerprint_of(key) >> 48; }
+// Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.
+uint16_t DedupCache::hash_of(const ShortDigest& key) const {
+  return IdFingerprints::fingerprint_of(key) * (secret_ | 1) >> 48;
+}
 
 // A head that is out of date leads into some other chain, where the key is not found.
 std::optional<KnownId> DedupCache::look_up(const ShortDigest& key) const {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "consensus/evicted_ids.h"
 #include "consensus/refusal.h"
 #include "ports/id_history.h"
 
@@ -33,16 +32,10 @@ tl::expected<void, Refusal> check_ids_reach_back(Seq tried_after, Seq complete_a
 
 // An index of the latest publish ids: those of the IdHistory, and those that are admitted and not
 // yet logged. It answers nothing until the history is complete, so an id that it does not find is
-// not among the latest kRememberedPublishIds.
+// not among the latest kRememberedPublishIds. Older ids are recognised by their fingerprints.
 class DedupCache {
  public:
   static const size_t kMaxBytes;
-
-  // What a cache knows beyond the IdHistory, with the secret under which it has stored that.
-  struct OlderIds {
-    uint64_t secret;
-    EvictedIds evicted;
-  };
 
   // `secret` is a random number that publishers do not know.
   DedupCache(const IdHistory& history, uint64_t secret, Seq earlier_epoch_end = {})
@@ -59,12 +52,6 @@ class DedupCache {
   // While the result lives, find() forgets nothing of this message's id. It is for a publish that
   // takes long to be admitted. Null if the message has no id, or if there is an obstacle().
   std::shared_ptr<const PinnedId> pin(const MessageView& message);
-  // These two hand the older ids from a cache that ends to one that has not been used yet.
-  OlderIds take_older_ids() { return {secret_, std::exchange(evicted_, {})}; }
-  void inherit(OlderIds older) {
-    secret_ = older.secret;
-    evicted_ = std::move(older.evicted);
-  }
 
  private:
   // A record's number, modulo the size of the ring. Its arithmetic wraps just as the ring does.
@@ -73,7 +60,7 @@ class DedupCache {
 
   void load();
   KnownId known(uint64_t number) const;
-  uint64_t fingerprint_of(const ShortDigest& key) const;
+  bool was_used_long_ago(const ShortDigest& key) const;
   uint16_t hash_of(const ShortDigest& key) const;
   std::optional<KnownId> look_up(const ShortDigest& key) const;
   std::shared_ptr<PinnedId> find_pinned(const ShortDigest& key) const;
@@ -82,7 +69,7 @@ class DedupCache {
                                                         const KnownId& first) const;
 
   const IdHistory& history_;
-  uint64_t secret_;
+  const uint64_t secret_;
   const Seq earlier_epoch_end_;
   bool loaded_ = false;
   uint64_t count_ = 0;            // the number of the newest record
@@ -94,7 +81,6 @@ class DedupCache {
   std::vector<Place> heads_;                     // by hash
   Seq complete_after_;                           // the id of every later message is here
   std::vector<std::weak_ptr<PinnedId>> pinned_;  // at most one lives for each client
-  EvictedIds evicted_;
 };
 
 }  // namespace toruscast

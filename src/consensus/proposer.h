@@ -43,9 +43,6 @@ class Proposer {
   std::shared_ptr<const PinnedId> pin_id(const MessageView& message) {
     return obstacle() ? nullptr : ids_.pin(message);
   }
-  // For a controller that is removed and added again, whose next Proposer goes on with them.
-  DedupCache::OlderIds take_older_ids() { return ids_.take_older_ids(); }
-  void inherit(DedupCache::OlderIds older) { ids_.inherit(std::move(older)); }
   // Adds an entry that replaces the offers of blobs. False if it cannot just now.
   bool offer_blobs(const BlobOffers& offers);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.

@@ -47,7 +47,7 @@ void undo_gaps_past_fences(Recovered& recovered, const LogOptions& options) {
 void gather_ids(LogOptions& options, IdSnapshots& ids) {
   if (options.staging_for.empty() && !options.own_source) return;
   for (Source source : options.staging_for) ids.track(source);
-  if (options.own_source) ids.track(*options.own_source);
+  if (options.own_source) ids.track_own(*options.own_source);
   for (auto* callback : {&options.on_entry, &options.on_old_entry}) {
     *callback = [&ids, show = std::move(*callback)](const Entry& entry) {
       ids.add(entry, SegmentNumber());
@@ -57,10 +57,11 @@ void gather_ids(LogOptions& options, IdSnapshots& ids) {
 }
 
 // A start reads only the end of the log, and takes older ids from their file. A node that has just
-// become the source's controller has no such file, and its neighbours may have none either.
+// become the source's controller has no such file, and its neighbours may have none either. One
+// that stopped before it could save has a file that ends too early.
 Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recovered, WallTime now,
                           IdSnapshots& ids) {
-  if (!options.own_source || !ids.history(*options.own_source).missing()) return {};
+  if (!options.own_source || !ids.lacks_ids(*options.own_source)) return {};
   std::set<SegmentNumber> unread;
   for (const auto& [number, name] : recovered.listing.segments) {
     if (number < recovered.scan_from) unread.insert(number);

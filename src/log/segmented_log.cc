@@ -37,6 +37,7 @@ void SegmentedLog::set_sources(const LogOptions& options) {
     ids_.track(source);
     if (const EntryPtr& last = stream(source).newest()) ids_.add(*last, last_number_);
   }
+  if (options.own_source) ids_.track_own(*options.own_source);
   // A leap past a new fence would hide the successor's entries. A skip has passed only settled
   // entries, and no fence lies below those.
   for (const auto& [source, fence] : options.fences) {

@@ -60,13 +60,6 @@ struct Node::Parts {
   DetourForwarder forwarder{context};
   std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
   std::unique_ptr<Proposer> proposer;                // if this node is one
-  // What the last proposer has left for a next one of the same source and generation.
-  struct Legacy {
-    Source source;
-    Generation generation;
-    DedupCache::OlderIds ids;
-  };
-  std::optional<Legacy> legacy;
   std::function<void()> on_stepping_down;
   // A job that is out when its proposer ends is dropped when it comes back.
   enum class Seal { kNone, kOut, kOrphaned } seal = Seal::kNone;
@@ -126,12 +119,7 @@ void Node::Parts::begin_source(const Controller& controller) {
   readiness->begin(place, stream);
 
   const bool is_own = &controller == context.settings.running_controller();
-  if (is_own) {
-    proposer = std::make_unique<Proposer>(context, stream, context.now);
-    std::optional<Legacy> left = std::exchange(legacy, {});
-    if (left && left->source == controller.source && left->generation == controller.generation())
-      proposer->inherit(std::move(left->ids));
-  }
+  if (is_own) proposer = std::make_unique<Proposer>(context, stream, context.now);
   if (stream.source_port()) acceptors.add(context, stream);
   if (&controller == hosted_controller(context.settings) || stream.source_port())
     id_syncs.emplace_back(context, controller);
@@ -360,7 +348,6 @@ void Node::adopt(Settings next, Time now) {
     if (parts.on_stepping_down) parts.on_stepping_down();
     Stream& own = *parts.find(parts.proposer->source());
     own.open_window();
-    parts.legacy = {own.source(), own.controller().generation(), parts.proposer->take_older_ids()};
     parts.proposer.reset();
     if (parts.seal == Parts::Seal::kOut) parts.seal = Parts::Seal::kOrphaned;
   }

@@ -1,18 +1,29 @@
 #include "ports/id_history.h"
 
+#include <utility>
+
 #include "base/limits.h"
 
 namespace toruscast {
 
 void IdHistory::add(const Entry& entry) {
-  if (entry.index() <= newest_) return offer(entry);
+  const IdChain& before = entry.header().ids;
+  uint64_t number = before.count;
+  if (entry.index() <= newest_) {
+    if (before.begins_after == chain_.begins_after) {
+      for (const IdRecord& record : entry.id_records()) note_used(++number, record);
+    }
+    return offer(entry);
+  }
   newest_ = entry.index();
+  if (before.begins_after != chain_.begins_after) fingerprints_ = {};
 
   // After a gap, nothing is verified until hashes lead back to it from this entry.
-  const IdChain& before = entry.header().ids;
   if (before != chain_) unverified_ = {before.count, before.last};
-  uint64_t number = before.count;
-  for (const IdRecord& record : entry.id_records()) put(++number, record);
+  for (const IdRecord& record : entry.id_records()) {
+    put(++number, record);
+    note_used(number, record);
+  }
   chain_ = entry.ids_after();
   verify();
 }
@@ -54,6 +65,17 @@ IdRecord IdHistory::record(uint64_t number) const {
   return place < ring_.size() ? ring_[place] : IdRecord{};
 }
 
+void IdHistory::keep_fingerprints() {
+  if (std::exchange(keeps_fingerprints_, true)) return;
+  for (uint64_t number = chain_.count; number >= first() && number > unverified_.number; --number)
+    note_used(number, record(number));
+}
+
+void IdHistory::note_used(uint64_t number, const IdRecord& record) {
+  if (keeps_fingerprints_)
+    fingerprints_.add(IdFingerprints::table_of(number), IdFingerprints::fingerprint_of(record.id));
+}
+
 void IdHistory::put(uint64_t number, const IdRecord& record) {
   const size_t place = (number - 1) % kRememberedPublishIds;
   if (place >= ring_.size()) {
@@ -65,6 +87,7 @@ void IdHistory::put(uint64_t number, const IdRecord& record) {
 
 void IdHistory::verify() {
   while (missing() && holds(unverified_)) {
+    note_used(unverified_.number, record(unverified_.number));
     unverified_ = {unverified_.number - 1, record(unverified_.number).previous};
   }
 }

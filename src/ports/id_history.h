@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "ports/id_fingerprints.h"
 #include "wire/entry.h"
 
 namespace toruscast {
@@ -37,14 +38,24 @@ class IdHistory {
   const IdChain& chain() const { return chain_; }
   IdRecord record(uint64_t number) const;
 
+  // From now on it also keeps the fingerprint of each record that counts. Only a controller does.
+  void keep_fingerprints();
+  bool keeps_fingerprints() const { return keeps_fingerprints_; }
+  // They are empty unless they are kept, and are emptied when the chain begins anew.
+  const IdFingerprints& fingerprints() const { return fingerprints_; }
+  IdFingerprints& fingerprints() { return fingerprints_; }
+
  private:
   void put(uint64_t number, const IdRecord& record);
   void verify();
+  void note_used(uint64_t number, const IdRecord& record);
 
   std::vector<IdRecord> ring_;  // by number, modulo kRememberedPublishIds
   Index newest_;                // the highest entry that was added
   IdChain chain_;               // as of the end of that entry
   Link unverified_;             // all records after this one are verified
+  bool keeps_fingerprints_ = false;
+  IdFingerprints fingerprints_;
 };
 
 }  // namespace toruscast

@@ -11,7 +11,7 @@ import time
 import unittest
 
 import raw_client as raw
-from harness import ClusterTest, known_issue, message_line
+from harness import ClusterTest, message_line
 from raw_client import RawClient
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient
 
@@ -172,23 +172,6 @@ class Daemon(ClusterTest):
         for client, seq in zip(clients.values(), (1, MORE_THAN_REMEMBERED + 2)):
             answer = next(reply for reply in iter(client.reply, None) if reply[0] != VALUE_PROGRESS)
             self.assertEqual(answer, (raw.ACKNOWLEDGED, struct.pack("<IQ", 0, seq)))
-
-    def test_a_plain_id_is_not_sent_again_once_its_seq_is_forgotten(self) -> None:
-        self.nodes[0].publish(b"", "--id", "job")
-        publish_other_ids(self.nodes[0])
-        done = self.nodes[0].try_command("publish", "--topic", "launch", "--key", "k", "--id", "job", "--json")
-        self.assert_fails(done, "this id has been used")
-        self.assertIn(b'"outcome":"unknown"', done.stdout)
-        self.assertEqual(self.nodes[0].publish(b"", "--id", "fresh")["seq"], MORE_THAN_REMEMBERED + 2)
-
-    @known_issue("delivered twice")
-    def test_a_plain_id_is_never_forgotten(self):
-        first = self.nodes[0].publish(b"", "--id", "job")
-        publish_other_ids(self.nodes[0])
-        self.nodes[0].stop()
-        self.nodes[0].start()
-        self.nodes[0].wait_ready()
-        self.assertEqual(self.nodes[0].publish(b"", "--id", "job"), first, "delivered twice")
 
 
 if __name__ == "__main__":

@@ -31,13 +31,15 @@ void expect_seqs_of_the_latest(DedupCache& cache, uint64_t ids) {
   }
 }
 
-TEST(EvictedIds, DropsOnlyItsOldestTableWhenItIsFull) {
-  constexpr uint64_t kIds = EvictedIds::kMaxTables * EvictedIds::kIdsPerTable + 1;
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  EvictedIds evicted;
-  for (uint64_t n = 0; n < kIds; ++n) evicted.add(n * kGoldenRatio);
-  for (uint64_t n = 0; n < kIds + 1000; ++n)
-    ASSERT_EQ(evicted.contains(n * kGoldenRatio), n >= EvictedIds::kIdsPerTable && n < kIds) << n;
+TEST(IdFingerprints, DropOnlyTheirOldestTableWhenTheyAreFull) {
+  constexpr uint64_t kIds = IdFingerprints::kMaxTables * IdFingerprints::kIdsPerTable + 1;
+  const auto id = [](uint64_t n) { return hash_publish_id("t", std::to_string(n)); };
+  IdFingerprints used;
+  for (uint64_t n = 1; n <= kIds; ++n)
+    used.add(IdFingerprints::table_of(n), IdFingerprints::fingerprint_of(id(n)));
+  used.add(0, IdFingerprints::fingerprint_of(id(1)));
+  for (uint64_t n = 1; n <= kIds + 1000; ++n)
+    ASSERT_EQ(used.contains(id(n)), n > IdFingerprints::kIdsPerTable && n <= kIds) << n;
 }
 
 class PublishIdsTest : public LogTest {
@@ -141,6 +143,7 @@ TEST_F(PublishIdsTest, ANeighbourCannotAlterOrStripAContentHash) {
 // The history takes each entry's ids five entries after the cache has.
 TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundWhileTheLogTrailsTheCache) {
   IdHistory history;
+  history.keep_fingerprints();
   DedupCache cache(history, kSecret);
   ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
   std::deque<EntryPtr> unlogged;
@@ -153,6 +156,89 @@ TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundWhileTheLogTrailsTheCache) {
   }
   const uint64_t ids = last->header().last_seq().value;
   expect_seqs_of_the_latest(cache, ids);
+}
+
+TEST_F(PublishIdsTest, OneThatLeavesTheIndexBeforeItIsLoggedIsStillRecognised) {
+  const IdHistory history;
+  DedupCache cache(history, kSecret);
+  ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
+  for (uint64_t n = 1; n <= kRememberedPublishIds + 1; ++n)
+    cache.remember(record_of(std::to_string(n), Seq(n)));
+  EXPECT_EQ(cache.find(with_id("1"), Seq(1'000'000)).error().kind, Refusal::kForgotten);
+}
+
+// The log of the source's own controller.
+class OlderPublishIdsTest : public PublishIdsTest {
+ protected:
+  OlderPublishIdsTest() {
+    options.limits = {.segment_bytes = 256 * KiB, .retain_bytes = 2 * MiB};
+    options.own_source = kNear;
+    reopen();
+  }
+
+  void expect_all_recognised() {
+    DedupCache cache(log->id_history(kNear), kSecret);
+    expect_seqs_of_the_latest(cache, last->header().last_seq().value);
+  }
+};
+
+TEST_F(OlderPublishIdsTest, OutliveRetentionAndPowerCuts) {
+  for (const size_t entries : {70, 1, 45, 90, 3}) {
+    append(entries, 1000);
+    disk.crash();
+    reopen();
+    ASSERT_NO_FATAL_FAILURE(expect_all_recognised());
+  }
+  EXPECT_GT(log->floor(kNear), Index(100));
+}
+
+TEST_F(OlderPublishIdsTest, AreReadFromTheWholeLogIfTheirFilesEndTooEarly) {
+  options.limits = {.segment_bytes = 256 * KiB, .retain_bytes = 0, .scanned_bytes = 4 * MiB};
+  reopen();
+  append(250, 1000);
+  const std::vector<std::string> names = disk.list().value();
+  for (const std::string& name : names) {
+    if (name.starts_with("publish-ids-")) std::ignore = disk.remove(name);
+  }
+  reopen();
+  expect_all_recognised();
+}
+
+TEST_F(OlderPublishIdsTest, AreTakenFromTheRecordsOfAReleaseThatSavedNoFingerprints) {
+  options.own_source.reset();
+  reopen();
+  append(60, 1000);
+  turn_over();
+  options.own_source = kNear;
+  reopen();
+  append(100, 1000);
+  disk.crash();
+  reopen();
+  expect_all_recognised();
+}
+
+TEST_F(OlderPublishIdsTest, ADamagedFileIsReportedAndHoldsUpNoPublish) {
+  append(120, 1000);
+  disk.flip_bit("publish-ids-1.older-0", 8 * 100);
+  reopen();
+  EXPECT_THAT(log->findings(), Contains(HasSubstr("publish-ids-1.older-0")));
+  EXPECT_EQ(find("120000").value(), Seq(120'000));
+  EXPECT_EQ(find("fresh").value(), std::nullopt);
+}
+
+// The successor of a revoked controller must be free to use the ids that the attacker has used.
+TEST_F(OlderPublishIdsTest, GoWithTheirChain) {
+  append(120, 1000);
+  ASSERT_FALSE(find("1"));
+  Header header = entry_after(kNear, last)->header();
+  header.ids = {.begins_after = header.first_seq - 1};
+  Bytes body;
+  append_stored(body, uncompressed(with_id("")));
+  log->append(last = Entry::seal(header, body, options.cluster, NoSigner()));
+  commit();
+  EXPECT_EQ(find("1").value(), std::nullopt);
+  reopen();
+  EXPECT_EQ(find("1").value(), std::nullopt);
 }
 
 TEST(ContentHash, IgnoresWhenAMessageExpiresAndKeepsFieldsApart) {
