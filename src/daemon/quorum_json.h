@@ -28,6 +28,8 @@ inline nlohmann::ordered_json describe_quorum(const quorum::QuorumStatus& status
           {"working", std::ranges::count_if(status.sentinels, &quorum::SentinelStatus::works)},
           {"forced", status.forced_quorum.has_value()},
           {"signature_checks", status.signature_checks},
+          {"statements_checked", status.statements_checked},
+          {"challenges", status.challenges},
           {"sentinels", sentinels}};
 }
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kTokenBytes = sizeof(ShortDigest);
 constexpr size_t kMaxPathBytes = 64 * KiB;
+// This holds the positions of several hundred streams. A challenger subscribes to a larger one.
+constexpr size_t kMaxEnclosureBytes = 32 * KiB;
 // A path may be this many steps longer than the shortest, and four times as many after each
 // timeout. Without the bound a liar could pad a path until the next node had no room for its step.
 constexpr size_t kDetourSteps = 8;
@@ -78,16 +80,16 @@ void ChallengeRelay::challenge() {
   has_news_ = true;
 }
 
-void ChallengeRelay::receive(Port port, const Response& response) {
+bool ChallengeRelay::receive(Port port, const Response& response) {
   const auto found = std::ranges::find(open_, response.token, &Batch::token);
-  if (found == open_.end() || !checker_.may_check(port, sentinel_)) return;
-  if (response.path.size() > kMaxPathBytes) return;
+  if (found == open_.end() || !checker_.may_check(port, sentinel_)) return false;
+  if (response.path.size() > kMaxPathBytes) return false;
   const std::optional<ShortDigest> root =
       follow_path(response.token, response.path, distance_ + (kDetourSteps << 2 * doublings_));
-  if (!root) return;
+  if (!root) return false;
   // planted: responses-are-not-checked
   if (!checker_.check(port, sentinel_, signed_text(settings_, response, *root), response.signature))
-    return;
+    return false;
 
   const Batch batch = *found;
   open_.erase(open_.begin(), found + 1);
@@ -101,13 +103,16 @@ void ChallengeRelay::receive(Port port, const Response& response) {
   }
   waiting_since_.reset();
   answered_batch_at_ = batch.made_at;
+  const bool has_asked = is_challenging();
   if (batch.own_request == own_requests_) tokens_[kOwn].reset();
   serve_members(batch, response);
+  return has_asked;
 }
 
 // A response that finds no room on a link is dropped, and the neighbour's timeout makes up for it.
 void ChallengeRelay::serve_members(const Batch& batch, Response response) {
   const ByteSpan rest = response.path;
+  if (response.enclosure.value.size() > kMaxEnclosureBytes) response.enclosure = {};
   const auto count = [&](size_t from, size_t to) {
     return static_cast<uint8_t>(std::count_if(&batch.members[from], batch.members.data() + to,
                                               [](const auto& each) { return each.has_value(); }));
@@ -152,16 +157,17 @@ ChallengeRelay::Batch ChallengeRelay::make_batch(Time now) {
   return batch;
 }
 
-Time ChallengeRelay::respond(uint64_t run, uint64_t number, uint64_t time_us, Time now) {
-  if (!has_news_ || !is_anyone_waiting()) return Time::max();
-  if (now < next_batch_at()) return next_batch_at();
+Time ChallengeRelay::response_due_at() const {
+  return has_news_ && is_anyone_waiting() ? next_batch_at() : Time::max();
+}
+
+void ChallengeRelay::respond(Response response, Time now) {
   const Batch batch = make_batch(now);
-  Response response{.sentinel = sentinel_, .run = run, .number = number, .time_us = time_us};
+  response.sentinel = sentinel_;
   const Bytes signature =
       settings_.node_signer->sign(signed_text(settings_, response, batch.token));
   response.signature = signature;
   serve_members(batch, response);
-  return Time::max();
 }
 
 std::optional<Port> ChallengeRelay::next_hop() const {

@@ -32,17 +32,21 @@ class ChallengeRelay {
   void link_up(Port port);
   void link_down(Port port);
   void receive(Port port, const Challenge& challenge);
-  void receive(Port port, const Response& response);
+  // Returns whether it is a true response that this node has asked for, and not only relayed.
+  bool receive(Port port, const Response& response);
 
   // This node wants a reading whose nonce is drawn from now on.
   void challenge();
   bool is_challenging() const { return tokens_[kOwn].has_value(); }
+  uint64_t challenges() const { return own_requests_; }
   // The newest, if any has come since the last call.
   std::optional<Reading> take_reading() { return std::exchange(reading_, std::nullopt); }
 
-  // One of these two is called in each step, and returns when to call it again. The first is for
-  // the sentinel itself, which passes what it is to sign.
-  Time respond(uint64_t run, uint64_t number, uint64_t time_us, Time now);
+  // On the sentinel itself: when to respond next. Time::max() if nobody waits.
+  Time response_due_at() const;
+  // Signs the response's run, number and time, and sends it to all that wait.
+  void respond(Response response, Time now);
+  // On any other node, call this in each step. It returns when to call it again.
   Time forward(bool is_sentinel_heard, Time now);
 
  private:

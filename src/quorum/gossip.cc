@@ -34,15 +34,18 @@ bool Gossip::is_news(Port port, SentinelId sentinel, Progress progress) {
   return false;
 }
 
+bool Gossip::is_too_long(const SignedStatement& frame) const {
+  return frame.statement.size() >
+         most_statement_bytes(settings_.controllers.size() + kMaxUnknownSources);
+}
+
 // A bad signature is not held against the link, since the neighbour may have another manifest.
 bool Gossip::receive(Port port, const SignedStatement& frame) {
   const SentinelId sentinel = frame.sentinel;
   if (sentinel >= origins_.size()) return false;
-  if (!checker_.may_check(port, sentinel)) return true;
-  if (frame.statement.size() >
-      most_statement_bytes(settings_.controllers.size() + kMaxUnknownSources))
-    return true;
+  if (!checker_.may_check(port, sentinel) || is_too_long(frame)) return true;
   const Version version = version_of(frame.statement);
+  statements_checked_ += version > origins_[sentinel].statement.version;
   // planted: statements-are-not-checked
   if (version > origins_[sentinel].statement.version &&
       !checker_.check(port, sentinel, signed_text(settings_, sentinel, frame.statement),
@@ -55,6 +58,22 @@ bool Gossip::receive(Port port, const SignedStatement& frame) {
   adopt(sentinel, std::move(*statement), encode_as_frame(frame));
   note_news(sentinel, port);
   return true;
+}
+
+// The feeder stays as it is, since the neighbour that brought this may take its news from here.
+// A bad signature is not charged to its port either, or a liar further up could silence it.
+void Gossip::take_enclosure(SentinelId sentinel, ByteSpan enclosure) {
+  const auto frame = decode_as<SignedStatement>(enclosure);
+  if (!frame || frame->sentinel != sentinel || is_too_long(*frame)) return;
+  if (version_of(frame->statement) <= origins_[sentinel].statement.version) return;
+  ++statements_checked_;
+  const Bytes text = signed_text(settings_, sentinel, frame->statement);
+  // planted: enclosures-are-not-checked
+  if (!checker_.verify(sentinel, text, frame->signature)) return;
+  std::optional<Statement> statement = decode_statement(frame->statement);
+  if (!statement) return;
+  adopt(sentinel, std::move(*statement), encode_as_frame(*frame));
+  for (Peer& peer : peers_) peer.may_lack.set(sentinel);
 }
 
 // A false preimage is not held against the link either. A lying sentinel may have given the
@@ -102,10 +121,14 @@ void Gossip::adopt_keys() {
   }
 }
 
-void Gossip::publish(SentinelId self, Statement statement) {
+void Gossip::keep(SentinelId self, Statement statement) {
   const Bytes bytes = encode_statement(statement);
   const Bytes signature = settings_.node_signer->sign(signed_text(settings_, self, bytes));
   adopt(self, std::move(statement), encode_as_frame(SignedStatement{self, bytes, signature}));
+}
+
+void Gossip::publish(SentinelId self, Statement statement) {
+  keep(self, std::move(statement));
   note_news(self, std::nullopt);
 }
 
@@ -120,6 +143,7 @@ void Gossip::adopt(SentinelId sentinel, Statement statement, Bytes frame) {
   origin.statement = std::move(statement);
   origin.frame = std::move(frame);
   news_.statements.set(sentinel);
+  news_.any.set(sentinel);
 }
 
 void Gossip::note_news(SentinelId sentinel, std::optional<Port> from) {

@@ -30,6 +30,9 @@ class Gossip {
   bool receive(Port port, const SignedStatement& frame);
   bool receive(Port port, const Heartbeat& heartbeat);
   bool receive(Port port, const Subscription& subscription);
+  // Takes the statement that a true response has enclosed. The neighbour has passed that on unread,
+  // so it is not blamed for it, and is not taken to have it.
+  void take_enclosure(SentinelId sentinel, ByteSpan enclosure);
 
   // The settings have changed. A statement under a key that they no longer list is not passed on,
   // and any other replaces it, however high a thief of that key has numbered it.
@@ -38,11 +41,15 @@ class Gossip {
   // For this node's own, if it is a sentinel.
   void publish(SentinelId self, Statement statement);
   void publish(const Heartbeat& heartbeat);
+  // Signs a statement and makes it the newest, but sends it only to a neighbour that asks anew.
+  void keep(SentinelId self, Statement statement);
 
   // What has come since the last call.
   News take_news() { return std::exchange(news_, {}); }
   // Its version's number is 0 if there is none yet.
   const Statement& statement(SentinelId sentinel) const { return origins_[sentinel].statement; }
+  // The same as a SignedStatement frame.
+  ByteSpan frame(SentinelId sentinel) const { return origins_[sentinel].frame; }
   // The neighbour that last brought its news first, unless that link has gone down.
   std::optional<Port> feeder(SentinelId sentinel) const {
     for (Port port; port.value < peers_.size(); ++port) {
@@ -52,6 +59,7 @@ class Gossip {
   }
   // The sentinel's own time at the last heartbeat of that statement.
   uint64_t time_us(SentinelId sentinel) const;
+  uint64_t statements_checked() const { return statements_checked_; }
 
   // What this node wants for itself.
   struct Needs {
@@ -89,6 +97,7 @@ class Gossip {
     std::array<RateLimit, kMaxSentinels> allowances;
   };
 
+  bool is_too_long(const SignedStatement& frame) const;
   void adopt(SentinelId sentinel, Statement statement, Bytes frame);
   void note_news(SentinelId sentinel, std::optional<Port> from);
   bool is_news(Port port, SentinelId sentinel, Progress progress);
@@ -101,6 +110,7 @@ class Gossip {
   std::vector<Peer> peers_;      // by port
   SentinelSet without_feeder_;
   News news_;
+  uint64_t statements_checked_ = 0;
 };
 
 }  // namespace toruscast::quorum

@@ -77,6 +77,7 @@ bool Issuer::refresh(Position& position, Time now) {
   if ((last ? last->index() : Index()) < position.last.index) {
     position = {.source = source, .in_doubt = true};  // damage has taken the end of the stream
     last_loss_ = now;
+    must_speak_ = true;  // A loss concerns all nodes.
   }
   if (last && last->index() > durable) {
     last = store_.is_at_hand(source, durable) ? store_.read(source, durable) : nullptr;
@@ -96,10 +97,10 @@ bool Issuer::refresh(Position& position, Time now) {
   return position != before;
 }
 
-void Issuer::refresh_all(Time now) {
-  must_speak_ |= is_interim_ || owes_interim_;  // Most nodes have not had that news.
-  for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
-  must_speak_ |= has_caught_up_ != gossip_.statement(self_).has_caught_up;
+bool Issuer::refresh_all(Time now) {
+  bool has_changed = has_caught_up_ != gossip_.statement(self_).has_caught_up;
+  for (auto& [source, position] : positions_) has_changed |= refresh(position, now);
+  return has_changed;
 }
 
 bool Issuer::has_awaited_entry(Time now) {
@@ -119,7 +120,6 @@ Time Issuer::step(Time now) {
     version_.era = shown.era + 1;
     must_speak_ = true;
   }
-  if (std::exchange(must_look_, false)) refresh_all(now);
   owes_interim_ = owes_interim_ || (!must_speak_ && has_awaited_entry(now));
   must_speak_ |= owes_interim_ && !awaited_by_all_.empty();
   const bool is_due = must_speak_ || now >= next_heartbeat_;
@@ -130,7 +130,8 @@ Time Issuer::step(Time now) {
     return next_heartbeat_;
   }
 
-  refresh_all(now);
+  // Most nodes have not had the news of an interim statement.
+  if (refresh_all(now) || is_interim_ || owes_interim_) must_speak_ = true;
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
   const bool changes_phase = (next_heartbeat_ - issued_at_) % kHeartbeatInterval != 0s;
   const std::optional<Beat>& beat = settings_.beat;
@@ -156,35 +157,50 @@ void Issuer::issue(Time now) {
   std::erase_if(awaited_by_all_, [this](const auto& each) {
     return each.second <= positions_.at(each.first).last.index;
   });
-  version_.number =
-      series_of(version_.number) + (version_.number < kFirstSeries ? 1 : kSeriesLength);
+  version_.number = std::max(series_of(version_.number) + kSeriesLength, kFirstSeries);
   issued_at_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
   chain_seed_ = secrets_.next();
-  sign(hash_repeatedly(chain_seed_, kHeartbeatsPerStatement), now);
+  announce(hash_repeatedly(chain_seed_, kHeartbeatsPerStatement), now);
 }
 
 // It needs no heartbeats, since a general statement takes the place of the next.
-void Issuer::issue_interim(Time now) {
-  for (auto& [source, position] : positions_) refresh(position, now);
-  // A loss that this has found concerns all nodes.
-  if (last_loss_ == now) return issue(now);
+void Issuer::begin_interim() {
   is_interim_ = true;
-  version_.number = std::max(version_.number + 1, kFirstSeries);
-  sign(ShortDigest(), now);
+  ++version_.number;
 }
 
-void Issuer::sign(const ShortDigest& anchor, Time now) {
+void Issuer::issue_interim(Time now) {
+  refresh_all(now);
+  if (must_speak_) return issue(now);
+  begin_interim();
+  announce(ShortDigest(), now);
+}
+
+// The pace of the responses bounds these. They take nothing from the allowance, or a liar's
+// challenges would delay the answers to publishers.
+void Issuer::state_for_response(Time now) {
+  if (!refresh_all(now)) return;
+  if (must_speak_) return issue(now);
+  begin_interim();
+  gossip_.keep(self_, make_statement(ShortDigest(), now));
+}
+
+void Issuer::announce(const ShortDigest& anchor, Time now) {
   allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
                    now);
   owes_interim_ = false;
+  gossip_.publish(self_, make_statement(anchor, now));
+}
+
+Statement Issuer::make_statement(const ShortDigest& anchor, Time now) const {
   Statement statement{version_, time_us(now), manifest_id(settings_), anchor};
   for (const auto& [source, position] : positions_) {
     if (position != Position{.source = source}) statement.positions.push_back(position);
   }
   statement.ballot = ballot_;
   statement.has_caught_up = has_caught_up_;
-  gossip_.publish(self_, std::move(statement));
+  return statement;
 }
 
 }  // namespace toruscast::quorum

@@ -30,12 +30,13 @@ class Issuer {
     awaited_[source] = std::max(awaited_[source], index);
     ++awaited_entries_;
   }
-  // The next step states what the disk has gained, if anything, without waiting for the heartbeat.
-  void look_again() { must_look_ = true; }
+  // States what the disk has gained, if anything, in an interim statement that is sent to nobody.
+  // The response to a challenge encloses it. Call it after a step, unless is_about_to_speak().
+  void state_for_response(Time now);
   // It says so in place of its next heartbeat, or when it is challenged.
   void note_caught_up() { has_caught_up_ = true; }
   // After a step: it has something to state, and waits for its allowance.
-  bool is_about_to_speak() const { return must_speak_; }
+  bool is_about_to_speak() const { return must_speak_ || owes_interim_; }
   // Whether its newest statement is one that most nodes do not get.
   bool is_interim() const { return is_interim_; }
   // Whether it needs a step when the log's durable end moves.
@@ -57,10 +58,13 @@ class Issuer {
   bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
   bool refresh(Position& position, Time now);
-  void refresh_all(Time now);
+  // Returns whether the newest statement is out of date.
+  bool refresh_all(Time now);
   void issue(Time now);
   void issue_interim(Time now);
-  void sign(const ShortDigest& anchor, Time now);
+  void begin_interim();
+  void announce(const ShortDigest& anchor, Time now);
+  Statement make_statement(const ShortDigest& anchor, Time now) const;
 
   const SentinelId self_;
   Store& store_;
@@ -80,7 +84,6 @@ class Issuer {
   bool must_speak_ = true;
   bool owes_interim_ = false;
   bool is_interim_ = false;
-  bool must_look_ = false;
   bool has_caught_up_ = false;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
   Version version_;

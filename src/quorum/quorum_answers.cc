@@ -221,9 +221,11 @@ size_t QuorumService::dissenters(Source source) const {
 QuorumStatus QuorumService::status(Time now) const {
   QuorumStatus status{.quorum = settings_.sentinel_quorum,
                       .forced_quorum = forced_quorum_,
-                      .signature_checks = checker_.checks()};
+                      .signature_checks = checker_.checks(),
+                      .statements_checked = gossip_.statements_checked()};
   for (size_t place = 0; place < remotes_.size(); ++place) {
     const auto sentinel = static_cast<SentinelId>(place);
+    status.challenges += remotes_[sentinel].relay.challenges();
     SentinelStatus& each = status.sentinels.emplace_back();
     each.node = settings_.sentinels[sentinel].node;
     if (gossip_.statement(sentinel).version.number == 0) continue;

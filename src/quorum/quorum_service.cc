@@ -45,7 +45,8 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   remotes_.reserve(settings.sentinels.size());
   for (size_t place = 0; place < settings.sentinels.size(); ++place) {
     const auto sentinel = static_cast<SentinelId>(place);
-    remotes_.push_back({ChallengeRelay(settings, sentinel, links, checker_, nonces_)});
+    remotes_.push_back(
+        {ChallengeRelay(settings, sentinel, links, checker_, nonces_), SentinelDating(settings)});
     if (settings.sentinels[sentinel].node == settings.self) self_ = sentinel;
   }
   add_streams();
@@ -94,13 +95,22 @@ bool QuorumService::receive(Port port, ByteSpan frame) {
       return gossip_.receive(port, kind);
     } else {
       if (kind.sentinel >= remotes_.size()) return false;
-      remotes_[kind.sentinel].relay.receive(port, kind);
+      if constexpr (requires { take_response(port, kind); }) {
+        take_response(port, kind);
+      } else {
+        remotes_[kind.sentinel].relay.receive(port, kind);
+      }
       busy_relays_.set(kind.sentinel);
-      // A node that has just started must learn of all that this disk had by then.
-      if (kind.sentinel == self_) issuer_->look_again();
       return true;
     }
   });
+}
+
+void QuorumService::take_response(Port port, const Response& response) {
+  Remote& remote = remotes_[response.sentinel];
+  if (!remote.relay.receive(port, response)) return;
+  remote.dating.note_own_response();
+  gossip_.take_enclosure(response.sentinel, response.enclosure.value);
 }
 
 void QuorumService::link_up(Port port) {
@@ -188,7 +198,7 @@ Time QuorumService::work(Time now) {
   if (has_work_) wake = now;
   if (issuer_) check_caught_up(now);
   review(now);
-  // The statements go first, so that a response finds the one that it names already there.
+  // The statements go first, so that a response finds a general one that it names already there.
   wake = std::min(wake, spread(now));
   return std::min({wake, step_relays(now), review_at_});
 }
@@ -241,34 +251,20 @@ Position QuorumService::position_of(SentinelId sentinel, const Stream& stream) c
           .in_doubt = amnesiacs_[sentinel] && statement.manifest.version < stream.first_version};
 }
 
-// One rule covers drift, a sentinel that was suspended and a first response that was slow: news
-// that seems old on arrival, or that seems to come from the future, calls for a new challenge.
-// News without a date settles nothing, so its challenge does not wait.
 void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
   Remote& remote = remotes_[sentinel];
   const std::optional<Reading> reading = remote.relay.take_reading();
   if (!reading && !has_news) return;
-  if (reading) {
-    remote.clock.adopt(*reading, now);
-    remote.redate_at = std::max(remote.redate_at, now + kLateFor);
-  }
+  if (reading) remote.dating.note_reading(*reading);
   const Version& version = gossip_.statement(sentinel).version;
-  const Time earliest =
-      remote.clock.earliest(version.run, version.number, gossip_.time_us(sentinel));
+  const Time earliest = remote.dating.date(version, gossip_.time_us(sentinel), now);
   if (earliest <= now) newest_as_of_[sentinel] = std::max(newest_as_of_[sentinel], earliest);
   if (!has_news) return;
 
   remote.heard_at = now;
   busy_relays_.set(sentinel);  // it may have held challenges back while the sentinel was silent
-  if (earliest <= now && earliest >= now - kLooseDate) {
-    remote.redate_wait = kHeartbeatInterval;
-    remote.redate_at = now + kLateFor;
-  } else if (!remote.relay.is_challenging() &&
-             (!remote.clock.knows_run(version.run) || earliest > now || now >= remote.redate_at)) {
+  if (!remote.relay.is_challenging() && remote.dating.calls_for_challenge(version, earliest, now))
     remote.relay.challenge();
-    remote.redate_at = now + remote.redate_wait;
-    remote.redate_wait = std::min(2 * remote.redate_wait, kLongestRedateWait);
-  }
 }
 
 Time QuorumService::update_streams(Time now) {
@@ -350,6 +346,9 @@ Time QuorumService::spread(Time now) {
     }
   }
   Gossip::Needs needs{overdue};
+  // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
+    needs.interim[sentinel] = remotes_[sentinel].dating.awaits_interim();
   wake = std::min(wake, await_own_orders(needs, now));
   // A step follows anyway when a full link drains.
   const Time sending = gossip_.send(needs, now);
@@ -380,20 +379,30 @@ Time QuorumService::await_own_orders(Gossip::Needs& needs, Time now) {
   return wake;
 }
 
+// A node that has just started must learn of all that this disk had by then. That news goes only
+// to those who have asked, inside the response, so that no node can make all others check it.
+Time QuorumService::respond(Time now) {
+  ChallengeRelay& relay = remotes_[*self_].relay;
+  if (now < relay.response_due_at()) return relay.response_due_at();
+  // The issuer's own timer brings the next step.
+  if (issuer_->is_about_to_speak()) return Time::max();
+  const Version before = issuer_->version();
+  issuer_->state_for_response(now);
+  const Version& version = issuer_->version();
+  Response response{.run = version.run, .number = version.number, .time_us = issuer_->time_us(now)};
+  if (issuer_->is_interim()) response.enclosure = {gossip_.frame(*self_)};
+  relay.respond(response, now);
+  has_work_ |= version != before;  // This node has yet to take in its own statement.
+  return has_work_ ? now : Time::max();
+}
+
 Time QuorumService::step_relays(Time now) {
-  Time wake = Time::max();
+  Time wake = self_ ? respond(now) : Time::max();
   for (size_t sentinel = 0; sentinel < remotes_.size() && busy_relays_.any(); ++sentinel) {
-    if (!busy_relays_[sentinel] || (sentinel == self_ && issuer_->is_about_to_speak())) continue;
-    // A response names the newest statement, which its challenger must therefore get.
-    if (sentinel == self_ && issuer_->is_interim()) {
-      issuer_->look_again();
-      wake = now;
-      continue;
-    }
+    if (!busy_relays_[sentinel]) continue;
     Remote& remote = remotes_[sentinel];
     const Time next = sentinel == self_
-                          ? remote.relay.respond(issuer_->version().run, issuer_->version().number,
-                                                 issuer_->time_us(now), now)
+                          ? Time::max()
                           : remote.relay.forward(now < remote.heard_at + kSilentAfter, now);
     busy_relays_[sentinel] = next != Time::max();
     wake = std::min(wake, next);

@@ -6,7 +6,7 @@
 #include "base/source_map.h"
 #include "broadcast/service.h"
 #include "quorum/issuer.h"
-#include "quorum/remote_clock.h"
+#include "quorum/sentinel_dating.h"
 #include "quorum/stream_tracker.h"
 
 namespace toruscast::quorum {
@@ -29,7 +29,9 @@ struct QuorumStatus {
   std::vector<SentinelStatus> sentinels;
   size_t quorum = 0;
   std::optional<size_t> forced_quorum;
-  uint64_t signature_checks = 0;
+  uint64_t signature_checks = 0;  // of statements and of responses
+  uint64_t statements_checked = 0;
+  uint64_t challenges = 0;  // this node's own, counted for each sentinel
 };
 
 struct QuorumOptions {
@@ -121,11 +123,9 @@ class QuorumService final : public Service, public Quorum {
   // What this node knows of one sentinel, besides its statement.
   struct Remote {
     ChallengeRelay relay;
-    RemoteClock clock;
+    SentinelDating dating;
     uint64_t run = 0;  // of its newest statement
     Time heard_at = Time::min();
-    Time redate_at = Time::min();
-    Duration redate_wait = kHeartbeatInterval;
   };
   // Something that may hold for a sentinel's statement, and the last time at which it did.
   struct Agreement {
@@ -161,6 +161,7 @@ class QuorumService final : public Service, public Quorum {
   SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
+  void take_response(Port port, const Response& response);
   Time work(Time now);
   void take_news(Time now);
   void add_streams();
@@ -172,6 +173,7 @@ class QuorumService final : public Service, public Quorum {
   Time adjust_forced_quorum(Time now);
   Time update_streams(Time now);
   Time end_doubts(Time now);
+  Time respond(Time now);
   Time step_relays(Time now);
   Time spread(Time now);
   Time await_own_orders(Gossip::Needs& needs, Time now);

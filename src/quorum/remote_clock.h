@@ -9,10 +9,12 @@ class RemoteClock {
  public:
   // A slow response gives a looser bound than the last reading does. That one is then carried over,
   // unless it runs ahead of the present, which shows that the sentinel's clock has been fast.
-  void adopt(Reading reading, Time now) {
+  // Returns by how much the reading has made the dates of a known run later.
+  Duration adopt(Reading reading, Time now) {
     const Time carried = earliest(reading.run, reading.number, reading.time_us);
     if (carried <= now) reading.nonce_at = std::max(reading.nonce_at, carried);
     reading_ = reading;
+    return carried == Time::min() ? Duration() : reading.nonce_at - carried;
   }
 
   // At the result, the sentinel had made no later statement than this one. Time::min() unless the

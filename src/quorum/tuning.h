@@ -47,12 +47,13 @@ constexpr int kDriftDivisor = 2000;
 // A statement helps to settle entries for no longer than kFreshFor after it last stood. A sentinel
 // that has lost its disk therefore answers for all that settles within this time after the loss.
 constexpr Duration kWordOutlastsDisk = kFreshFor + kFreshFor / kDriftDivisor;
-// A sentinel is challenged again when its news seems this old on arrival. The allowance for drift
-// brings that about every eight minutes. Where the network is just slow, the tries back off.
-constexpr Duration kLooseDate = 250ms;
-// That must have been so for this long, since a queue that passes does not spoil a date.
-constexpr Duration kLateFor = 5 * kHeartbeatInterval / 2;
-constexpr Duration kLongestRedateWait = 64s;
+// A node reads each sentinel's clock at least this often. The allowance for drift has then made its
+// dates 120 ms too early.
+constexpr Duration kRedateInterval = 4min;
+// A clock that has stood still or jumped makes news seem late, just as a queue does, and only a
+// challenge tells them apart. This is the ration of such challenges that find nothing to correct.
+constexpr Duration kFruitlessChallengeInterval = 30s;
+constexpr int kFruitlessChallengeBurst = 3;
 
 // Challenges that a node sends towards one sentinel. Those that come faster are hashed together.
 // When all nodes start together, a challenge waits at each hop, and that makes its date loose. So

@@ -15,7 +15,7 @@ struct Version {
   // from an earlier run of its own. So a wrong clock costs a round trip, and nothing more.
   uint64_t era = 0;
   uint64_t run = 0;     // random, and new at each start
-  uint64_t number = 0;  // counts the statements of that run from 1
+  uint64_t number = 0;  // rises with each statement of that run
   auto operator<=>(const Version&) const = default;
 };
 
@@ -70,7 +70,11 @@ struct Response {
   uint64_t number = 0;   // of its newest statement
   uint64_t time_us = 0;  // since its start
   ByteSpan signature;
-  auto fields() { return std::tie(sentinel, token, path, run, number, time_us, signature); }
+  // That statement as a SignedStatement frame, if it is an interim one. Relays pass it on unread.
+  Extension<1, ByteSpan> enclosure{};
+  auto fields() {
+    return std::tie(sentinel, token, path, run, number, time_us, signature, enclosure);
+  }
 };
 
 using Frames =

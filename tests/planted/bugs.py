@@ -238,6 +238,7 @@ BUGS = {
     "statements-are-not-checked": [
         ("&& !checker_", "&& false && !checker_"),
     ],
+    "enclosures-are-not-checked": [(WHOLE, "")],
     "responses-are-not-checked": [
         (WHOLE, ""),
     ],
@@ -572,6 +573,7 @@ SCRIPTED = {
     "an-earlier-run-is-dated": ("quorum_test", "Spread.*"),
     "heartbeats-are-not-checked": ("quorum_test", "Spread.*"),
     "statements-are-not-checked": ("quorum_test", "Spread.*"),
+    "enclosures-are-not-checked": ("quorum_test", "Dating.*"),
     "responses-are-not-checked": ("quorum_test", "Spread.*"),
     "restored-sentinels-vouch-for-each-other": ("quorum_test", "Settling.*"),
     "a-cut-off-plane-keeps-nodes-unready": ("sim_test", "*PlaneWithOneCable.*"),

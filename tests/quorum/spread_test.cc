@@ -146,7 +146,12 @@ TEST_F(Spread, LiarsThatWithholdAStatementDelaySettlingByOneTimeout) {
 
 TEST_F(Spread, LiarsThatSpoilTheirResponsesKeepNobodyFromBeingDated) {
   make_liars([](Port, Bytes& frame) {
-    if (is_frame<Response>(frame)) frame.back() ^= 1;
+    if (std::optional<Response> response = decode_as<Response>(frame)) {
+      Bytes signature(response->signature.begin(), response->signature.end());
+      signature.back() ^= 1;
+      response->signature = signature;
+      frame = encode_as_frame(*response);
+    }
     return true;
   });
   start(reader);
