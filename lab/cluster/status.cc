@@ -15,6 +15,8 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     status.skips = json.at("log").value("skips", uint64_t{0});
     status.log_findings = json.at("log").at("findings").size();
     status.held_back_ms = json.value("/back_pressure/held_back_ms"_json_pointer, uint64_t{0});
+    status.statements_checked = json.value("/quorum/statements_checked"_json_pointer, uint64_t{0});
+    status.challenges = json.value("/quorum/challenges"_json_pointer, uint64_t{0});
     for (const auto& source : json.at("sources")) {
       status.delivered[Source(source.at("source").get<uint32_t>())] =
           Seq(source.at("delivered").get<uint64_t>());

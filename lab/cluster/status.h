@@ -22,6 +22,8 @@ struct NodeStatus {
   uint64_t skips = 0;
   uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started
   std::vector<NodeId> links_down;  // by the neighbour at the other end
+  uint64_t statements_checked = 0;
+  uint64_t challenges = 0;
   // Summed over its links.
   uint64_t bytes_received = 0;
   uint64_t spare_copies = 0;

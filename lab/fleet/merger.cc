@@ -22,6 +22,7 @@ Merger::Merger(const Scenario& scenario, RunTime from)
       ledger_(scenario.messages),
       waits_(scenario.messages, {}, kNever),
       outside_slowest_(scenario.messages.size(), kNoWait),
+      acknowledged_at_(scenario.messages.size(), kNever),
       report_{.nodes = scenario.shape.nodes()} {
   for (size_t i = 0; i < scenario.messages.size(); ++i) ledger_.disown(i);
 }
@@ -40,6 +41,8 @@ Result<> Merger::add(const Summary& summary) {
   for (size_t i = 0; i < summary.records.size(); ++i) {
     ledger_.absorb(i, summary.records[i], summary.first_node);
   }
+  for (size_t i = 0; i < summary.acknowledged_at.size(); ++i)
+    acknowledged_at_[i] = std::min(acknowledged_at_[i], summary.acknowledged_at[i]);
   add_report(summary.report, summary.place);
   TRY(waits_.add(summary.waits, summary.place));
   for (const auto& [node, waits] : summary.waits.sample.by_node)
@@ -128,6 +131,7 @@ Report Merger::finish() {
   report_.missing = count_missing(health);
   report_.distinct_logs = report_.endings.size();
   judge(scenario_, ledger_, health, waits_, report_);
+  report_.acknowledged_at = std::move(acknowledged_at_);
   for (const HostWaits& host : slowest_hosts_) report_.slowest_hosts.push_back(host.place);
   for (const Waits::Wait& wait : report_.waits) {
     if (const RunTime outside = outside_slowest_[wait.message]; outside != kNoWait)

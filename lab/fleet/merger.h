@@ -37,6 +37,7 @@ class Merger {
   Waits waits_;
   std::vector<HostWaits> slowest_hosts_;  // so far, the slowest first
   std::vector<RunTime> outside_slowest_;  // by message, the longest wait on any other host
+  std::vector<RunTime> acknowledged_at_;  // by message
   Report report_;
 };
 

@@ -55,6 +55,29 @@ std::vector<Record> unpack_records(const Json& runs, const std::vector<size_t>& 
   return records;
 }
 
+// Each answer is stored as its wait, since those of one source are alike.
+std::string pack_answers(const std::vector<RunTime>& acknowledged_at, const Scenario& scenario,
+                         const std::vector<size_t>& order) {
+  std::vector<RunTime> waits;
+  for (size_t message : order) {
+    const RunTime at = message < acknowledged_at.size() ? acknowledged_at[message] : kNever;
+    waits.push_back(at == kNever ? kNever : std::max(at - scenario.messages[message].due, 0us));
+  }
+  return encode_waits(waits);
+}
+
+Result<std::vector<RunTime>> unpack_answers(const Json& json, const Scenario& scenario,
+                                            const std::vector<size_t>& order) {
+  const auto waits = decode_waits(json.get<std::string>());
+  TRY(waits);
+  std::vector<RunTime> acknowledged_at(order.size(), kNever);
+  for (size_t i = 0; i < order.size(); ++i) {
+    if (waits->at(i) != kNever)
+      acknowledged_at[order[i]] = scenario.messages[order[i]].due + (*waits)[i];
+  }
+  return acknowledged_at;
+}
+
 // Neighbouring values are alike if the slowest waits go source by source, and the sample goes
 // message by message.
 Json pack_waits(const Waits::Partial& waits, const std::vector<size_t>& order) {
@@ -194,6 +217,7 @@ Result<> save_summary(const Summary& summary, const Scenario& scenario, const Pa
                      {"first_node", summary.first_node.value},
                      {"report", pack_report(summary.report)},
                      {"waits", pack_waits(summary.waits, order)},
+                     {"answers", pack_answers(summary.acknowledged_at, scenario, order)},
                      {"records", pack_records(summary.records, order)}};
   return replace_file(file, json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
@@ -210,6 +234,8 @@ Result<Summary> load_summary(const Path& file, const Scenario& scenario) {
     const std::vector<size_t> order = messages_by_source(scenario);
     Result<Waits::Partial> waits = unpack_waits(json.at("waits"), order);
     if (!waits) return fail("{} is not a summary: {}", file.string(), waits.error());
+    auto answers = unpack_answers(json.at("answers"), scenario, order);
+    if (!answers) return fail("{} is not a summary: {}", file.string(), answers.error());
     return Summary{json.at("run"),
                    json.at("traffic"),
                    json.at("place"),
@@ -217,7 +243,8 @@ Result<Summary> load_summary(const Path& file, const Scenario& scenario) {
                    NodeId(json.at("first_node").get<uint32_t>()),
                    unpack_report(json.at("report")),
                    std::move(*waits),
-                   unpack_records(json.at("records"), order)};
+                   unpack_records(json.at("records"), order),
+                   std::move(*answers)};
   } catch (const std::exception& error) {
     return fail("{} is not a summary: {}", file.string(), error.what());
   }

@@ -15,6 +15,8 @@ struct Summary {
   Report report;  // of its own nodes, and not yet judged
   Waits::Partial waits;
   std::vector<Ledger::Record> records;  // by message
+  // By message. It is kNever or absent unless a publisher on this machine got the answer.
+  std::vector<RunTime> acknowledged_at{};
 };
 
 // Tells scenarios apart whose shape, messages or faults differ.

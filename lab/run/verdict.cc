@@ -97,6 +97,8 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.log_bytes += status.log_bytes_committed;
     report.payload_bytes += status.payload_bytes_delivered;
     report.evidence["signature_checks"] += status.signature_checks;
+    report.evidence["statements_checked"] += status.statements_checked;
+    report.evidence["challenges"] += status.challenges;
     report.evidence["spare_copies"] += status.spare_copies;
     report.evidence["bad_copies"] += status.bad_copies;
     report.evidence["bad_frames"] += status.bad_frames;

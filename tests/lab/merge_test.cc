@@ -58,6 +58,10 @@ class Merge : public testing::Test {
     }
     summary.waits = waits.partial();
     summary.records.resize(scenario.messages.size());
+    for (const Planned& message : scenario.messages) {
+      const RunTime wait = message.due < 1s ? 2ms : 7ms;
+      summary.acknowledged_at.push_back(blocks[host][0] == NodeId(0) ? message.due + wait : kNever);
+    }
     return summary;
   }
 
@@ -116,6 +120,11 @@ TEST_F(Merge, TellsTheHostThatStalledFromTheOneBehindIt) {
   EXPECT_EQ(report["tail"]["began"]["hosts"], R"([{"host": 1, "share": 1}])"_json);
   EXPECT_EQ(report["longest_wait"],
             R"({"ms": 48, "node": 8, "host": 4, "source": 0, "due_s": 1})"_json);
+}
+
+TEST_F(Merge, TakesTheAnswersTimesFromThePublishersHost) {
+  EXPECT_EQ(merged()["ack_ms"]["messages"], 3000);
+  EXPECT_EQ(merged(1s)["ack_ms"], R"({"p50": 7, "p99": 7, "max": 7, "messages": 2000})"_json);
 }
 
 TEST_F(Merge, SharesATieOut) {
