@@ -165,7 +165,9 @@ TEST_F(SpareForgery, AControllerAndALiarCannotSplitTheNodes) {
   const uint64_t before = world.ledger().spare_decisions();
   for (NodeId accomplice : {roots[1], roots[2], roots[3], at(1, 0, 0)}) {
     take_out(world, plane, Absence::kPaused);
-    deliver(healthy);
+    // The attacker may take over before the answer. A successor forgets the ids, so the client must
+    // not retry.
+    deliver(healthy, /*with_publish_id=*/false);
     ByzantineController attacker(world, kSource, accomplice, /*seed=*/accomplice.value);
     attacker.take_over();
     world.run_for(300ms);

@@ -24,11 +24,11 @@ class SpareWorld : public ScriptedWorld {
   NodeId at(uint32_t x, uint32_t y, uint32_t z) const { return world.shape().node_at({x, y, z}); }
 
   // Publishes one message, and returns how long it took to reach all of these nodes.
-  Duration deliver(const std::vector<NodeId>& nodes) {
+  Duration deliver(const std::vector<NodeId>& nodes, bool with_publish_id = true) {
     const Time start = world.clock().now();
     const Seq seq = world.ledger().last_seq(kSource) + 1;
     const auto has_it = [&](NodeId node) { return world.machine(node).delivered(kSource) >= seq; };
-    world.publish(kSource);
+    world.publish(kSource, 64, with_publish_id);
     EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(nodes, has_it); }, kCatchUpBound))
         << world.lagging(nodes, {kSource});
     return world.clock().now() - start;
