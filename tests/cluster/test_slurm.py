@@ -26,17 +26,17 @@ class Slurm(unittest.TestCase):
         """As slurmd does, without the wait for its interval."""
         output(*self.cluster.on(host, "env", "-i", f"SLURMD_NODENAME={host}",
                                 "/etc/slurm/toruscast/hooks/check-health"))
-        return self.cluster.drained().get(host)
+        return self.cluster.out_of_service().get(host)
 
-    def test_a_hundred_jobs_run_beside_two_faults_and_only_the_paused_node_is_drained(self):
+    def test_a_hundred_jobs_run_beside_two_faults_and_only_the_paused_node_is_taken_out(self):
         self.cluster.pause_relay()
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(run_checked, [some_hosts() for _ in range(99)] + [HEALTHY]))
         warned = [host for host in HEALTHY if "outvoted" in self.cluster.verdict(host)]
         self.assertTrue(warned, "the liar has forged nothing")
         self.assertIsNone(self.check_health(warned[0]))
-        wait_until(lambda: PAUSED in self.cluster.drained(), "slurmd has run the health check")
-        self.assertEqual(list(self.cluster.drained()), [PAUSED])
+        wait_until(lambda: PAUSED in self.cluster.out_of_service(), "slurmd has run the health check")
+        self.assertEqual(list(self.cluster.out_of_service()), [PAUSED])
 
         wait_until(lambda: not list(self.cluster.folder.glob("*.run/toruscast-slurm/[0-9]*")), "the orders are gone")
         self.cluster.daemons[PAUSED].send_signal(signal.SIGCONT)
@@ -48,7 +48,7 @@ class Slurm(unittest.TestCase):
         with ThreadPoolExecutor(1) as pool:
             job = pool.submit(run_checked, [host])
             try:
-                wait_until(lambda: host in self.cluster.drained() or prolog_is_waiting(), "the prolog waits")
+                wait_until(lambda: host in self.cluster.out_of_service() or prolog_is_waiting(), "the prolog waits")
                 self.assertFalse(job.done())
             finally:
                 self.cluster.daemons[host].send_signal(signal.SIGCONT)

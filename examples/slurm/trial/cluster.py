@@ -41,7 +41,6 @@ AuthType=auth/none
 CredType=cred/none
 ProctrackType=proctrack/pgid
 MailProg=/bin/true
-MessageTimeout=60
 SlurmdParameters=config_overrides
 StateSaveLocation={folder}/slurmctld
 SlurmctldLogFile={folder}/slurmctld.log
@@ -69,10 +68,12 @@ def wait_until(holds: Callable[[], bool], what: str) -> None:
 
 
 def isolate() -> None:
-    """Runs this program again as the first process of new namespaces. Every daemon ends with it."""
+    """Runs this program again in new namespaces. Every daemon ends with it."""
     if os.environ.get("TORUSCAST_TRIAL") != "isolated":
         os.environ["TORUSCAST_TRIAL"] = "isolated"
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *sys.orig_argv])
+        # The shell is their first process, and reaps orphans. A job would not end while one of its own lingered.
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc",
+                              "sh", "-c", '"$@"; exit $?', "sh", *sys.orig_argv])
 
 
 class Cluster:
@@ -81,7 +82,8 @@ class Cluster:
             raise RuntimeError("call isolate() first")
         self.folder = folder
         self.daemons: dict[str, subprocess.Popen[bytes]] = {}
-        self.others: list[subprocess.Popen[bytes]] = []
+        self.appliers: dict[str, subprocess.Popen[bytes]] = {}
+        self.slurmds: dict[str, subprocess.Popen[bytes]] = {}
         os.environ.update(PATH="/usr/local/bin:/usr/bin:/usr/sbin:/bin:/sbin", SLURM_CONF="/etc/slurm/slurm.conf")
         os.environ.pop("TORUSCAST_SOCKET", None)
         output("mount", "--bind", programs, "/usr/local/bin")
@@ -106,15 +108,24 @@ class Cluster:
             program = ["toruscast-lab", "rogue", "--plan", self.folder / "lie.json"]
         self.daemons[host] = self._spawn(host, *program, "--config", self._config(host))
 
+    def start_units(self, host: str, *slurmd_options: str) -> None:
+        """The example's unit and then slurmd, in the order that systemd would keep."""
+        unit = (EXAMPLE / "toruscast-slurm.service").read_text().replace("\\\n", "")
+        (apply,) = re.findall(r"^ExecStart=/usr/bin/(.*)", unit, re.MULTILINE)
+        (wait,) = re.findall(r"^ExecStartPost=-(.*)", unit, re.MULTILINE)
+        self.appliers[host] = self._spawn(host, *apply.split())
+        slurmd = shlex.join(["slurmd", "-D", "-N", host, *slurmd_options])
+        self.slurmds[host] = self._spawn(host, "sh", "-c", f"{wait}; exec {slurmd}")
+
     def pause_relay(self) -> None:
         self.daemons[PAUSED].send_signal(signal.SIGSTOP)
 
     def verdict(self, host: str) -> str:
         return subprocess.run(self.on(host, "toruscast", "check"), capture_output=True, text=True).stdout.strip()
 
-    def drained(self) -> dict[str, str]:
-        """The reason of each host that is drained."""
-        lines = output("sinfo", "--noheader", "--Node", "--states=drain", "--format=%N %E").splitlines()
+    def out_of_service(self) -> dict[str, str]:
+        """The reason of each host that is drained or failed."""
+        lines = output("sinfo", "--noheader", "--Node", "--states=drain,fail", "--format=%N %E").splitlines()
         return {host: reason for host, _, reason in (line.partition(" ") for line in lines)}
 
     def use_hooks(self, settings: str) -> None:
@@ -147,11 +158,8 @@ class Cluster:
         (self.folder / "etc/cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         output("mount", "--bind", self.folder / "etc", "/etc/slurm")
 
-        unit = (EXAMPLE / "toruscast-slurm.service").read_text().replace("\\\n", "")
-        (apply,) = re.findall(r"^ExecStart=/usr/bin/(.*)", unit, re.MULTILINE)
-        self.others.append(self._spawn(CONTROLLER, "slurmctld", "-D"))
+        self.slurmctld = self._spawn(CONTROLLER, "slurmctld", "-D")
         for host in HOSTS:
-            self.others.append(self._spawn(host, "sh", "-c", f"while :; do {apply}; sleep 1; done"))
-            self.others.append(self._spawn(host, "slurmd", "-D", "-N", host))
+            self.start_units(host)
         idle = ["sinfo", "--noheader", "--states=idle", "--format=%D"]
         wait_until(lambda: subprocess.run(idle, capture_output=True).stdout == b"27\n", "every slurmd is idle")

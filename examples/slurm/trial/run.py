@@ -58,9 +58,9 @@ def main() -> None:
         with ThreadPoolExecutor(4) as pool:
             done = list(pool.map(run_checked, [some_hosts() for _ in range(options.jobs)]))
         print(f"{len(done)} jobs ran, and each found its exact order on each of its nodes.")
-        wait_until(lambda: PAUSED in cluster.drained(), "the health check has run")
-        for host, reason in cluster.drained().items():
-            print(f"{host} is drained: {reason}")
+        wait_until(lambda: PAUSED in cluster.out_of_service(), "the health check has run")
+        for host, reason in cluster.out_of_service().items():
+            print(f"{host} is out of service: {reason}")
         if options.compare:
             compare(cluster, options.jobs)
 
