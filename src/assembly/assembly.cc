@@ -344,6 +344,7 @@ Status Assembly::status(Time now) const {
 void Assembly::note_suspension(Duration length) {
   node_->note_suspension(length);
   quorum_->note_suspension(length);
+  if (large_values_ && large_values_->outbox()) large_values_->outbox()->note_suspension(length);
 }
 
 bool Assembly::is_own_state_topic(std::string_view topic) const {

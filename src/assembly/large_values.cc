@@ -109,6 +109,10 @@ void LargeValues::note_value(Source source, const state::Value& value) {
   note_message({source, *ref}, value.index, value.seq, key);
 }
 
+uint64_t LargeValues::free_bytes_for_start(const LogLimits& limits) {
+  return needs_of_log(limits).margin_bytes / 2;
+}
+
 // As in the Allocator, what the log can trim counts as room, and half of its margin is enough.
 void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
   const LogRoom needs = needs_of_log(limits);
@@ -139,7 +143,7 @@ void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
       now);
   // A blob whose offer the log has lost waits for the same entries as would have ended that offer.
   for (const auto& [id, blob] : store_.blobs()) {
-    if (!blob.is_lapsed) continue;
+    if (!blob.is_lapsed || !shown_.contains(id.source)) continue;
     const Header& last = shown_.at(id.source).last;
     newest_offers_.try_emplace(id.source, Newest{last.index, last.incarnation, last.index});
   }

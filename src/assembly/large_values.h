@@ -24,6 +24,8 @@ class LargeValues final : private blobs::BlobHost {
   void note_value(Source source, const state::Value& value);
   void note_message(const blobs::BlobId& id, Index index, Seq seq,
                     std::optional<blobs::Blob::Key> key);
+  // A log with these limits needs so much of the disk to be free when it starts.
+  static uint64_t free_bytes_for_start(const LogLimits& limits);
   // Between the log's recovery and its first write: values that are not state give way until the
   // log has room to start.
   void make_room_for_start(Disk& log_disk, const LogLimits& limits);

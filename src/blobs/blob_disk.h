@@ -55,6 +55,8 @@ class BlobDisk {
   virtual void copy(const BlobId& from, const BlobId& to, Done<Write> done) = 0;
   // Checks all the bytes of a complete blob. If they are right, it mends the table from them.
   virtual void verify(const BlobId& id, Done<Write> done) = 0;
+  // The numbers of the authentic chunks in the files that an earlier run has left unfinished.
+  virtual void find_chunks(const BlobId& id, Done<std::vector<ChunkNumber>> done) = 0;
   // The chunk, or no bytes if it cannot be read or is damaged.
   virtual void read(const BlobId& id, ChunkNumber chunk, Done<Bytes> done) = 0;
 };

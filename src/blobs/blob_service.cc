@@ -134,6 +134,21 @@ void BlobService::finish_write(Port port, const Request& request, const BlobDisk
   }
 }
 
+// Nothing is recorded of which chunks were written. A power cut may have undone any of them, so
+// each is checked as if it had come from a neighbour.
+void BlobService::resume(const TransferPtr& transfer) {
+  transfer->is_resuming = true;
+  disk_.find_chunks(transfer->id, [this, weak = std::weak_ptr(transfer)](const auto& chunks) {
+    const TransferPtr resumed = weak.lock();
+    Blob* blob = resumed ? store_.find(resumed->id) : nullptr;
+    if (!blob || !std::exchange(blob->is_left_over, false)) return;
+    // The last run may have died before it had reserved all the room.
+    if (chunks.empty()) return store_.discard(resumed->id);
+    for (const ChunkNumber chunk : chunks) resumed->picker.finish_write(chunk);
+    resumed->tell_all(now_);
+  });
+}
+
 void BlobService::commit(const TransferPtr& transfer) {
   transfer->is_committing = true;
   store_.prepare_commit(transfer->id);
@@ -204,12 +219,15 @@ void BlobService::open_transfers() {
     size_t repairs = 0;
     for (const Rank& rank : queue) {
       const BlobId& id = *std::get<const BlobId*>(rank);
-      if (repairs < places) open(id);
+      const Blob& blob = *store_.find(id);
+      if (repairs < places || blob.is_left_over) open(id);
       const Transfer* fetch = transfer(id);
       if (!fetch) {
         has_queue_.insert(source);
-      } else if (++repairs > (fetch->picker.held_count() > 0 ? kMaxBegunRepairs : places) &&
-                 store_.find(id)->holds == 0) {
+        continue;
+      }
+      const bool has_begun = blob.is_left_over || fetch->picker.held_count() > 0;
+      if (++repairs > (has_begun ? kMaxBegunRepairs : places) && blob.holds == 0) {
         allocator_.cancel(id);
         store_.discard(id);
         transfers_.erase(id);
@@ -310,6 +328,7 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
     transfer.poll_at = now_;
     transfer.idle_polls = transfer.idle_polls_with_quorum = 0;
   }
+  if (blob.is_left_over && !transfer.is_resuming) resume(pointer);
   if (now_ >= transfer.poll_at) poll(transfer, blob);
 
   transfer.was_stalled |= blob.is_stalled;
@@ -372,7 +391,7 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.poll_at = now_ + kPollInterval;
   // The neighbours are not to blame while the blob waits for the disk or for its source's rate.
   const bool waits_here =
-      transfer.picker.is_complete() || is_vouched_for(transfer) ||
+      transfer.picker.is_complete() || is_vouched_for(transfer) || blob.is_left_over ||
       (transfer.picker.has_supplier() &&
        (blob.phase < Blob::kAllocated || rate_for(transfer.id, blob).available_at() > now_));
   transfer.idle_polls += !waits_here;
@@ -411,7 +430,7 @@ BlobService::TransferPtr BlobService::oldest_repair(Source source) {
   for (auto each = transfers_.lower_bound({source});
        each != transfers_.end() && each->first.source == source; ++each) {
     const Blob& blob = *store_.find(each->first);
-    if (blob.phase != Blob::kAllocated || !blob.is_history() || blob.first_seq >= seq) continue;
+    if (!blob.takes_chunks() || !blob.is_history() || blob.first_seq >= seq) continue;
     seq = blob.first_seq;
     oldest = each->second;
   }
@@ -443,7 +462,7 @@ Time BlobService::ask(Port port) {
     const auto& [id, transfer] = *next;
     ++idle;
     const Blob& blob = *store_.find(id);
-    if (blob.phase != Blob::kAllocated || !transfer->picker.has_supplier()) continue;
+    if (!blob.takes_chunks() || !transfer->picker.has_supplier()) continue;
     RateLimit& rate = rate_for(id, blob);
     const bool is_within_rate = rate.available_at() <= now_;
     wake = std::min(wake, is_within_rate ? now_ + kParentPatience : rate.available_at());

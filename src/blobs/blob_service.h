@@ -27,6 +27,7 @@ struct Transfer {
   std::vector<Neighbour> neighbours;                // by port
   BlobStatus::Holding holding = BlobStatus::kSome;  // this node's, as of the last step
   bool has_asked_for_room = false;
+  bool is_resuming = false;  // the disk is searching left-over files for chunks
   bool is_committing = false;
   bool was_stalled = false;  // its blob has been, at some time during this transfer
   // On the controller that offers it: the neighbours are shown only the chunks below this one.
@@ -96,6 +97,7 @@ class BlobService final : public Service {
   bool take(Port port, const ChunkReply& reply);
   bool take(Port port, const Receipt& receipt);
   void finish_write(Port port, const Request& request, const BlobDisk::Write& outcome);
+  void resume(const TransferPtr& transfer);
   void commit(const TransferPtr& transfer);
 
   Transfer& open(const BlobId& id);

@@ -44,6 +44,10 @@ void BlobStore::restore(const FoundBlob& found) {
                       .young_until = found.is_young ? Time() + kLeastRetention : Time::min()};
 }
 
+void BlobStore::restore_unfinished(const BlobId& id) {
+  blobs_[id] = {.phase = Blob::kAllocated, .is_left_over = true};
+}
+
 bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
                                     uint64_t spare_bytes) {
   sweep();
@@ -84,13 +88,23 @@ void BlobStore::check_unnamed(const BlobId& id, Blob& blob) {
   if (!says_unnamed(blob.saved_seq)) return;
   if (host_.last_unread(id) > Seq(blob.saved_seq.value & ~kUnnamedBit)) return;
   blob.is_seq_known = true;
-  if (blob.ticket != 0) return;
+  if (blob.ticket == 0) await_offer(id, blob);
+}
+
+// The controller's next offers either take the blob up again, or end it.
+void BlobStore::await_offer(const BlobId& id, Blob& blob) {
   blob.is_lapsed = true;
   offers_[id.source].push_back({id.ref});
 }
 
 void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [id, blob] : blobs_) {
+    // The last offers may lie before the end of the log, which is all that a start reads.
+    if (blob.is_left_over && !blob.is_named() && !has_recent_offers(id.source))
+      await_offer(id, blob);
+  }
+  for (auto& [id, blob] : blobs_) {
+    if (blob.is_left_over && blob.is_lapsed) offered_at_.try_emplace(id.source);
     if (!blob.is_seq_known && !blob.is_named()) check_unnamed(id, blob);
     bound_seqs(blob, last_seq(id.source));
     blob.used_at = now + blob.used_at.time_since_epoch();
@@ -102,10 +116,10 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
   for (auto& [source, stream] : streams_) stream.last_missed = stream.newest;
   has_started_ = true;
   now_ = now;
-  // The controller may be dead, so an offer takes no room until it is repeated.
+  // The controller may be dead, so an offer takes no new room until it is repeated.
   for (const BlobId& id : std::set(pending_)) {
     const auto found = blobs_.find(id);
-    if (found->second.phase == Blob::kStored) continue;
+    if (found->second.phase >= Blob::kAllocated) continue;
     found->second.ticket = 0;
     update(found);
   }
@@ -196,6 +210,13 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
 
 bool BlobStore::has_recent_offers(Source source) const { return offered_at_.contains(source); }
 
+// A node that is cut off cannot tell whether the offers go on. If it dropped its chunks, it would
+// fetch them again only at the source's rate, and the logs might trim the message first.
+bool BlobStore::may_have_missed_offers() {
+  if (!host_.hears_quorum(now_)) cut_off_at_ = now_;
+  return now_ < cut_off_at_ + kOfferLifetime;
+}
+
 // A staged entry may have the message, and that may have had the early answer. Such a blob stays
 // young, which is how a start knows to keep it.
 void BlobStore::lapse_offers() {
@@ -206,12 +227,16 @@ void BlobStore::lapse_offers() {
       const auto found = blobs_.find({source, offer.ref});
       if (found == blobs_.end()) continue;
       Blob& blob = found->second;
-      if (blob.ticket == 0) continue;
+      const bool is_unfinished = blob.phase == Blob::kAllocated;
+      if (blob.ticket == 0 && !(blob.is_lapsed && is_unfinished)) continue;
       if (host_.is_staged(found->first)) {
         blob.young_until = std::max(blob.young_until, now_ + kLeastRetention);
         continue;
       }
-      if (blob.holds > 0 || has_recent_offers(source)) continue;
+      if ((is_unfinished && may_have_missed_offers()) || blob.holds > 0 ||
+          has_recent_offers(source)) {
+        continue;
+      }
       blob.ticket = 0;
       blob.is_lapsed = blob.phase == Blob::kStored;
       update(found);
@@ -237,7 +262,7 @@ void BlobStore::update(Blobs::iterator found) {
   }
   pending_.erase(id);
   has_history_grown_ |= blob.phase == Blob::kStored && blob.is_named() && blob.is_history();
-  const bool may_be_named = blob.phase == Blob::kStored && (!has_started_ || blob.is_lapsed);
+  const bool may_be_named = blob.phase >= Blob::kAllocated && (!has_started_ || blob.is_lapsed);
   if (blob.is_named() || blob.holds > 0 || may_be_named) return;
   if (blob.phase != Blob::kAbsent) disk_.remove(id);
   blobs_.erase(found);
@@ -247,7 +272,7 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   const auto found = blobs_.find(id);
   Blob& blob = found->second;
   blob.phase = phase;
-  blob.is_suspect = false;
+  blob.is_suspect = blob.is_left_over = false;
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;

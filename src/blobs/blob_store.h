@@ -62,8 +62,11 @@ struct Blob {
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
+  // An earlier run has left its files unfinished, and they have yet to be searched for chunks.
+  bool is_left_over = false;
   // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
-  // until the offer is ended or the log is short of room.
+  // until the offer is ended or the log is short of room. Left-over files whose offer the start has
+  // not read wait in the same way, but only for as long as an offer would.
   bool is_lapsed = false;
   uint32_t holds = 0;   // by publishes on this node
   uint64_t ticket = 0;  // of its offer, until a message names it
@@ -85,6 +88,7 @@ struct Blob {
 
   bool is_named() const { return last_seq > Seq(); }
   bool is_lacking() const { return is_named() && phase != kStored; }
+  bool takes_chunks() const { return phase == kAllocated && !is_left_over; }
   bool is_state() const { return !keys.empty(); }
   bool is_history() const { return !is_state() && ticket == 0 && holds == 0 && !is_lapsed; }
 };
@@ -99,8 +103,9 @@ class BlobStore {
   BlobStore(BlobLimits limits, BlobDisk& disk, BlobHost& host)
       : limits_(limits), disk_(disk), host_(host) {}
 
-  // Before all else: a complete blob that the disk has, and a floor that was saved.
+  // Before all else: a complete blob that the disk has, an unfinished one, and a saved floor.
   void restore(const FoundBlob& found);
+  void restore_unfinished(const BlobId& id);
   void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
   // For a log that has no room to open, once all messages and all state have been noted. It deletes
   // the first blob that may give way, and waits for that. False if history takes no more than
@@ -179,6 +184,8 @@ class BlobStore {
 
   void note_missed(Source source, Seq seq);
   void check_unnamed(const BlobId& id, Blob& blob);
+  void await_offer(const BlobId& id, Blob& blob);
+  bool may_have_missed_offers();
   void update(Blobs::iterator blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id);
@@ -206,6 +213,7 @@ class BlobStore {
   uint64_t version_ = 0;
   Time now_;
   Time sweep_at_;
+  Time cut_off_at_ = Time::min();  // the last sweep with unfinished files that heard no quorum
 };
 
 }  // namespace toruscast::blobs

@@ -78,6 +78,21 @@ bool is_authentic(const BlobRef& ref, ChunkNumber chunk, ByteSpan bytes, const T
   return (is_last || table(state_offset(number), after)) && hasher.add(bytes, is_last) == after;
 }
 
+std::vector<ChunkNumber> find_authentic(const BlobRef& ref,
+                                        const std::function<Bytes(const Extent&)>& read,
+                                        const TableReader& table) {
+  const Layout layout(ref.size);
+  std::vector<ChunkNumber> found;
+  for (ChunkNumber chunk = 0; chunk < layout.chunks(); ++chunk) {
+    if (is_authentic(ref, chunk, read(layout.extent(chunk)), table)) {
+      found.push_back(chunk);
+    } else if (chunk < layout.pages()) {
+      break;
+    }
+  }
+  return found;
+}
+
 bool TableBuilder::add(ByteSpan chunk) {
   const uint32_t number = added_++;
   const bool is_last = added_ == Layout(ref_.size).data_chunks();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "blobs/tuning.h"
 
@@ -67,6 +68,13 @@ using TableWriter = std::function<bool(uint64_t offset, ByteSpan bytes)>;
 // Whether these bytes, which may come from anybody, are that chunk. All the pages before the chunk
 // must be in the table already.
 bool is_authentic(const BlobRef& ref, ChunkNumber chunk, ByteSpan bytes, const TableReader& table);
+
+// The numbers of the authentic chunks, in order. `read` gives the bytes that lie in a chunk's
+// place. None after a damaged page of the table counts, since nothing could show it to be
+// authentic.
+std::vector<ChunkNumber> find_authentic(const BlobRef& ref,
+                                        const std::function<Bytes(const Extent&)>& read,
+                                        const TableReader& table);
 
 // Makes the table and the reference of a new blob.
 class TableBuilder {

@@ -76,6 +76,10 @@ Fd open_file(const std::string& path, int flags) {
   return Fd(::open(path.c_str(), flags | O_CLOEXEC, 0600));
 }
 
+bool is_missing(const std::string& path) {
+  return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 // A program that opens /dev/stdin opens the file anew, and needs the right to read it. So where the
 // folder keeps other users out, the file's own mode need not.
 void leave_access_to_folder(const Fd& file, const std::filesystem::path& folder) {
@@ -180,7 +184,7 @@ Result<> BlobFiles::sync_folder() const {
   return {};
 }
 
-Result<BlobFiles::Inventory> BlobFiles::scan() const {
+Result<BlobFiles::Inventory> BlobFiles::scan(uint64_t keep_free) const {
   std::set<BlobId> found;
   std::map<Source, Seq> floors;
   std::error_code error;
@@ -195,11 +199,15 @@ Result<BlobFiles::Inventory> BlobFiles::scan() const {
 
   Inventory inventory{.floors = {floors.begin(), floors.end()}};
   for (const BlobId& id : found) {
-    ::unlink(path(id, kUnfinished).c_str());
-    if (::access(path(id).c_str(), F_OK) != 0 && errno == ENOENT) {
+    // An upload has no digests in its name until it has ended, and its publisher is gone.
+    const bool is_upload = id.ref.table == Digest{};
+    if (!is_missing(path(id))) {
+      ::unlink(path(id, kUnfinished).c_str());
+      inventory.complete.push_back(describe(id));
+    } else if (is_upload || is_missing(path(id, kUnfinished)) || free_bytes(folder_) < keep_free) {
       remove(id);
     } else {
-      inventory.complete.push_back(describe(id));
+      inventory.unfinished.push_back(id);
     }
   }
   // The last run may have been killed before it synced their names.
@@ -300,6 +308,17 @@ blobs::BlobDisk::Write BlobFiles::write(const BlobId& id, blobs::ChunkNumber chu
   if (!file || !write_chunk(file, extent.offset, bytes, kFetchedChunksInFlight))
     return {.error = describe_errno("write")};
   return {.is_authentic = true};
+}
+
+std::vector<blobs::ChunkNumber> BlobFiles::find_chunks(const BlobId& id) const {
+  const Fd data = open_file(path(id, kUnfinished), O_RDONLY);
+  const Fd table = open_file(path(id, kTable), O_RDONLY);
+  const auto read = [&](const blobs::Extent& extent) {
+    Bytes bytes(extent.size);
+    const Fd& file = extent.part == blobs::Part::kData ? data : table;
+    return read_at(file, extent.offset, bytes) ? bytes : Bytes();
+  };
+  return blobs::find_authentic(id.ref, read, std::bind_front(read_at, std::cref(table)));
 }
 
 // The file may get its final name at any moment, but never loses it again.

@@ -13,6 +13,7 @@ class BlobFiles {
  public:
   struct Inventory {
     std::vector<blobs::FoundBlob> complete;
+    std::vector<blobs::BlobId> unfinished;
     std::vector<std::pair<Source, Seq>> floors;
   };
   struct Opened {
@@ -29,8 +30,8 @@ class BlobFiles {
 
   explicit BlobFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  // At a start. It deletes what the last run has left unfinished.
-  Result<Inventory> scan() const;
+  // At a start. Unfinished files are deleted if the disk has less than `keep_free` bytes free.
+  Result<Inventory> scan(uint64_t keep_free) const;
 
   // These are as in blobs::BlobDisk.
   blobs::BlobDisk::Allocation allocate(const blobs::BlobId& id, uint64_t keep_free) const;
@@ -44,6 +45,7 @@ class BlobFiles {
   blobs::BlobDisk::Write write(const blobs::BlobId& id, blobs::ChunkNumber chunk,
                                ByteSpan bytes) const;
   blobs::BlobDisk::Write copy(const blobs::BlobId& from, const blobs::BlobId& to) const;
+  std::vector<blobs::ChunkNumber> find_chunks(const blobs::BlobId& id) const;
   Bytes read(const blobs::BlobId& id, blobs::ChunkNumber chunk) const;
 
   // Fills the files that allocate() has made with a new value.

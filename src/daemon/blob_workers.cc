@@ -161,8 +161,8 @@ void BlobWorkers::collect() {
   for (const Job& outcome : outcomes) outcome();
 }
 
-Result<BlobFiles::Inventory> BlobWorkers::scan() {
-  Result<BlobFiles::Inventory> inventory = shared_->files.scan();
+Result<BlobFiles::Inventory> BlobWorkers::scan(uint64_t keep_free) {
+  Result<BlobFiles::Inventory> inventory = shared_->files.scan(keep_free);
   if (inventory) floors_.insert(inventory->floors.begin(), inventory->floors.end());
   return inventory;
 }
@@ -212,6 +212,11 @@ void BlobWorkers::flush() {
 void BlobWorkers::verify(const BlobId& id, Done<Write> done) {
   run<Write>(
       *checks_, [=](const BlobFiles& files) { return files.verify(id); }, std::move(done));
+}
+
+void BlobWorkers::find_chunks(const BlobId& id, Done<std::vector<blobs::ChunkNumber>> done) {
+  run<std::vector<blobs::ChunkNumber>>(
+      *checks_, [=](const BlobFiles& files) { return files.find_chunks(id); }, std::move(done));
 }
 
 void BlobWorkers::write(const BlobId& id, blobs::ChunkNumber chunk, Bytes bytes, Done<Write> done) {

@@ -17,7 +17,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   ~BlobWorkers() override;
 
   // It waits for the disk, and is only for a start.
-  Result<BlobFiles::Inventory> scan();
+  Result<BlobFiles::Inventory> scan(uint64_t keep_free);
 
   void allocate(const blobs::BlobId& id, uint64_t keep_free, Done<Allocation> done) override;
   void rename(const blobs::BlobId& from, const blobs::BlobId& to, Done<Result<>> done) override;
@@ -31,6 +31,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   void write(const blobs::BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
              Done<Write> done) override;
   void copy(const blobs::BlobId& from, const blobs::BlobId& to, Done<Write> done) override;
+  void find_chunks(const blobs::BlobId& id, Done<std::vector<blobs::ChunkNumber>> done) override;
   void read(const blobs::BlobId& id, blobs::ChunkNumber chunk, Done<Bytes> done) override;
 
   // These two are for a client. The outcome appears in the result, and dropping that ends the work.

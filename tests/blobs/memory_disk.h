@@ -105,8 +105,22 @@ class MemoryDisk final : public BlobDisk {
       if (!is_authentic(id.ref, chunk, bytes, into.reader())) return done({});
       const Extent extent = Layout(id.ref.size).extent(chunk);
       into.data.resize(id.ref.size);
+      ++chunks_written;
       copy_bytes(bytes, &into.part(extent.part)[extent.offset]);
       done({.is_authentic = true});
+    });
+  }
+  void find_chunks(const BlobId& id, Done<std::vector<ChunkNumber>> done) override {
+    jobs.emplace_back([=, this] {
+      if (!files.contains(id)) return done({});
+      Files& found = files.at(id);
+      found.data.resize(id.ref.size);
+      const auto read = [&](const Extent& extent) {
+        const ByteSpan bytes =
+            ByteSpan(found.part(extent.part)).subspan(extent.offset, extent.size);
+        return Bytes(bytes.begin(), bytes.end());
+      };
+      done(find_authentic(id.ref, read, found.reader()));
     });
   }
   void read(const BlobId& id, ChunkNumber chunk, Done<Bytes> done) override {
@@ -127,6 +141,7 @@ class MemoryDisk final : public BlobDisk {
 
   uint64_t capacity = 1024 * kMaxValueBytes;
   uint64_t most_used = 0;
+  uint64_t chunks_written = 0;
   std::map<BlobId, Files> files;
   std::map<Source, Seq> floors;
   std::deque<std::function<void()>> jobs;

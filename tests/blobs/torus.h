@@ -87,10 +87,11 @@ class Torus {
 
   void start(uint32_t id) {
     Member& member = members[id];
-    std::erase_if(member.disk.files, [](const auto& each) { return !each.second.is_committed; });
     BlobStore& store = member.store.emplace(limits_, member.disk, member.host);
-    for (const auto& [blob, files] : member.disk.files)
-      store.restore({blob, files.seq, 1h, files.is_young});
+    for (const auto& [blob, files] : member.disk.files) {
+      if (files.is_committed) store.restore({blob, files.seq, 1h, files.is_young});
+      if (!files.is_committed) store.restore_unfinished(blob);
+    }
     for (const auto& [source, floor] : member.disk.floors) store.restore_floor(source, floor);
     for (size_t index = 0; index < member.logged; ++index) entries_[index](member);
     store.start([this](Source source) { return seqs_[source]; }, now);

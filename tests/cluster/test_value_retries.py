@@ -1,10 +1,11 @@
-"""The retry of a large value takes no room."""
+"""The retry of a large value takes no room, and is acknowledged only if the nodes deliver the value."""
 
 import os
 import unittest
 
 import test_large_values
-from harness import PATIENCE_S
+from faults import begin_again, start, stop
+from harness import PATIENCE_S, wait_until
 from test_large_values import MIB, ValueCluster, blob_files, sha256
 
 
@@ -30,6 +31,28 @@ class Retries(ValueCluster):
         self.restart_all(lambda node: blob_files(node)[0].unlink())
         self.assertEqual(self.controller.publish(data, "--id", "a")["seq"], 1)
         self.assertEqual(self.subscribe(self.far, 1), [(1, sha256(data))])
+
+
+class EvictedOrder(ValueCluster):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0,)
+
+    def test_the_retry_of_an_order_that_no_quorum_has_ever_had_is_not_acknowledged(self):
+        """Later orders evict its value while only the controller's plane is up."""
+        begin_again(self, retain_value_bytes=2 * MIB)
+        away = self.nodes[9:]
+        stop(away)
+        data = os.urandom(MIB)
+        publish = ("publish", "--topic", "launch", "--key", "k", "--id", "a")
+        self.controller.command(*publish, "--wait", "early", input=data)
+        for _ in range(2):
+            self.controller.publish(os.urandom(MIB), "--wait", "early")
+        for node in self.nodes:
+            wait_until(lambda: not any(sha256(data) in file.name for file in blob_files(node)), "it is evicted")
+        start(away)
+        for node in away:
+            node.wait_ready()
+        self.assert_fails(self.controller.try_command(*publish, input=data), "retention has passed it")
 
 
 if __name__ == "__main__":

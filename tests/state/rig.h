@@ -45,7 +45,7 @@ struct Author {
   }
 
   EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data,
-                   Change change = {}) {
+                   Change change = {}, ByteSpan blob = {}) {
     Header header{kKeeping, Index(1), Incarnation(1), Seq(1), 1};
     header.manifest = controller.terms_since;
     if (last) {
@@ -53,8 +53,8 @@ struct Author {
       header.first_seq = last->header().next_seq();
       header.previous = last->digest();
     }
-    const StoredMessage message =
-        uncompressed({.topic = topic, .key = key, .data = as_bytes(data), .change = change});
+    const StoredMessage message = uncompressed(
+        {.topic = topic, .key = key, .data = as_bytes(data), .blob = blob, .change = change});
     INVARIANT(!notary->admit(message, header.index, header.first_seq));
     Bytes body;
     append_stored(body, message);
