@@ -11,7 +11,7 @@ Nothing lapses at a neighbour while a staged message names it. A start gives an 
 
 A later test found that a start on a full disk failed beside such a value, since the log showed its offer again. A start that needs the room now deletes it if the file is 30 s old and no longer young. By then [its receipt has expired](receipts-outlived-their-offer.md). A new offer makes it young again.
 
-**Cost.** A node that hears nothing of the controller for 30 s begins an unfinished value again.
+**Cost.** A node that hears a quorum, but nothing of the controller for 30 s, begins an unfinished value again.
 
 **Still open,** as issue 124. A whole value keeps its room against other values until its controller returns. We let it give way to them, but [that led to false acknowledgements](receipts-outlived-their-offer.md), and was undone.
 

@@ -12,9 +12,9 @@ A controller that has been paused for 15 s also offers its values under a new ti
 A second reader found that this covers neither the early answer, nor the copies of a take-over, nor a controller of 0.2.0. So a value that a node has vouched for no longer gives way to other values or to retention.
 That reader also found that new values could take the place which a second round needs. It is now kept free.
 
-**Still open,** as issue 125. A node whose log is short of room still deletes such a value, since it would otherwise stop. If most nodes do so while the controller is paused or cut off, those three cases count words that no longer hold.
-A second round for the early answer would need the quorum that this answer does without, and has not been tried. `KnownIssueOfAValueThatStaysSafeWhileAllDisksFill` is expected to fail.
+A node whose log is short of room still deletes such a value, since it would otherwise stop. So the early answer and a take-over could count words that no longer held, which was known issue 125.
+All three now ask [one function](../confirming-large-values.md). We had thought that a second round for the early answer would need a quorum of the sentinels, but it needs only the neighbours.
 
 **Cost.** A publish that takes over 25 s waits for a second round of receipts, for which each node reads its file once more. That has not been timed.
 
-**Test.** `LapsedOffer.HasNoReceiptsThatItsPausedControllerCounts` and `LapsedOffer.IsMadeAgainIfItsMessageIsStillUnanswered`.
+**Test.** `LapsedOffer.HasNoReceiptsThatItsPausedControllerCounts`, `LapsedOffer.IsMadeAgainIfItsMessageIsStillUnanswered`, `LapsedOffer.GetsTheEarlyAnswerOnlyOnceTheNeighboursHaveItAgain` and `LargeValueCopy`.

@@ -232,7 +232,7 @@ void Allocator::review(uint64_t free_bytes) {
   const uint64_t half = (free_bytes + log.bytes + total_.all) / 2;
   // The other files wait for whatever is on its way to being history.
   uint64_t orders = total_.history;
-  std::optional<BlobId> unfinished;  // the largest
+  std::optional<BlobId> unpromised;  // the largest that no acknowledgement can rest on
   std::optional<BlobId> lapsed;
   for (const auto& [id, blob] : store_.blobs()) {
     if (blob.phase < Blob::kAllocated || blob.is_state()) continue;
@@ -242,7 +242,10 @@ void Allocator::review(uint64_t free_bytes) {
       review_at_ = now_ + kCloseReviewInterval;
     if (is_offered || is_unfinished || blob.is_lapsed) orders += id.ref.size;
     if (blob.is_lapsed) lapsed = id;
-    if (is_unfinished && (!unfinished || id.ref.size > unfinished->ref.size)) unfinished = id;
+    // A publish on this node could otherwise wait for the log, while the log waits for its room.
+    const bool is_unsent = blob.holds > 0 && !blob.is_named();
+    if ((is_unfinished || is_unsent) && (!unpromised || id.ref.size > unpromised->ref.size))
+      unpromised = id;
   }
   // A value may have been given all but the margin, and must not lose that to the next few writes.
   // Values that take less than the log can still spare are not worth their loss.
@@ -255,11 +258,10 @@ void Allocator::review(uint64_t free_bytes) {
   if (now_ < evict_at_) return;
   if (store_.evict_next()) {
     review_at_ = {};
-  } else if (is_short && unfinished) {
-    // The node has not vouched for it, so nobody counts on its pieces.
-    refuse(*unfinished, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
+  } else if (is_short && unpromised) {
+    refuse(*unpromised, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
                                     "have grown, and left {:.1f} MiB free",
-                                    in_mib(unfinished->ref.size), in_mib(free_bytes)));
+                                    in_mib(unpromised->ref.size), in_mib(free_bytes)));
     review_at_ = {};
   } else if (is_short && lapsed) {
     // This is the last resort, since a controller that was only paused may still count on it.

@@ -288,7 +288,9 @@ Time Outbox::step(QuorumView quorum, Time now) {
   }
   admit(now);
   for (Outgoing& outgoing : outgoing_) {
-    if (outgoing.phase == Outgoing::kUploading && has_lost_room(outgoing)) continue;
+    const bool waits_for_caller = outgoing.phase == Outgoing::kUploading ||
+                                  (outgoing.phase == Outgoing::kSafe && outgoing.is_held);
+    if (waits_for_caller && has_lost_room(outgoing)) continue;
     if (outgoing.phase == Outgoing::kUploaded && !has_lost_room(outgoing)) {
       wait_at_gates(outgoing, now);
       wake = std::min(wake, now + kProposeRetry);

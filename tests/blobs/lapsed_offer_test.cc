@@ -205,6 +205,19 @@ TEST_F(LapsedOffer, GivesWayToTheLogWhichWaitsForThat) {
   EXPECT_FALSE(torus[4].service->allocator().is_making_room());
 }
 
+// See journal/bugs/own-offer-stops-a-low-controller.md.
+TEST_F(LapsedOffer, IsNotAwaitedByItsOwnControllerWhoseLogLacksRoom) {
+  outgoing = torus.upload(0, value);
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kSafe; }));
+  torus[0].host.room = {.bytes = 10 * MiB, .least_bytes = 10 * MiB, .margin_bytes = 18 * MiB};
+  torus[0].disk.capacity = 11 * MiB;
+  ASSERT_TRUE(torus.run(1min, [&] { return outgoing->phase == Outgoing::kFailed; }));
+  outgoing.reset();
+  torus.run(1s);
+  EXPECT_EQ(torus[0].disk.used(), 0);
+  EXPECT_FALSE(torus[0].service->allocator().is_making_room());
+}
+
 // The controller dies as soon as its file has its final name, and its log has no offer. See
 // journal/bugs/killed-controller-kept-its-value.md.
 class LostOffer : public testing::Test {

@@ -13,7 +13,7 @@ from test_large_values import MIB, ValueCluster
 KEYS, BATCH = 1088, 16
 
 
-class KnownIssueOfAControllersOwnOffer(ValueCluster):
+class OwnOffer(ValueCluster):
     def setUp(self):
         super().setUp()
         node, mount = self.controller, self.controller.folder / "small"
@@ -40,7 +40,6 @@ class KnownIssueOfAControllersOwnOffer(ValueCluster):
         if any(not blob.suffix for blob in self.far.data.glob("blob-*")):
             self.skipTest("this machine is too slow to publish the state while the order is under way")
 
-    @unittest.expectedFailure
     def test_the_publish_ends_and_the_controller_delivers_the_state(self):
         wait_until(lambda: self.publish.poll() is not None and self.controller.delivered(4) == KEYS,
                    "the publish has ended and the state is delivered")
