@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import BIN
+from harness import BIN, PATIENCE_S
 from test_slurm import Cluster, isolate, output, prolog_is_waiting, run_checked, wait_until
 from cluster import CONTROLLER, HOOKS
 
@@ -87,11 +87,28 @@ class Mishaps(unittest.TestCase):
             self.start_daemon(CONTROLLER)
         self.assert_completes(job)
 
-    def test_an_order_that_is_refused_fails_its_job_at_once(self):
-        hook = self.cluster.on(CONTROLLER, "env", "SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=cn[14,99]", "SLURM_JOB_UID=0",
+    def publish_order(self, nodes):
+        return self.cluster.on(CONTROLLER, "env", "SLURM_JOB_ID=9999", f"SLURM_JOB_NODELIST={nodes}", "SLURM_JOB_UID=0",
                                "SLURM_JOB_RESTART_COUNT=0", "SLURM_JOB_PARTITION=all",
                                "/etc/slurm/toruscast/hooks/publish-order")
-        self.assertEqual(subprocess.run(hook, timeout=100).returncode, 1)
+
+    def test_an_order_that_can_never_be_published_fails_its_job(self):
+        self.assertEqual(subprocess.run(self.publish_order("cn[14,99]"), timeout=PATIENCE_S).returncode, 1)
+
+    def test_one_that_a_recovering_controller_refuses_does_not(self):
+        neighbours = [self.cluster.daemons[host] for host in ("cn02", "cn03", "cn06", "cn09")]
+        self.stop_daemon(CONTROLLER)
+        for neighbour in neighbours:
+            neighbour.send_signal(signal.SIGSTOP)
+        self.cluster.start_daemon(CONTROLLER)
+        with subprocess.Popen(self.publish_order("cn14"), stderr=subprocess.PIPE, text=True) as hook:
+            try:
+                self.assertTrue(any(line.startswith("toruscast: refused") for line in hook.stderr))
+            finally:
+                for neighbour in neighbours:
+                    neighbour.send_signal(signal.SIGCONT)
+            self.assertEqual(hook.wait(PATIENCE_S), 0)
+        wait_until((self.cluster.folder / "cn14.run/toruscast-slurm/9999").exists, "the order has come")
 
     def test_the_order_is_sent_after_the_boot_however_long_that_takes_even_to_a_reimaged_node(self):
         host, cluster = "cn16", self.cluster
