@@ -9,17 +9,23 @@
 namespace toruscast::client {
 
 // Tells this machine's daemon what a program does with the messages that it takes. Any thread may
-// report. A call throws only in the child of a fork, and only leave() and the destructor wait for
-// an answer. What the daemon has not yet saved is sent again after it has restarted.
+// report. A call throws only in the child of a fork, and only wait_for_name(), leave() and the
+// destructor wait for an answer. What the daemon has not yet saved is sent again after it has
+// restarted.
 class Reporter {
  public:
   // `name` tells this program from others on the same topics, and must be the same at each start.
   // A message that takes longer than `stuck_after` shows as stuck. With 0, none does.
-  // Programs may share a name if each has an `instance` of its own, other than 0.
   Reporter(std::string socket, const std::string& name, const std::vector<std::string>& topics,
-           std::chrono::seconds stuck_after = std::chrono::seconds(60), uint32_t instance = 0);
+           std::chrono::seconds stuck_after = std::chrono::seconds(60));
   // Waits up to two seconds for the daemon to save what it has been told.
   ~Reporter();
+
+  // The daemon hears only one running program of a name on a topic. This waits for up to five
+  // seconds, until it has said whether that is this one.
+  void wait_for_name();
+  // Another program has had the name for longer than a predecessor takes to go.
+  bool is_name_taken() const;
 
   // A message that holds up no others, such as a job, may take any time.
   void began(const Delivery& delivery, bool holds_up_others = true);

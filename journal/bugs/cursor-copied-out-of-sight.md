@@ -20,7 +20,6 @@ A copy that is itself behind and cannot see its original still counts as a backu
 
 **Cost.** An original that was stopped when its copy began is in doubt once. So is a backup of the last version before the folder's device or inode changed, and each such change takes one more record.
 
-**Open.** At level 1 the places are not kept through a reimage, nor by witnesses of 0.2.0. After a reimage only the witnesses could say whose a record is, and at that level a record has no byte for it. To spare all records of unknown owners would leave no place for a new cursor.
-`test_and_after_a_reimage_at_the_first_level` in `tests/cluster/test_other_users.py` is expected to fail.
+At level 1 the places were still not kept through a reimage, since a record had no byte for its owner. Records now always name their owners. [One name for a cursor](../one-name-for-a-cursor.md) has replaced the folders and the fork marks.
 
-**Test.** `tests/cluster/test_forked_cursor.py` and `test_moved_cursor.py`, and `NorDoTheyAtTheFirstLevel` and `AtTheFirstLevelARecordIsTheSameWhoeverOwnsIt` in `tests/results/cursor_service_test.cc`.
+**Test.** `tests/cluster/test_moved_cursor.py`, and `test_and_after_a_reimage` in `tests/cluster/test_other_users.py`.

@@ -9,4 +9,6 @@
 **Fix.** A cursor is judged only by its present name and the one that it used last. It leaves a fork mark under all the names from before a copy.
 Whether it has left a name by a move or as a copy is decided once. A second independent test found that a copy took the later rename of its original for its own move, and made that pass for a backup.
 
-**Test.** `Copies` and `Pairs` in `tests/cluster/test_cursor_lineage.py`.
+[One name for a cursor](../one-name-for-a-cursor.md) has replaced this fix. A copy is now a backup.
+
+**Test.** `Moves` and `OfTheLastRelease` in `tests/cluster/test_cursor_lineage.py`.

@@ -12,4 +12,6 @@ Naming the record by the secret alone would orphan the records that guard existi
 
 **Cost.** One more record at each witness for each former name. A cursor that is copied, and whose original stays for good, does not guard the original's backups. Nor does one that was moved before this release first ran with it, since 0.2.0 kept only a hash of the old name. A cursor that cannot see its old place took [another fix](cursor-copied-out-of-sight.md).
 
+[One name for a cursor](../one-name-for-a-cursor.md) has replaced most of this.
+
 **Test.** `tests/cluster/test_moved_cursor.py`.

@@ -10,7 +10,9 @@
 
 That still went wrong if one container died while the other was restarting. So 12 bits of the instance now come from the host name, and 20 from the folder. A new instance first succeeds one that has either in common with it.
 
-**Open.** If the folder is fresh and the host name is new or shared, nothing names the container. Let one leave, the other die, and a new one start: the node sees the same whichever of the two that is.
-To prefer the one that has left would keep `check` CRITICAL for good after each crash of the other, which was half of this bug. Such containers need different paths.
+**What that left open.** If the folder is fresh and the host name is new or shared, nothing names the container. Let one leave, the other die, and a new one start: the node sees the same whichever of the two that is.
+To prefer the one that has left would keep `check` CRITICAL for good after each crash of the other, which was half of this bug.
 
-**Test.** `test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died` in `tests/cluster/test_apply_reports.py`, and the two after it. The last is expected to fail.
+[One name for a cursor](../one-name-for-a-cursor.md) has replaced the instances. Each container gives `--name`, and a second one without it is refused.
+
+**Test.** `Containers` in `tests/cluster/test_apply_reports.py`.

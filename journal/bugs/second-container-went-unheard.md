@@ -10,4 +10,6 @@
 
 **Cost.** An extension of the client protocol. The file of results keeps its format, since the instance is saved in the upper half of the run's number.
 
-**Test.** `test_two_containers_with_one_path_are_both_heard` in `tests/cluster/test_apply_reports.py`.
+[One name for a cursor](../one-name-for-a-cursor.md) has replaced the instances.
+
+**Test.** `Containers` in `tests/cluster/test_apply_reports.py`.

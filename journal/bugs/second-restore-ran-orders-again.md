@@ -1,4 +1,4 @@
-# A second restore ran orders again (partly open)
+# A second restore ran orders again
 
 **How it showed.** A host went back to an old backup, ran orders, and was then restored from a newer backup. That one counted as current, and repeated those orders.
 It took a move of the cursor between the two backups, or restores into new folders. And a backup of a cursor of 0.2.0 repeated orders at another path.
@@ -12,7 +12,7 @@ A file of 0.2.0 that was witnessed under another path or user is in doubt.
 
 **Cost.** A cursor that is moved at the upgrade is in doubt once.
 
-## What is open
+## What that left open
 
 | case | why the fix does not reach it |
 |---|---|
@@ -22,4 +22,6 @@ A file of 0.2.0 that was witnessed under another path or user is in doubt.
 
 The node could look for that record by trying the secret on each that its neighbours hold. That was not built.
 
-**Test.** `TwoRestores`, `WithoutNames` and `OnePath` in `tests/cluster/test_cursor_lineage.py`. The open cases are expected to fail.
+[One name for a cursor](../one-name-for-a-cursor.md) has closed all three.
+
+**Test.** `TwoRestores`, `WithoutNames` and `Moves` in `tests/cluster/test_cursor_lineage.py`.

@@ -31,6 +31,9 @@ constexpr Duration kPollEvery = 10ms;
 // A request to stop must not wait long for a daemon that hangs.
 constexpr Duration kLastAnswerWait = 1s;
 
+// The daemon keeps no more of a name.
+constexpr size_t kMaxNameBytes = 256;
+
 // What a shell reports for a program that it cannot run.
 constexpr int kCannotRun = 127;
 
@@ -44,9 +47,8 @@ class Applier {
         restore_check_(options, cursor),
         plan_(options, cursor),
         queue_(options.jobs),
-        reporter_(options.socket, cursor.path(), options.topics,
-                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s),
-                  cursor_instance(cursor.path())),
+        reporter_(options.socket, cursor.name().text, options.topics,
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
         unsaved_results_(cursor, reporter_),
         trials_(options, cursor.path(), reporter_, held) {
     for (const std::string& topic : options.topics)
@@ -54,6 +56,8 @@ class Applier {
   }
 
   Result<> run() {
+    reporter_.wait_for_name();
+    TRY(check_name());
     while (true) {
       revert_trials();
       talk_to_node();
@@ -140,8 +144,19 @@ class Applier {
     if (failure) std::rethrow_exception(failure);
   }
 
+  // Two programs of one name would pass for each other in the results and with the witnesses.
+  Result<> check_name() const {
+    if (!reporter_.is_name_taken()) return {};
+    return fail(
+        "another `toruscast apply` on this node is called {}. If they run in two containers, or "
+        "one's cursor has been moved from the other's path, give each a --name of its own. A copy "
+        "of a cursor counts as its backup, so begin a new cursor in its place",
+        printable(cursor_.name().text));
+  }
+
   void keep_alive() {
     if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
+    if (obstacle_) obstacle_ = check_name();
     unsaved_results_.drop_saved();
   }
 
@@ -393,6 +408,8 @@ class Applier {
 };
 
 Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
+  if (options.name.size() > kMaxNameBytes)
+    return fail("--name has at most {} bytes", kMaxNameBytes);
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));
@@ -410,8 +427,7 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   if (is_new && options.from_now && options.count == 0 && node.json.at("state") != "ready") {
     return fail("the node's log has not reached the present; use --from-now once it is ready");
   }
-  const bool is_first_use =
-      client::register_cursor(options.socket, cursor->registration()).is_first_use;
+  const bool is_first_use = register_name(options, *cursor);
   if (is_new) {
     const bool from_start =
         options.from_start || (is_first_use && !is_foreign && !options.from_now);
@@ -437,8 +453,9 @@ Result<> apply(const ApplyOptions& options) {
   bool has_started = false;
   Result<> outcome = open_and_run(options, has_started);
   if (!outcome && !has_started) {
-    client::report_failed_start(options.socket, canonical_cursor_path(options.cursor),
-                                options.topics, cursor_instance(options.cursor));
+    client::report_failed_start(
+        options.socket, options.name.empty() ? name_of_cursor(options.cursor) : options.name,
+        options.topics);
   }
   if (!outcome) revert_leftover_trials(options);
   return outcome;

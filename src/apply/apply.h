@@ -14,6 +14,7 @@ struct ApplyOptions {
   std::string socket;
   std::vector<std::string> topics;
   std::string cursor;
+  std::string name;  // If it is empty, the cursor keeps the name that it has, or takes its path.
   std::vector<std::string> command;
   bool from_now = false;
   // A new cursor runs all the orders in the log. It is off because a reimaged node may have run

@@ -1,8 +1,7 @@
 #include "apply/cursor_file.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/utsname.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <nlohmann/json.hpp>
@@ -12,7 +11,6 @@
 #include "command/message_line.h"
 #include "command/output.h"
 #include "config/files.h"
-#include "wire/instance.h"
 
 namespace toruscast::cli {
 namespace {
@@ -25,6 +23,12 @@ std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.d
 bool lock_byte(const Fd& file, int operation, off_t byte) {
   struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
   return ::fcntl(file.get(), operation, &range) == 0;
+}
+
+fs::path canonical_cursor_path(const fs::path& file) {
+  std::error_code error;
+  const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path(), error);
+  return error ? fs::absolute(file) : folder / file.filename();
 }
 
 // As the file has them: by source and topic, an index and a seq.
@@ -97,34 +101,19 @@ Result<Fd> lock_cursor(const fs::path& file) {
   return fd;
 }
 
-fs::path canonical_cursor_path(const fs::path& file) {
-  std::error_code error;
-  const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path(), error);
-  return error ? fs::absolute(file) : folder / file.filename();
-}
-
-uint32_t cursor_instance(const fs::path& file) {
-  // The cursor itself is a new file at each save, but its lock stays.
-  struct stat lock {};
-  if (::stat((file.string() + ".lock").c_str(), &lock) != 0) return 0;
-  const auto hash = [](const std::string& text) {
-    const Digest digest = sha256(as_bytes(text));
-    uint32_t start = 0;
-    Reader{digest}(start);
-    return start;
-  };
-  // A container that restarts with a fresh folder usually keeps its host name.
-  utsname host{};
-  ::uname(&host);
-  constexpr uint32_t kFolder = kFolderBitsOfInstance;
-  return (hash(host.nodename) & ~kFolder) |
-         std::max(hash(fmt::format("{} {}", lock.st_dev, lock.st_ino)) & kFolder, 1U);
+std::string name_of_cursor(const fs::path& file) try {
+  const Json json = Json::parse(read_small_file(file).value_or(""));
+  const std::string name = CursorName::decode(json.value("names", "")).text;
+  return name.empty() ? canonical_cursor_path(file).native() : name;
+} catch (const Json::exception&) {
+  return canonical_cursor_path(file);
 }
 
 Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
                                     const std::set<std::string>& topics) {
   CursorFile cursor;
   cursor.file_ = canonical_cursor_path(file);
+  cursor.name_.text = cursor.file_;
   cursor.owner_ = owner;
   cursor.topics_ = topics;
   Result<Fd> lock = lock_cursor(file);
@@ -162,9 +151,15 @@ Result<> CursorFile::load() try {
   if (checksum.empty()) origin_ = Origin::kEdited;
   is_of_earlier_epoch_ = json.value("epoch", owner_.first_epoch) != owner_.epoch;
   secret_ = json.value("secret", "");
-  version = loaded_version_ = saved_version_ = json.value("version", version);
+  version = saved_version_ = json.value("version", version);
   generation = saved_generation_ = json.value("generation", generation);
+  const CursorName stored = CursorName::decode(json.value("names", ""));
+  if (!stored.text.empty()) name_ = stored;
+  if (has_secret() && (stored.text.empty() || !json.contains("keeps_its_name")))
+    name_.add_name_of_converted_files();
   is_witnessed = json.value("witnessed_as", "") == witnessed_as();
+  // Release 0.3.0 had yet to tell the witnesses of a former secret. This outdates its backups too.
+  if (json.contains("parting_mark") && !is_witnessed) ++generation;
   for (const Json& each : json.value("in_doubt", Json::array()))
     places[source_of(each)].in_doubt_until.value = each.at("seq");
   for (const Json& each : json.value("retired", Json::array())) {
@@ -196,16 +191,11 @@ Result<> CursorFile::load() try {
         each.at("from_start") ? Place::Begin::kFromStart : Place::Begin::kFromNow;
   json.at("exclusive").get_to(exclusive);
   with_unlisted_keys = json.value("with_unlisted_keys", with_unlisted_keys);
-  names_ = saved_names_ = CursorNames::decode(json.value("names", ""));
-  if (json.contains("parting_mark")) {
-    const std::string bytes = bytes_of(json.at("parting_mark"));
-    Reader{as_bytes(bytes)}(parting_mark_.emplace());
-  }
   load_outcomes(json, *this);
   // Release 0.2.0 gave it no name, so nobody can be asked whether this is a backup from elsewhere.
-  if (names_.is_empty() && !is_of_earlier_epoch_ && !is_witnessed &&
+  if (stored.text.empty() && !is_of_earlier_epoch_ && !is_witnessed &&
       !json.value("witnessed_as", "").empty()) {
-    for (auto& [source, place] : places) place.in_doubt_until = Place::kThePresent;
+    doubt_all();
   }
   return {};
 } catch (const Json::exception&) {
@@ -222,16 +212,12 @@ Result<> CursorFile::save() {
             {"restored", origin_ == Origin::kRestored},
             {"witnessed_as", is_witnessed ? witnessed_as() : ""},
             {"version", version},
-            {"names", names_.encode()},
+            {"names", name_.encode(file_)},
+            {"keeps_its_name", true},
             {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =
       Json::array();
   if (!with_unlisted_keys.empty()) json["with_unlisted_keys"] = with_unlisted_keys;
-  if (parting_mark_) {
-    Bytes bytes;
-    Writer{bytes}(*parting_mark_);
-    json["parting_mark"] = to_base64(as_text(bytes));
-  }
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
     const auto add = [&json, id = source.value](const char* list, Json item) {
@@ -267,26 +253,27 @@ Result<> CursorFile::save() {
   TRY(replace_durably(file_, text, 0600));
   saved_ = std::move(text);
   saved_version_ = version;
-  saved_names_ = names_;
   saved_generation_ = generation;
   return {};
 }
 
 request::RegisterCursor CursorFile::registration() const {
-  return {sha256(as_bytes(file_.native())),
-          has_secret() ? sha256(as_bytes(secret_)) : Digest(),
-          saved_version_,
-          saved_generation_,
-          is_witnessed,
-          /*is_trusted=*/false,
-          /*is_last=*/false,
-          {saved_names_.to_report(saved_version_)}};
+  request::RegisterCursor request{sha256(as_bytes(name_.text)),
+                                  has_secret() ? sha256(as_bytes(secret_)) : Digest(),
+                                  saved_version_, saved_generation_, is_witnessed};
+  for (const Digest& former : name_.former_digests)
+    request.known_as.value.emplace_back(former, saved_version_);
+  return request;
 }
 
-// The witnesses know a cursor by its path and its user, and a renumbering brings other witnesses.
+// The witnesses know a cursor by its name and its user, and a renumbering brings other witnesses.
 std::string CursorFile::witnessed_as() const {
-  return to_hex(
-      sha256(as_bytes(fmt::format("{} {} {}", owner_.epoch, ::geteuid(), file_.native()))));
+  return to_hex(sha256(as_bytes(fmt::format("{} {} {}", owner_.epoch, ::geteuid(), name_.text))));
+}
+
+void CursorFile::rename(std::string name) {
+  name_.text = std::move(name);
+  is_witnessed = false;
 }
 
 void CursorFile::make_secret() {
@@ -294,18 +281,13 @@ void CursorFile::make_secret() {
   while (secret_.size() < 32) secret_ += fmt::format("{:08x}", entropy());
 }
 
-bool CursorFile::part_from_any_original(uint64_t last_version) {
-  // An earlier mark is not given up before the sentinels have it, or they would vouch for a backup.
-  if (!names_.has_changed_folder(file_) || (parting_mark_ && !is_witnessed)) return false;
-  request::RegisterCursor last = registration();
-  last.version = last_version;
-  last.known_as = {names_.to_report(0)};
-  parting_mark_ = to_fork_mark(std::move(last));
-  names_ = {};
-  is_witnessed = false;
-  secret_.clear();
-  make_secret();
-  return true;
+bool CursorFile::set_digest(const Digest& digest) {
+  if (!has_secret()) name_.digest = {};  // It has never been reported.
+  return name_.set_digest(digest);
+}
+
+void CursorFile::doubt_all() {
+  for (auto& [source, place] : places) place.in_doubt_until = Place::kThePresent;
 }
 
 void CursorFile::discard_restored() {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "apply/cursor_names.h"
+#include "apply/cursor_name.h"
 #include "base/fd.h"
 #include "base/result.h"
 #include "wire/apply_frames.h"
@@ -75,10 +75,8 @@ struct Place {
 // Fails if another `apply` uses the cursor, and waits for the programs of one that was killed.
 Result<Fd> lock_cursor(const std::filesystem::path& file);
 
-// The path by which the node knows a cursor.
-std::filesystem::path canonical_cursor_path(const std::filesystem::path& file);
-// Tells apart cursors that have one path in two containers. It is 0 for one that was never locked.
-uint32_t cursor_instance(const std::filesystem::path& file);
+// The name in the file, even if that is otherwise unusable. Without one it is the file's path.
+std::string name_of_cursor(const std::filesystem::path& file);
 
 class CursorFile {
  public:
@@ -92,6 +90,7 @@ class CursorFile {
   enum class Origin { kLoaded, kEdited, kMissing, kOfAnotherNode, kRestored };
 
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
+  // A file without a name is called by its path.
   static Result<CursorFile> open(const std::filesystem::path& file, const Owner& owner,
                                  const std::set<std::string>& topics);
 
@@ -117,25 +116,22 @@ class CursorFile {
   bool has_secret() const { return !secret_.empty(); }
   // Unless it has one.
   void make_secret();
-  // Takes the name that the witnesses know it by.
-  void note_name(const Digest& name) { names_.add(file_, secret_, name, loaded_version_); }
+  const CursorName& name() const { return name_; }
+  // The witnesses know nothing of a new name, so set_digest() must follow.
+  void rename(std::string name);
+  // Returns whether the witnesses have records of the cursor under another name or user.
+  bool set_digest(const Digest& digest);
   // What the node is told of the file, as it was last saved.
   request::RegisterCursor registration() const;
-  // For the start: it has been copied here from a file that is still in its place.
-  bool is_new_copy() const { return names_.has_left_its_original(file_, secret_); }
-  // For the start. A copy in another container may have the very name of its original, which its
-  // reports would turn into a backup. So it takes a new secret, and marks the old at that version.
-  // Returns whether it has done so.
-  bool part_from_any_original(uint64_t last_version);
-  // That mark. It is reported before each registration().
-  const std::optional<request::RegisterCursor>& parting_mark() const { return parting_mark_; }
+  // No order from before the present runs without the user's word.
+  void doubt_all();
   // Forgets all places of a file that has come back from a backup: each source begins at the
   // present.
   void discard_restored();
 
   // Rises with each order that has run. The node's witnesses remember it, so an old copy shows.
   uint64_t version = 1;
-  // That of the newest cursor with this path that this one knows of, which is normally itself.
+  // That of the newest cursor with this name that this one knows of, which is normally itself.
   uint64_t generation = 0;
   // A quorum of the sentinels have stored a version, so one that has none has lost it.
   bool is_witnessed = false;
@@ -157,14 +153,11 @@ class CursorFile {
   std::set<std::string> topics_;
   Origin origin_ = Origin::kMissing;
   std::string saved_;  // the text of the last save
-  // It authenticates the versions, and tells apart cursors that have one path in two containers.
+  // It authenticates the versions, and tells apart cursors that have had one name.
   std::string secret_;
   bool is_of_earlier_epoch_ = false;
   bool is_of_earlier_release_ = false;
-  CursorNames names_;
-  CursorNames saved_names_;
-  std::optional<request::RegisterCursor> parting_mark_;
-  uint64_t loaded_version_ = 0;
+  CursorName name_;
   uint64_t saved_version_ = 0;
   uint64_t saved_generation_ = 0;
 };

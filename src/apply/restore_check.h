@@ -10,6 +10,10 @@ namespace toruscast::cli {
 // The witnesses of an earlier epoch are gone. A cursor that has seen its end needs none of them.
 void doubt_earlier_epochs(CursorFile& cursor, const reply::Streams& description);
 
+// Tells the node that the cursor is in use, under the name that the options give it, if they do.
+// Returns whether the node is sure that no cursor has had that name or that path before.
+bool register_name(const ApplyOptions& options, CursorFile& cursor);
+
 // No order is read until the cursor's witnesses have spoken, or the user has spoken for it. From
 // then on this process knows what has run, and only reports. See docs/design/cursors.md.
 //
@@ -34,8 +38,16 @@ class RestoreCheck {
   Time report_due_at() const;
 
  private:
+  // What the witnesses know of the cursor's name, and the highest version of its former names.
+  struct Findings : reply::CursorRegistered {
+    uint64_t former_version = 0;
+  };
+
+  Findings ask() const;
+  // Whether a cursor that replaced this one would get another name, because this one has moved.
+  bool has_moved() const;
   // Returns whether the cursor is current, and otherwise changes its places.
-  bool confirm(const reply::CursorRegistered& known);
+  bool confirm(const Findings& known);
 
   const ApplyOptions& options_;
   CursorFile& cursor_;

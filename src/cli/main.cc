@@ -181,6 +181,7 @@ void define_apply(CLI::App& app, Commands& commands) {
       ->required()
       ->allow_extra_args(false);
   command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
+  command->add_option("--name", options.name, "What the node calls it; by default its first path");
   auto* from_now = command->add_flag("--from-now", options.from_now,
                                      "A new cursor starts at the end of the log");
   command
@@ -235,7 +236,7 @@ void define_applied(CLI::App& app, Commands& commands) {
   command = app.add_subcommand("forget-apply", "Stop expecting an `apply` that is gone for good");
   auto& gone = commands.bind(command, forget_apply);
   add_socket(command, gone.socket);
-  command->add_option("name", gone.name, "Its cursor, as `status` shows it")->required();
+  command->add_option("name", gone.name, "Its name, as `status` shows it")->required();
 }
 
 void add_topic_and_key(CLI::App* command, auto& options) {

@@ -24,6 +24,8 @@ constexpr Duration kConnectEvery = 250ms;
 constexpr Duration kConnectAfterRefusal = 1s;
 constexpr Duration kKeepAliveEvery = 500ms;
 constexpr auto kFlushPatience = 2s;
+// The daemon may take a new connection before it has seen the end of the one before.
+constexpr Duration kPredecessorGoneAfter = 2s;
 
 Bytes encode(const Request& request) {
   Bytes frame;
@@ -74,6 +76,7 @@ struct Reporter::Parts {
     try {
       connection.emplace(socket);
     } catch (const Error&) {
+      refused_since = Time::max();  // The next daemon judges the name afresh.
       return;
     }
     unwritten.clear();
@@ -99,8 +102,11 @@ struct Reporter::Parts {
 
   void take(const Reply& reply) {
     if (const auto* refused = std::get_if<reply::Refused>(&reply)) {
+      const Time now = steady_clock::now();
+      refused_since = refusal == refused->reason ? std::min(refused_since, now) : now;
       refusal = refused->reason;
-      connect_at = steady_clock::now() + kConnectAfterRefusal;
+      refused_at = now;
+      connect_at = now + kConnectAfterRefusal;
       connection->give_up(refusal);
     }
     const uint64_t saved = expect<reply::Saved>(*connection, reply).reports;
@@ -141,6 +147,8 @@ struct Reporter::Parts {
   std::deque<Bytes> unsaved;  // final reports, oldest first
   uint64_t dropped = 0;       // of those that this connection has carried, from `unsaved`
   std::string refusal;        // empty while the daemon takes reports
+  Time refused_since;         // the first and the last time of that refusal
+  Time refused_at;
   std::string told_refusal;
   uint64_t given = 0;
   bool has_left = false;
@@ -150,8 +158,7 @@ struct Reporter::Parts {
 };
 
 Reporter::Reporter(std::string socket, const std::string& name,
-                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after,
-                   uint32_t instance)
+                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after)
     : parts_(new Parts{.socket = std::move(socket)}) {
   std::random_device random;
   request::BeginApplying greeting{.name = shortened(name),
@@ -159,13 +166,31 @@ Reporter::Reporter(std::string socket, const std::string& name,
                                   .stuck_after_s = static_cast<uint32_t>(
                                       std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
                                   .topics = {topics.begin(), topics.end()}};
-  greeting.instance = {instance};
   parts_->greeting = encode(greeting);
   parts_->exchange();
 }
 
 Reporter::~Reporter() {
   if (parts_->process.is_owner() && !parts_->has_left) parts_->flush(/*leaves=*/false);
+}
+
+void Reporter::wait_for_name() {
+  Parts& parts = *parts_;
+  const auto lock = parts.begin_call();
+  const Time deadline = steady_clock::now() + kPredecessorGoneAfter + 3s;
+  while (true) {
+    if (parts.connection) parts.talk(deadline);
+    if (parts.refusal != kNameInUse || is_name_taken() || steady_clock::now() >= deadline) return;
+    std::this_thread::sleep_for(kConnectEvery);
+    parts.connect_at = Time::min();
+    parts.exchange();
+  }
+}
+
+bool Reporter::is_name_taken() const {
+  const auto lock = parts_->begin_call();
+  return parts_->refusal == kNameInUse &&
+         parts_->refused_at - kPredecessorGoneAfter >= parts_->refused_since;
 }
 
 void Reporter::began(const Delivery& delivery, bool holds_up_others) {
@@ -234,12 +259,11 @@ void Reporter::leave() {
 }
 
 void report_failed_start(const std::string& socket, const std::string& name,
-                         const std::vector<std::string>& topics, uint32_t instance) try {
-  Connection(socket).ask(request::BeginApplying{.name = shortened(name),
-                                                .topics = {topics.begin(), topics.end()},
-                                                .instance = {instance},
-                                                .has_failed = {true}},
-                         kFlushPatience);
+                         const std::vector<std::string>& topics) try {
+  Connection(socket).ask(
+      request::BeginApplying{
+          .name = shortened(name), .topics = {topics.begin(), topics.end()}, .has_failed = {true}},
+      kFlushPatience);
 } catch (const Error&) {
   return;  // the caller has a better error to show
 }

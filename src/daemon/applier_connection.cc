@@ -11,16 +11,14 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
                                   Time now) {
   if (!names_.empty()) return fail("this connection has begun to apply already");
   permission_ = {};
-  ResultStore::Greeting greeting{
-      .run = ResultStore::run_of_instance(request.run, request.instance.value),
-      .stuck_after = request.stuck_after_s * 1s,
-      .may_take_reserved_place = rights.applies_any_topic};
+  ResultStore::Greeting greeting{.run = request.run,
+                                 .stuck_after = request.stuck_after_s * 1s,
+                                 .may_take_reserved_place = rights.applies_any_topic};
   for (const Controller& controller : core_.settings().controllers) {
     greeting.delivered.emplace_back(controller.source, core_.log().delivered(controller.source));
   }
   for (const std::string_view topic : std::set(request.topics.begin(), request.topics.end())) {
-    results::ApplierName name = store().name_of_instance(
-        {std::string(topic), std::string(request.name)}, request.instance.value);
+    results::ApplierName name{std::string(topic), std::string(request.name)};
     if (request.has_failed.value) {
       store().note_failed_start(name, now);
       continue;
@@ -36,7 +34,7 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
 }
 
 void ApplierConnection::note_refusal(const request::BeginApplying& request) {
-  store().note_refused(ResultStore::run_of_instance(request.run, request.instance.value));
+  store().note_refused(request.run);
 }
 
 void ApplierConnection::note_new_rights(const ClientRights& rights) {

@@ -4,7 +4,6 @@
 #include <span>
 
 #include "results/cursor_frames.h"
-#include "wire/release.h"
 
 namespace toruscast::results {
 
@@ -23,9 +22,6 @@ struct CursorOwner {
 // A witness must know whose a record is long after the node has forgotten it. So the first bytes of
 // the tag name the owner, and only the rest is compared as a MAC. An administrator's is unmarked.
 constexpr size_t kOwnerMarkBytes = 6;
-// Below this level a node may go back to release 0.2.0, which takes a marked record for a false
-// one.
-constexpr Level kLevelOfOwnerMarks{2};
 void mark_owner(CursorRecord& record, CursorOwner owner);
 CursorOwner owner_of(const CursorRecord& record);
 

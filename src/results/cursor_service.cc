@@ -15,9 +15,6 @@ constexpr Duration kSlowestRetry = 32s;
 constexpr Duration kLookEvery = 50ms;
 // Beyond this a sentinel drops a reply, and the node asks again.
 constexpr size_t kMaxHeldBytes = 1 * MiB;
-// This row of the store names the node's own cursors. At the first level the witnesses know no
-// owners, and drop what was mentioned longest ago, so the node must not forget any in a restart.
-constexpr NodeId kOwnPlaces{UINT32_MAX};
 
 // No tree is as high as this. It ends a loop, which the way of the statements can briefly have.
 size_t longest_path(const Shape& shape) { return 4 * shape.diameter() + 8; }
@@ -30,8 +27,7 @@ std::optional<Port> pop_port(RoutedExchange& reply) {
   return port;
 }
 
-// A cursor goes on raising the records of its former names, or they would vouch for its backups. It
-// is judged only by its present name and the one that it used last, since a copy shares the others.
+// A cursor goes on raising the records of its former names, or they would vouch for its backups.
 auto former_names_of(const request::RegisterCursor& request) {
   auto names = request.known_as.value;
   // Without a secret, the records would be those of paths, which may be another user's.
@@ -51,10 +47,7 @@ CursorService::CursorService(const Settings& settings, Links& links, WitnessStor
       environment_(environment),
       tracker_(settings),
       outbox_(settings.shape, links),
-      rounds_(round_interval(settings.shape), kRoundBurst) {
-  for (const CursorRecord& place : store_.records_of(kOwnPlaces))
-    tracker_.keep_place(place.name, owner_of(place));
-}
+      rounds_(round_interval(settings.shape), kRoundBurst) {}
 
 reply::CursorRegistered CursorService::report(const request::RegisterCursor& request, Time now,
                                               CursorOwner owner) {
@@ -85,7 +78,6 @@ reply::CursorRegistered CursorService::report(const request::RegisterCursor& req
         std::max(reply.version, tracker_.known_version(former_names.back().first, request.secret));
   }
   tracker_.evict_excess();
-  if (news == News::kUrgent) store_.merge(kOwnPlaces, tracker_.places());
   return reply;
 }
 

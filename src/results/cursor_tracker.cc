@@ -27,8 +27,6 @@ uint64_t CursorTracker::Cursor::version_in(const CursorRecords& records) const {
 CursorTracker::News CursorTracker::report(const Digest& path, const Digest& secret,
                                           uint64_t version, Time now, CursorOwner owner) {
   const ShortDigest name = hash_of(secret, path);
-  std::erase_if(cursors_,
-                [&](const Cursor& each) { return each.name == name && each.first_round == 0; });
   const auto found = std::ranges::find(cursors_, name, &Cursor::name);
   if (found == cursors_.end()) {
     cursors_.push_back({name, secret, version, round_ + 1, now, owner});
@@ -38,19 +36,6 @@ CursorTracker::News CursorTracker::report(const Digest& path, const Digest& secr
   cursors_.back().owner = owner;
   if (version <= cursors_.back().reported) return News::kNone;
   return std::exchange(cursors_.back().reported, version) == 0 ? News::kUrgent : News::kVersion;
-}
-
-void CursorTracker::keep_place(const ShortDigest& name, CursorOwner owner) {
-  cursors_.push_back({.name = name, .owner = owner});
-}
-
-CursorRecords CursorTracker::places() const {
-  CursorRecords places;
-  for (const Cursor& cursor : cursors_) {
-    if (cursor.reported > 0)
-      mark_owner(places.emplace_back(CursorRecord{cursor.name, 1}), cursor.owner);
-  }
-  return places;
 }
 
 void CursorTracker::evict_excess() {
@@ -116,7 +101,7 @@ CursorRecords CursorTracker::records() const {
   records.reserve(cursors_.size());
   for (const Cursor& cursor : cursors_) {
     records.push_back(cursor.record(cursor.reported));
-    if (settings_.level >= kLevelOfOwnerMarks) mark_owner(records.back(), cursor.owner);
+    mark_owner(records.back(), cursor.owner);
   }
   return records;
 }

@@ -25,14 +25,10 @@ class CursorTracker {
 
   // What the witnesses have to be told. A new cursor or a question is urgent.
   enum class News { kNone, kVersion, kUrgent };
-  // A version of 0 only asks. With a secret of zeros, the record stands for the path itself, and
+  // A version of 0 only asks. With a secret of zeros, the record stands for the name itself, and
   // its version is the generation.
   News report(const Digest& path, const Digest& secret, uint64_t version, Time now,
               CursorOwner owner = {});
-  // For a cursor of an earlier run. It is asked about in each round, so that it keeps its place.
-  void keep_place(const ShortDigest& name, CursorOwner owner);
-  // Each cursor that has a version, with nothing but its name and its owner.
-  CursorRecords places() const;
   // Call it once the records of one request have been reported and judged.
   void evict_excess();
   // For a cursor that has just been reported. `heard` are the sentinels within reach, and `quorum`
@@ -58,7 +54,7 @@ class CursorTracker {
     ShortDigest name{};
     Digest secret{};
     uint64_t reported = 0;     // by `apply`
-    uint64_t first_round = 0;  // 0 if it only keeps its place
+    uint64_t first_round = 0;  // that asks about it
     Time last_answered_at;
     CursorOwner owner;
     Sentinels answered{};

@@ -3,7 +3,7 @@
 #include <set>
 #include <utility>
 
-#include "wire/instance.h"
+#include "wire/result_requests.h"
 
 namespace toruscast::results {
 namespace {
@@ -37,12 +37,6 @@ std::optional<Report> read_result(uint8_t kind, Reader& in) {
   const bool is_sound = in.ok() && report.result.outcome <= Outcome::kExpired &&
                         report.result.error.size() <= kMaxErrorBytes;
   return is_sound ? std::optional(std::move(report)) : std::nullopt;
-}
-
-std::string numbered_name(std::string_view name, size_t number) {
-  if (number == 1) return std::string(name);
-  const std::string numbered = fmt::format("{} #{}", name, number);
-  return numbered.substr(numbered.size() - std::min(numbered.size(), ResultStore::kMaxNameBytes));
 }
 
 // With several appliers, a failure shows at once, and any other verdict waits for them all.
@@ -80,32 +74,6 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
   }
 }
 
-ApplierName ResultStore::name_of_instance(const ApplierName& name, uint32_t instance) const {
-  // A container that restarts with a fresh folder or another host name is a new instance. It
-  // succeeds one that has the other of the two in common with it, and otherwise the one that went
-  // last. If a restart of the daemon has hidden which that was, it spares those that have died.
-  std::optional<ApplierName> unused;
-  const decltype(appliers_)::value_type* last_gone = nullptr;
-  const auto went = [&](const Applier& each) {
-    const uint64_t difference = each.run >> 32 ^ instance;
-    return std::tuple((difference & kFolderBitsOfInstance) == 0,
-                      difference <= kFolderBitsOfInstance, each.heard_at, each.has_left);
-  };
-  for (size_t number = 1; instance != 0 && number <= kMaxAppliers + 1; ++number) {
-    ApplierName numbered{name.topic, numbered_name(name.name, number)};
-    const auto known = appliers_.find(numbered);
-    if (known == appliers_.end()) {
-      if (!unused) unused = std::move(numbered);
-    } else if (known->second.run >> 32 == instance) {
-      return numbered;
-    } else if (!known->second.is_connected &&
-               (!last_gone || went(known->second) > went(last_gone->second))) {
-      last_gone = &*known;
-    }
-  }
-  return last_gone ? last_gone->first : unused.value_or(name);
-}
-
 Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting, Time now) {
   if (name.name.empty() || name.name.size() > kMaxNameBytes || name.topic.size() > kMaxTopicBytes) {
     return fail("a name has 1 to {} bytes, and a topic at most {}", kMaxNameBytes, kMaxTopicBytes);
@@ -125,7 +93,7 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
   std::erase_if(counts_by_topic_, [this](const auto& counts) {
     return std::ranges::count(appliers_ | std::views::keys, counts.first, &ApplierName::topic) == 0;
   });
-  if (applier.is_connected) return fail("another program reports on that topic under this name");
+  if (applier.is_connected) return fail("{}", kNameInUse);
   if (!is_known) {
     for (const auto& [source, seq] : greeting.delivered) {
       applier.histories[source].joined_after = seq;
@@ -280,11 +248,8 @@ void ResultStore::note_refused(uint64_t run) {
 }
 
 bool ResultStore::forget(std::string_view name) {
-  std::set<std::string> names;
-  for (size_t number = 1; number <= kMaxAppliers; ++number)
-    names.insert(numbered_name(name, number));
   const auto is_meant = [&](const auto& each) {
-    return names.contains(each.first.name) && !each.second.is_connected;
+    return each.first.name == name && !each.second.is_connected;
   };
   if (std::erase_if(appliers_, is_meant) == 0) return false;
   records_.reset();

@@ -85,14 +85,6 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
-  // A program that gives an instance has it in the upper half of its run, where it is saved.
-  static uint64_t run_of_instance(uint64_t run, uint32_t instance) {
-    return instance == 0 ? run : uint64_t{instance} << 32 | (run & UINT32_MAX);
-  }
-  // Programs that share a name are known as "NAME", "NAME #2" and so on. This is the one that the
-  // instance has had before, or else the first that is free.
-  ApplierName name_of_instance(const ApplierName& name, uint32_t instance) const;
-
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
   // These three are for an applier that is connected.

@@ -90,8 +90,8 @@ struct RegisterCursor {
   bool is_witnessed = false;  // as an earlier reply has said, in this epoch
   bool is_trusted = false;    // the witnesses are to store the version, and are not only asked
   bool is_last = false;       // the client is about to exit, and the host may be shutting down
-  // What earlier replies have called this cursor, before it was moved or changed its user. Each
-  // has the version that is to be stored under it. The one that it used last comes last.
+  // What earlier replies have called this cursor, before it changed its name or its user. Each has
+  // the version that is to be stored under it. A question is also answered for the last of them.
   static constexpr size_t kMaxKnownAs = 5;
   Extension<1, std::vector<std::pair<Digest, uint64_t>>> known_as{};
   auto fields() {

@@ -10,6 +10,10 @@
 #include "wire/codec.h"
 
 namespace toruscast {
+
+// The reason with which BeginApplying is refused while another connection has the name.
+constexpr std::string_view kNameInUse = "another program reports on that topic under this name";
+
 namespace request {
 
 // This connection speaks for the program of this name on these topics. It and the next two are
@@ -20,12 +24,10 @@ struct BeginApplying {
   uint64_t run = 0;            // random, and the same for as long as the process lives
   uint32_t stuck_after_s = 0;  // 0: never
   std::vector<std::string_view> topics;
-  // Tells apart programs that have the same name, as in two containers. Without it only one may
-  // run.
-  Extension<1, uint32_t> instance{};
+  // Extension 1 is retired.
   // The program could not start. If it had stopped on purpose, it now counts as dead.
   Extension<2, bool> has_failed{};
-  auto fields() { return std::tie(name, run, stuck_after_s, topics, instance, has_failed); }
+  auto fields() { return std::tie(name, run, stuck_after_s, topics, has_failed); }
 };
 // The outcome is one of succeeded, failed, expired and running.
 struct ReportResult {

@@ -7,7 +7,7 @@ import time
 import unittest
 
 from faults import configure
-from harness import BIN, PATIENCE_S, json_lines, known_issue, message_line, wait_until
+from harness import BIN, PATIENCE_S, json_lines, message_line, wait_until
 from manifests import change_manifest, without_controller
 from test_orders import OrdersTest, job, order, until_there_is
 from test_other_users import USER, OtherUserTest
@@ -93,71 +93,77 @@ class Results(ReportsTest):
         self.wait_result(2, "succeeded on 1")
         self.wait_states("well", "well")
 
-    def start_in_container(self, name, program, host=None):
-        (self.dir / name).mkdir(exist_ok=True)
-        script = f'mount -n --bind {self.dir / name} {self.dir / "state"}; exec "$@"'
-        if host:
-            script = f"hostname {host}; {script}"
+
+class Containers(ReportsTest):
+    """Each has a folder of its own under one path."""
+
+    def setUp(self):
+        super().setUp()
+        (self.dir / "state").mkdir()
+        if subprocess.run(["unshare", "--mount", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
+            self.skipTest("this machine gives no mount namespace")
+
+    def start_in_container(self, folder: str, *options: str, program: str = "true") -> subprocess.Popen:
+        (self.dir / folder).mkdir(exist_ok=True)
+        script = f'mount -n --bind {self.dir / folder} {self.dir / "state"}; exec "$@"'
         process = self.enterContext(subprocess.Popen(
-            ["unshare", "--mount", "--uts", "sh", "-ec", script, "sh", BIN / "toruscast", "apply",
+            ["unshare", "--mount", "sh", "-ec", script, "sh", BIN / "toruscast", "apply",
              "--socket", self.node.socket, "--topic", "launch", "--cursor", self.dir / "state/cursor",
-             "--from-start", "--", program],
-            stderr=subprocess.DEVNULL))
+             "--from-start", *options, "--", program],
+            stderr=subprocess.PIPE))
         self.addCleanup(process.kill)
         return process
 
-    def need_containers(self) -> None:
-        (self.dir / "state").mkdir()
-        if subprocess.run(["unshare", "--mount", "--uts", "mount", "-n", "--bind", self.dir, self.dir]).returncode != 0:
-            self.skipTest("this machine gives no mount namespace")
+    def assert_refused(self, process: subprocess.Popen) -> None:
+        self.assertIn(b"give each a --name of its own", process.communicate(timeout=PATIENCE_S)[1])
+        self.assertEqual(process.returncode, 1)
 
-    def test_a_container_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died(self):
-        self.need_containers()
-        first = self.start_in_container("first", "true")
-        self.wait_states("well")
-        second = self.start_in_container("second", "true")
+    def test_a_second_one_without_a_name_is_refused_before_it_runs_an_order(self):
+        self.start_in_container("first")
+        self.send(job("only once"))
+        self.wait_result(1, "succeeded on 1")
+        program = self.dir / "program"
+        program.write_text(f"#!/bin/sh\ntouch {self.go}\n")
+        program.chmod(0o755)
+        self.assert_refused(self.start_in_container("second", program=str(program)))
+        self.assertFalse(self.go.exists())
+        self.assertEqual(self.states(), ["well"])
+        self.start_in_container("second", "--name", "two")
         self.wait_states("well", "well")
-        first.kill()
-        self.wait_states("dead", "well")
-        second.terminate()
-        self.wait_states("dead")
-        self.start_in_container("fresh", "true")
-        wait_until(lambda: "well" in self.states(), "it has started")
-        self.assertEqual(self.states(), ["dead", "well"])
 
-    def restart_one_while_the_other_dies(self, *hosts: str) -> None:
-        self.need_containers()
-        first = self.start_in_container("first", "true", hosts[0])
+    def test_one_whose_name_is_taken_during_a_restart_of_the_daemon_exits(self):
+        first = self.start_in_container("first")
         self.wait_states("well")
-        second = self.start_in_container("second", "true", hosts[1])
+        first.send_signal(signal.SIGSTOP)
+        self.node.stop(signal.SIGTERM)
+        self.node.start()
+        self.node.wait_ready()
+        self.start_in_container("second")
+        self.wait_states("well")
+        first.send_signal(signal.SIGCONT)
+        self.assert_refused(first)
+
+    def test_one_with_a_fresh_folder_does_not_stand_in_for_another_that_has_died(self):
+        first, second = (self.start_in_container(name, "--name", name) for name in ("one", "two"))
         self.wait_states("well", "well")
         second.terminate()
         self.wait_states("well")
         first.kill()
         self.wait_states("dead")
-        self.start_in_container("fresh", "true", hosts[2])
+        self.start_in_container("fresh", "--name", "two")
         wait_until(lambda: "well" in self.states(), "it has started")
         self.assertEqual(self.states(), ["dead", "well"], "it has taken the dead one's name")
 
-    def test_nor_for_one_that_has_died_later_if_it_keeps_its_host_name(self):
-        self.restart_one_while_the_other_dies("one", "two", "two")
-
-    @known_issue("it has taken the dead one's name")
-    def test_nor_if_it_has_a_new_host_name_too(self):
-        self.restart_one_while_the_other_dies("one", "two", "three")
-
-    def test_two_containers_with_one_path_are_both_heard(self):
-        self.need_containers()
-        first = self.start_in_container("first", "true")
-        self.wait_states("well")
-        second = self.start_in_container("second", "false")
+    def test_two_with_names_are_both_heard(self):
+        first = self.start_in_container("first", "--name", "one")
+        second = self.start_in_container("second", "--name", "two", program="false")
         self.wait_states("well", "well")
         self.send(job("both"))
         self.wait_result(1, "failed with exit code 1")
         first.kill()
         second.kill()
         self.wait_states("dead", "dead")
-        self.start_in_container("second", "false")
+        self.start_in_container("second", program="false")
         self.wait_states("dead", "well")
 
 

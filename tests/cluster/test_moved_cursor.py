@@ -47,39 +47,61 @@ class Paths(MovedCursorTest):
         self.run_order("since")
         self.cursor.unlink()
         self.cursor = self.first_path
-        self.assert_fails(self.apply("--count", "1"), "in doubt")
-        self.assertEqual(self.handed(), ["before", "since"])
+        self.assert_nothing_runs_again()
 
     def test_a_copy_whose_original_has_gone_on(self):
         copy = shutil.copy(self.cursor, self.dir / "copy")
         self.run_order("since")
         self.cursor = copy
-        self.assert_fails(self.apply("--count", "1"), "in doubt")
-        self.assertEqual(self.handed(), ["before", "since"])
+        self.assert_nothing_runs_again()
 
-    def test_a_copy_does_not_make_its_original_old(self):
-        self.cursor = shutil.copy(self.cursor, self.dir / "copy")
-        self.run_order("both")
-        self.cursor = self.first_path
-        self.assert_fails(self.apply("--count", "1"), "in doubt")
-        self.assertEqual(self.apply("--count", "1", "--from-start").returncode, 0)
-        self.run_order("last")
-        self.cursor = self.dir / "copy"
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.assertEqual(self.handed(), ["before", "both", "both", "last", "last"])
+    def test_a_backup_from_before_a_move_of_its_folder(self):
+        (self.dir / "first").mkdir()
+        self.cursor = first = self.cursor.rename(self.dir / "first/cursor")
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        backup = first.read_bytes()
+        self.cursor = first.parent.rename(self.dir / "second") / "cursor"
+        self.run_order("since")
+        first.parent.mkdir()
+        self.cursor = first
+        first.write_bytes(backup)
+        self.assert_nothing_runs_again()
+
+    def test_a_moved_cursor_keeps_its_name_in_the_results(self):
+        self.cursor = self.cursor.rename(self.dir / "moved")
+        self.start_apply()
+        wait_until(lambda: self.node.status()["appliers"], "it is running")
+        self.assertEqual([each["name"] for each in self.node.status()["appliers"]], [str(self.first_path)])
+
+    def test_a_name_that_the_node_would_cut_short_is_refused(self):
+        self.assert_fails(self.apply("--name", "n" * 257), "at most 256 bytes")
+
+    def test_a_moved_cursor_that_is_lost_is_not_taken_for_the_first_at_its_path(self):
+        self.cursor = self.cursor.rename(self.dir / "moved")
+        self.run_order("since")
+        self.cursor.unlink()
+        self.assertIn(b"up to seq 2 are not run", self.apply("--count", "0").stderr)
+
+    def test_nor_is_one_that_is_lost_and_then_gets_a_name(self):
+        self.cursor.unlink()
+        self.assertIn(b"up to seq 1 are not run", self.apply("--count", "0", "--name", "launcher").stderr)
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can run clients as other users")
 class Users(OtherUserTest, MovedCursorTest):
     def test_a_backup_from_before_a_change_of_user(self):
-        self.cursor = self.home / "cursor"
+        (self.dir / "private").mkdir(0o700)
+        first = self.cursor = self.dir / "private/cursor"
         self.run_order("before")
-        backup = self.cursor.read_bytes()
-        for file in (*self.home.iterdir(), self.notes):
+        backup = first.read_bytes()
+        self.cursor = first.rename(self.home / "cursor")
+        for file in (self.cursor, self.notes):
             os.chown(file, USER, USER)
         self.send(order("since"))
-        self.assertEqual(self.start_as_user(*self.arguments("--count", "1")).wait(PATIENCE_S), 0)
-        self.cursor.write_bytes(backup)
+        self.assertEqual(self.start_as_user(*self.arguments("--count", "1")).wait(PATIENCE_S), 1, "it is in doubt")
+        self.assertEqual(self.start_as_user(*self.arguments("--count", "1", "--from-start")).wait(PATIENCE_S), 0)
+        self.cursor = first
+        first.write_bytes(backup)
         self.assert_nothing_runs_again()
 
 

@@ -11,9 +11,8 @@ import sys
 import unittest
 
 import raw_client as raw
-from faults import begin_again, wipe
-from harness import BIN, PATIENCE_S, known_issue, wait_until
-from manifests import setting
+from faults import wipe
+from harness import BIN, PATIENCE_S, wait_until
 from test_orders import OrdersTest, order
 
 USER = 61201  # it needs no account
@@ -60,9 +59,7 @@ class Cursors(OtherUserTest):
         self.node.stop()  # so that only the witnesses know of root's cursor
         self.crowd_it_out()
 
-    @known_issue("in doubt")
-    def test_and_after_a_reimage_at_the_first_level(self):
-        begin_again(self, setting(level=1))
+    def test_and_after_a_reimage(self):
         self.stop_once_witnessed(self.start_apply(), self.cursor)
         self.node.stop()
         wipe(self.node)

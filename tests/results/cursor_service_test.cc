@@ -278,7 +278,6 @@ TEST_F(Cursors, NoFrameOfALiarGetsAnHonestNodeBlamed) {
 
 TEST_F(Cursors, OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser) {
   build("5x5x5");
-  at(host).settings.level = kLevelOfOwnerMarks;
   store_and_restart(5);
   request::RegisterCursor request{
       .secret = kSecret, .version = 1, .generation = 1, .is_trusted = true};
@@ -291,28 +290,6 @@ TEST_F(Cursors, OtherUsersCursorsDisplaceNoneOfRootsAndLeaveRoomForANewUser) {
   }
   EXPECT_TRUE(at(host).service->report(request, now, owner).is_witnessed);
   expect_complete(5);
-}
-
-TEST_F(Cursors, NorDoTheyAtTheFirstLevel) {
-  build("5x5x5");
-  store_and_restart(5);
-  for (uint8_t i = 0; i < 100; ++i) {
-    at(host).service->report(
-        {.name = {9, i}, .secret = kSecret, .version = 1, .generation = 1, .is_trusted = true}, now,
-        {CursorOwner::kReader, 1});
-    if (i % 50 == 49) run(2s);
-  }
-  expect_complete(5);
-}
-
-TEST(CursorTracker, AtTheFirstLevelARecordIsTheSameWhoeverOwnsIt) {
-  const Settings settings{.shape = Shape::parse("3x3").value()};
-  const auto tag_for = [&](CursorOwner owner) {
-    CursorTracker tracker(settings);
-    tracker.report({1}, {2}, 5, Time(), owner);
-    return tracker.records().at(0).tag;
-  };
-  EXPECT_EQ(tag_for({CursorOwner::kGranted, 1000}), tag_for({}));
 }
 
 TEST(WitnessStore, ANodeDisplacesOnlyItsOwnOldestRecord) {
