@@ -10,8 +10,8 @@
 
 A member that had got no usable slot stayed without one for good, even after a rise of the level or when another topic was dropped. From level 2 on it gets the first that is free. Claims in that slot from before that version are another topic's, and do not count.
 
-**What is left.** At level 1 no fix is possible. Daemons of 0.2.0 work the slots out from the manifest too, and a node that read another slot would miss a claim, and serve a deposed owner's values. Raise the level, or drop the topic in one change and add the new one in the next.
+At level 1 no fix was possible. Daemons of 0.2.0 work the slots out from the manifest too, and a node that read another slot would miss a claim, and serve a deposed owner's values. Since 0.4.0 a cluster at level 1 [takes no change but the rise](../dropping-level-1.md), which also mends a member that an older release left without a slot.
 
 **Cost.** None.
 
-**Test.** `test_a_twelfth_topic_that_replaces_another_can_be_taken_over` in `tests/cluster/test_shared_topics.py`, and the two tests after it. The one at level 1 is expected to fail.
+**Test.** `test_a_twelfth_topic_that_replaces_another_can_be_taken_over` in `tests/cluster/test_shared_topics.py`, and `tests/adoption/claim_slots_test.cc` for the rise.

@@ -37,7 +37,7 @@ StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settin
                          *checkpoint <= revocation.good_state_until;
   StreamEnd end{source, last, can_judge && table.is_proven()};
   // A table that was not whole at the start may have lost files, and then proves no stamp false.
-  if (can_judge && settings.level >= kLevelOfFindings && !keeper.is_unproven_since_start(source))
+  if (can_judge && !keeper.is_unproven_since_start(source))
     end.findings = examine(table, revocation.good_state_until);
   return end;
 }

@@ -193,8 +193,8 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   settings.shape = manifest.topology.shape;
   settings.epoch = manifest.topology.epoch;
   settings.fault_budget = manifest.topology.fault_budget;
-  settings.level = manifest.site.level;
-  if (settings.level > kFirstLevel && !settings.notes_since) settings.notes_since = version;
+  settings.level = std::max(manifest.site.level, supported_levels().oldest);
+  if (manifest.site.level > kFirstLevel && !settings.notes_since) settings.notes_since = version;
   settings.site_bytes_per_s = manifest.site.site_bytes_per_s;
   const bool has_new_limits = settings.max_state_keys != manifest.site.max_state_keys ||
                               settings.max_state_value_bytes != manifest.site.max_state_value_bytes;

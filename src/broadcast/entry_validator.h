@@ -12,7 +12,6 @@ enum class Validity : uint8_t {
   kUnknownVersion,
   kOtherSource,
   kVoid,
-  kAboveItsLevel,
   kUnsigned,
   kForbiddenTopic,
   kTooLarge,

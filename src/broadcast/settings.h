@@ -77,9 +77,11 @@ struct Settings {
   uint64_t most_state_value_bytes_ever = 0;
   StandbyGroups standby_groups{};
   // Nothing may be sent or written in the format of a higher level. By the time that it rises, the
-  // data folder is marked with it, and no link leads to a release that lacks it.
-  Level level = kFirstLevel;
-  // The first version at level 2, if there is one. Entries of earlier versions have no SettleNote.
+  // data folder is marked with it, and no link leads to a release that lacks it. Under a manifest
+  // whose level this release has dropped, it is the oldest level that the release supports.
+  Level level = kSecondLevel;
+  // The first version above level 1, if there is one. An entry of an earlier version may be by a
+  // release that wrote no SettleNote, so its lack of one says nothing.
   std::optional<ManifestVersion> notes_since{};
 
   bool may_have_note(const Header& header) const {

@@ -51,6 +51,7 @@ Result<PlannedChange> plan_change(const Site& site, const SigningOptions& option
         "add --again; if that version was never pushed, add --after {}",
         change.version - 2, revocation->repeated_host, change.version - 3);
   }
+  TRY(check_leaves_dropped_level(archive->newest(), change));
   TRY(preview_change(archive->newest(), change));
   return PlannedChange{*std::move(archive), *std::move(draft), std::move(change), revocation->ends,
                        revocation->awaited_fences};

@@ -50,19 +50,6 @@ Result<> check_successor(const RevocationOptions& options, const std::string& ho
       host);
 }
 
-Result<> check_level_lets_it_share(const ControllerPolicy& revoked, const std::string& host,
-                                   const Manifest& parent) {
-  if (parent.site.level > kFirstLevel) return {};
-  for (const auto& other : parent.controllers) {
-    if (other->policy.node != revoked.node || other->policy.source == revoked.source ||
-        other->state == ControllerState::kRemoved)
-      continue;
-    return fail("{} now has source {}, so raise the level to 2 before you revoke source {}", host,
-                other->policy.source, revoked.source);
-  }
-  return {};
-}
-
 // A revocation takes the host's node key, which its present controller needs too.
 Result<> check_others_keep_links(const PlannedRevocation& plan, const Inventory& inventory,
                                  const Manifest& parent) {
@@ -157,7 +144,6 @@ Result<PlannedRevocation> plan_revocation(const RevocationOptions& options,
     TRY(record);
     const ControllerPolicy& old = (*record)->policy;
     const std::string& host = inventory.hosts[old.node.value];
-    TRY(check_level_lets_it_share(old, host, parent));
     TRY(add_revocation(plan, old.source, options));
     const std::optional<Revocation> last = just_revoked(old.source, archive);
     if (options.move) {

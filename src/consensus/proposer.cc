@@ -121,8 +121,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     if (auto refusal = stamper_->check(message.topic, **transaction))
       return tl::unexpected(std::move(*refusal));
   }
-  const auto hash = context_.settings.level > kFirstLevel ? hash_content : hash_as_sent;
-  const uint64_t content_hash = has_id ? hash(message) : 0;
+  const uint64_t content_hash = has_id ? hash_content(message) : 0;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
   const size_t body_before = batch_.body.size();
   for (const MessageView& each : messages) {
@@ -224,7 +223,7 @@ void Proposer::close_batch(const BlobOffers* offers) {
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   owes_entry_ = false;
-  if (notes_ && context_.settings.may_have_note(batch_.header)) {
+  if (notes_) {
     // If the very largest entry has no room for the note, an empty one follows with it.
     owes_entry_ =
         counted_size + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;

@@ -16,7 +16,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
     problem = "the manifest's files cannot be written: " + service.write_error();
   return {{"version", core.manifest().version.value},
           {"digest", to_hex(core.manifest().digest)},
-          {"level", core.settings().level.value},
+          {"level", core.manifest().site.level.value},
           {"first_epoch", core.assembly().manifests().store().history().first()->topology.epoch},
           {"installed", service.store().installed_version().value},
           {"certified", certified.value},

@@ -25,7 +25,7 @@ Result<Level> highest_mark(Disk& disk) {
 
 // A mark that is already there may be from a try whose sync failed, so it is synced all the same.
 Result<> write_level_mark(Disk& disk, Level level) {
-  if (level == kFirstLevel) return {};
+  level = std::max(level, supported_levels().oldest);
   const Result<Level> marked = highest_mark(disk);
   TRY(marked);
   if (*marked < level) TRY(disk.create(fmt::format("{}{}", kPrefix, level)));

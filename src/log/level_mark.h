@@ -1,7 +1,7 @@
 // An empty file in the data directory, whose name says which level the cluster has reached. It
 // keeps an older release away from files that it would take for damage. The manifest's own files
-// cannot do that, since a node starts without any of them that has rotted. The first level has no
-// mark.
+// cannot do that, since a node starts without any of them that has rotted. No mark is below the
+// oldest level of the release that writes it, since that release uses no older formats.
 #pragma once
 
 #include "log/disk.h"

@@ -69,8 +69,6 @@ Result<> set_fences(Manifest& next, const ManifestChange& step) {
         return fail("the fence step leaves out source {}", record.policy.source);
       }
       const StreamEnd& end = step.ends[named++];
-      if (end.has_findings() && next.site.level < kLevelOfFindings)
-        return fail("a fence step has findings only from level {} on", kLevelOfFindings);
       fence.last = end.last;
       if (end.has_good_state) fence.good_state_until = record.revocation->good_state_until;
     }
@@ -202,13 +200,8 @@ Result<> set_good_state(Manifest& next, const GoodState& good) {
 // then verify that it has been left behind. Only a renumbering that needs the rise may bring it
 // along, since no node runs then.
 Result<> check_level(const Manifest& parent, ManifestChange change) {
-  if (change.root_of_removed && change.site.value_or(parent.site).level < kLevelOfKeptStreams) {
-    return fail(
-        "at level {} a renumbering would drop the streams of removed controllers, which nodes may "
-        "still lack. Put `level = {}` at the top of the inventory, and install this release on "
-        "every host before it starts",
-        parent.site.level, kLevelOfKeptStreams);
-  }
+  if (change.root_of_removed && change.site.value_or(parent.site).level < kLevelOfKeptStreams)
+    return fail("a renumbering keeps removed controllers only from level {}", kLevelOfKeptStreams);
   if (!change.site || change.site->level == parent.site.level) return {};
   if (change.site->level < parent.site.level) {
     return fail("the level cannot fall from {} to {}, since nodes may have written its formats",
@@ -327,6 +320,17 @@ Result<ManifestPtr> apply_change(const Manifest& parent, const ManifestChange& c
   // Otherwise a mistyped key could leave a manifest that nobody can change.
   if (change.site) TRY(check_signatures(change, *change.site, "new"));
   return next;
+}
+
+// The rise must pass level 2, whose older release cannot read what this one has written at level 1.
+Result<> check_leaves_dropped_level(const Manifest& parent, const ManifestChange& change) {
+  if (parent.site.level >= supported_levels().oldest || change.changes_nothing()) return {};
+  if (change.site && change.site->level >= kThirdLevel) return {};
+  return fail(
+      "the cluster is at level {0}, from which release {1} makes no change but the rise to level "
+      "{2}. Put `level = {2}` at the top of the inventory, and change nothing else until that is "
+      "in force; see upgrades.md",
+      parent.site.level, release(), kThirdLevel);
 }
 
 Result<> check_pushable(const ManifestChange& change) {

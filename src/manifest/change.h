@@ -8,8 +8,6 @@ namespace toruscast {
 
 // From this level on, a renumbering keeps the controllers that have been removed.
 constexpr Level kLevelOfKeptStreams{2};
-// From this level on, a fence step may have StateFindings.
-constexpr Level kLevelOfFindings{2};
 
 struct SiteSignature {
   NodeKeyBytes site_key{};
@@ -95,6 +93,9 @@ Result<ManifestPtr> preview_change(const Manifest& parent, const ManifestChange&
 // this release lacks, and more than fits one message. A sentinel must ask this too, before it votes
 // for what was published.
 Result<> check_pushable(const ManifestChange& change);
+// A cluster at a level that this release has dropped takes no change but the rise to the newest.
+// Only new changes are judged by this, since a history may hold any that an older release made.
+Result<> check_leaves_dropped_level(const Manifest& parent, const ManifestChange& change);
 
 // What the change does, in one line for each difference, for the operator who is to sign it.
 // `versions` are all from the first to its parent. Nodes are called by their names in `hosts`, or

@@ -90,8 +90,14 @@ Result<> TopologyValidator::check(Port port, const NodeKeyBytes& key, const Hell
 }
 
 Result<> TopologyValidator::check_level(Level level, const Hello& theirs) const {
-  if (theirs.levels.contains(level)) return {};
+  if (theirs.levels.contains(std::max(level, mine_.levels.oldest))) return {};
   const std::string its_release = printable(theirs.release, kMaxNameShown);
+  if (theirs.levels.newest < mine_.levels.oldest) {
+    return fail(
+        "a release that is too old: node {} runs {}, whose highest level is {}, and node {} "
+        "supports none below {}; roll 0.3.0 over both, or upgrade every node in one stop",
+        theirs.from, its_release, theirs.levels.newest, mine_.from, mine_.levels.oldest);
+  }
   if (theirs.levels.newest < level) {
     return fail(
         "a release that is too old: node {} is at level {}, and node {} runs {}, whose highest "

@@ -84,11 +84,11 @@ Bytes encode_ballot(auto ballot) {
 
 // Any bytes at all are safe.
 template <class Ballot>
-std::optional<Ballot> decode_ballot(ByteSpan bytes, Level level = kLevelOfFindings) {
+std::optional<Ballot> decode_ballot(ByteSpan bytes) {
   Ballot ballot;
   Reader in(bytes);
   in(ballot);
-  if (level >= kLevelOfFindings && !in.done()) {
+  if (!in.done()) {
     for (StreamEnd* end : ballot.ends()) in(end->findings);
   }
   return in.done() ? std::optional(std::move(ballot)) : std::nullopt;

@@ -38,7 +38,7 @@ Bytes BallotGossip<Ballot>::signed_text(Author author, ByteSpan ballot) const {
 template <class Ballot>
 bool BallotGossip<Ballot>::receive(Port port, const SignedFrame& frame, Time now) {
   if (frame.author >= slots_.size() || frame.ballot.size() > Ballot::kMaxBytes) return false;
-  std::optional<Ballot> ballot = decode_ballot<Ballot>(frame.ballot, settings_.level);
+  std::optional<Ballot> ballot = decode_ballot<Ballot>(frame.ballot);
   if (!ballot) return false;
   Slot& slot = slots_[frame.author];
   if (ballot->version != settings_.manifest || ballot->serial <= slot.ballot.serial ||

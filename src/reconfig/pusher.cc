@@ -35,7 +35,7 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
   const Result<size_t> supporters = count_supporters(change, now);
   TRY(supporters);
 
-  const bool confirms = change.site && change.site->level != settings_.level &&
+  const bool confirms = change.site && change.site->level != history.newest()->site.level &&
                         *supporters >= settings_.sentinel_quorum;
   if (std::string obstacle = publish(change, confirms, now); !obstacle.empty())
     return ChangeProgress{kValid, std::move(obstacle)};
@@ -46,6 +46,7 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
 Result<> Pusher::check_may_carry(const ManifestChange& change) const {
   const ManifestHistory& history = store_.history();
   TRY(check_pushable(change));
+  TRY(check_leaves_dropped_level(*history.newest(), change));
   for (const ControllerPolicy& policy : change.controllers)
     TRY(check_not_retired(history.versions(), policy.source));
   const ControllerRecord* own = history.newest()->running_on(settings_.self);
@@ -97,11 +98,7 @@ Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now) {
         "it is a second draft of version {}, for which another waits. Sign it again after that",
         change.version);
   }
-  if (!change.revoked.empty()) {
-    wait += settings_.level > kFirstLevel
-                ? ". Meanwhile it stops the controllers that it revokes"
-                : ". Nodes of release 0.2.0 stop no controller for it until then";
-  }
+  if (!change.revoked.empty()) wait += ". Meanwhile it stops the controllers that it revokes";
   return ChangeProgress{kValid, wait};
 }
 

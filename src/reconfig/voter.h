@@ -66,7 +66,7 @@ class Voter {
   bool certify(Ballots ballots, const Digest& id);
   size_t supporters(Ballots ballots, const Digest& id, Time now) const;
   bool is_rise(const ManifestChange& change) const {
-    return change.site && change.site->level != settings_.level;
+    return change.site && change.site->level != store_.history().at(settings_.manifest)->site.level;
   }
   bool may_support(const Digest& id, Time now) const;
   std::optional<Digest> favourite(Ballots ballots, Time now) const;

@@ -123,6 +123,10 @@ Result<NodeKeyBytes> Site::default_site_key() const {
 }
 
 Result<std::vector<ManifestDraft::NewKey>> Site::make_first_manifest() {
+  if (const Level oldest = supported_levels().oldest; inventory_.level.value_or(oldest) < oldest) {
+    return fail("release {} begins no cluster below level {}; take `level` out of the inventory",
+                release(), oldest);
+  }
   const Result<Migration> migration = Migration::read(folder_, inventory_);
   TRY(migration);
   Result<std::vector<KeyRecord>> records = load_key_records();

@@ -73,7 +73,7 @@ tl::expected<Term, Refusal> Takeover::claim_above(const Ownership& ownership, bo
     return refuse(Refusal::kInvalid,
                   fmt::format("this controller had {} other topics with standbys when it was given "
                               "this one, counting those that it has lost, and that is the most. "
-                              "From level 2 on, this one gets the place of any that is dropped",
+                              "This one gets the place of any that is dropped",
                               kMaxTermClaims));
   }
   const Term& newest = ownership.newest;

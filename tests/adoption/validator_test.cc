@@ -117,16 +117,17 @@ TEST_F(LaterSettings, AControllerThatWasAddedPastANodesMemoryStopsNoStart) {
   EXPECT_FALSE(check_settings(settings));
 }
 
-TEST_F(Validator, TakesANoteOnlyFromTheVersionThatRaisesTheLevel) {
+TEST_F(Validator, TakesANoteAtAnyLevelAndARiseFromTheFirstBeginsNewTerms) {
   const auto with_note = [this](uint32_t version) {
     Header header = header_after(kSource, nullptr, Incarnation(1));
     header.manifest = ManifestVersion(version);
     header.note = {Seq(3), Seq(1), Seq(2)};
     return Entry::seal(header, {}, settings.cluster, *signers.at(version - 1));
   };
-  EXPECT_EQ(check(with_note(1)), kAboveItsLevel);
-  change([](Manifest& wanted, ControllerPolicy&) { wanted.site.level = kFirstLevel + 1; });
-  EXPECT_EQ(check(with_note(1)), kAboveItsLevel);
+  EXPECT_EQ(settings.level, kSecondLevel);
+  EXPECT_EQ(check(with_note(1)), kValid);
+  change([](Manifest& wanted, ControllerPolicy&) { wanted.site.level = kThirdLevel; });
+  EXPECT_EQ(check(with_note(1)), kValid);
   EXPECT_EQ(check(with_note(2)), kValid);
   EXPECT_EQ(with_note(2)->header().note, (SettleNote{Seq(3), Seq(1), Seq(2)}));
   EXPECT_EQ(settings.controller(kSource)->terms_since, ManifestVersion(2));

@@ -112,7 +112,7 @@ endforeach()
 foreach(group Commands Apply DroppedOwner Faults)
   toruscast_python_test(standby/${group} ${group})
 endforeach()
-foreach(group RevokedOwner RevokedOwnerAtTheFirstLevel RevokedOwnerWithALaterGoodSeq RevokedStandby
+foreach(group RevokedOwner RevokedOwnerWithALaterGoodSeq RevokedStandby
               TakeoverFromARevokedOwner ValueAfterTheGoodSeq LeftOutKey)
   toruscast_python_test(deletions_after_a_fence/${group} ${group})
 endforeach()

@@ -82,10 +82,12 @@ class RevokedOwnerTest(FenceTest):
         self.forget_up_to(self.put(self.revoked, "last"))
 
 
-class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
-    """Here the fence does not list the attacker's deletions."""
+class RevokedOwnerWithALaterGoodSeq(RevokedOwnerTest):
+    """Here `--state-of` has discarded the fence's list of the attacker's deletions."""
 
-    INVENTORY = "level = 1" + RevokedOwnerTest.INVENTORY
+    def setUp(self):
+        super().setUp()
+        self.set_good_seq(self.good)
 
     def test_an_apply_that_has_run_since_the_fence_tells_them_apart(self):
         self.put(self.revoked, "first")
@@ -105,16 +107,6 @@ class RevokedOwnerAtTheFirstLevel(RevokedOwnerTest):
         self.revoked.command("delete", TOPIC, "untouched", "replaced", "removed")
         self.wait_applied(last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
-
-
-class RevokedOwnerWithALaterGoodSeq(RevokedOwnerAtTheFirstLevel):
-    """The same at the newest level, where `--state-of` has discarded that list."""
-
-    INVENTORY = RevokedOwnerTest.INVENTORY
-
-    def setUp(self):
-        super().setUp()
-        self.set_good_seq(self.good)
 
 
 class RevokedOwner(RevokedOwnerTest):

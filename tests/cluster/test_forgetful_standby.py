@@ -39,11 +39,10 @@ class RaisedGoodSeq(ForgetfulStandbyTest):
 
 
 class FenceWithoutAList(ForgetfulStandbyTest):
-    INVENTORY = "level = 1" + ForgetfulStandbyTest.INVENTORY
-
     def test_the_attackers_deletion_of_a_value_after_the_good_seq_is_not_handed_over(self) -> None:
         good, _ = self.delete_while_apply_is_away()
         self.revoke(good)
+        self.set_good_seq(good)  # This discards the list.
         self.take_over_and_see_what_apply_does()
         self.assertTrue((self.folder / "removed").exists())
 

@@ -11,8 +11,7 @@ from test_site import INVENTORY
 
 
 class GoodState(KeysTest):
-    # The first level, where nodes of 0.2.0 may take part, has one more rule.
-    INVENTORY = ("level = 1" + INVENTORY.replace('"policy"]', '"policy", "routes"]') +
+    INVENTORY = (INVENTORY.replace('"policy"]', '"policy", "routes"]') +
                  'state_topics = ["policy", "routes"]\n'
                  '[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstandby_topics = ["routes"]\n')
 
@@ -87,13 +86,13 @@ class GoodState(KeysTest):
         self.assert_serves("routes", b"clean", "new")
         self.assertEqual(self.node.try_command("get", "routes", "k").stdout, b"")
 
-    def test_at_the_first_level_the_successor_then_writes_a_term_record(self):
+    def test_the_successor_then_writes_a_term_record(self):
         self.revoke()
         seq = self.put("routes", b"clean", "new")
         self.withdraw_the_good_seq()
         self.assertEqual(self.put("routes", b"newer", "new"), seq + 3, "a claim and its beginning come between")
 
-    def test_at_the_first_level_a_successor_publishes_although_the_good_seq_has_failed(self):
+    def test_a_successor_publishes_although_the_good_seq_has_failed(self):
         late = self.put("policy", b"evil")
         for node in self.rest:
             wait_until((node.data / "checkpoint-0-1").exists, "it has a checkpoint")

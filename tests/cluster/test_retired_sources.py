@@ -126,21 +126,5 @@ class NewCluster(RetiredSourceTest):
         self.assertEqual(ran.read_text(), "once once ")
 
 
-class ClusterAtLevelOne(RetiredSourceTest):
-    INVENTORY = "level = 1\n" + INVENTORY
-
-    def test_the_renumbering_must_raise_the_level(self):
-        away = self.nodes[5]
-        rest = self.others([away])
-        away.stop()
-        self.publish_orders()
-        self.remove(rest)
-        self.stop_for_renumbering(rest, list(range(27)))
-        self.assert_fails(self.init(), "`level = 2`")
-        edit_inventory(self.inventory.parent, setting(level=2))
-        self.start_next_epoch(self.nodes)
-        self.assert_has_the_orders(away)
-
-
 if __name__ == "__main__":
     unittest.main()

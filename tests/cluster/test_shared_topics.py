@@ -55,18 +55,6 @@ class SharedTopics(ClusterTest):
         self.replace_the_twelfth_topic()
         self.second.command("take-over", "new")
 
-    @known_issue("had 12 other topics")
-    def test_so_can_it_at_the_first_level(self):
-        begin_again(self, setting(level=1))
-        self.test_a_twelfth_topic_that_replaces_another_can_be_taken_over()
-
-    def test_a_rise_of_the_level_gives_it_the_place_of_the_dropped_one(self) -> None:
-        begin_again(self, setting(level=1))
-        self.replace_the_twelfth_topic()
-        change_manifest(self, setting(level=2))
-        for owner in (self.second, self.first):
-            owner.command("take-over", "new")
-
     @known_issue("only source 0 can tell")
     def test_a_younger_keeper_finds_a_key_absent(self) -> None:
         change_manifest(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER))

@@ -222,11 +222,10 @@ class Adversary {
   std::optional<Index> fence_;
 };
 
-TEST(FenceAgreement, ABallotWithFindingsIsMalformedAtTheFirstLevel) {
+TEST(FenceAgreement, ABallotIsReadWithOrWithoutFindings) {
   FenceBallot ballot{.reports = {{Index(1), end_at(Index(1))}}, .proposal = {1, {kInvented}}};
-  EXPECT_TRUE(decode_ballot<FenceBallot>(encode_ballot(ballot), kFirstLevel));
+  EXPECT_TRUE(decode_ballot<FenceBallot>(encode_ballot(ballot)));
   ballot.proposal.ends[0].findings = {.knows_deletions = true, .deleted = {7}};
-  EXPECT_FALSE(decode_ballot<FenceBallot>(encode_ballot(ballot), kFirstLevel));
   EXPECT_TRUE(decode_ballot<FenceBallot>(encode_ballot(ballot))
                   .value()
                   .proposal.is_same_step(ballot.proposal));

@@ -119,7 +119,7 @@ TEST_F(ChangeTest, ARemovedControllerStaysListedAndItsSourceRetiresWithTheEpoch)
   wanted.topology.epoch = 2;
   edit(wanted, 0, [](auto& record) { record.policy.node = NodeId(9); });
   EXPECT_THAT(check_pushable(change()).error(), HasSubstr("stopped"));
-  EXPECT_THAT(push(signed_by(change())), HasSubstr("`level = 2`"));
+  EXPECT_THAT(push(signed_by(change())), HasSubstr("only from level 2"));
   EXPECT_FALSE(is_retired(history.versions(), Source(5)));
   wanted.site.level = kLevelOfKeptStreams;
   ASSERT_EQ(push(signed_by(change())), "ok");
@@ -127,6 +127,18 @@ TEST_F(ChangeTest, ARemovedControllerStaysListedAndItsSourceRetiresWithTheEpoch)
   EXPECT_EQ(newest().controller(Source(5))->policy.node, NodeId(9));
   EXPECT_TRUE(is_retired(history.versions(), Source(5)));
   EXPECT_TRUE(change().changes_nothing());
+}
+
+TEST_F(ChangeTest, TheOnlyNewChangeAtLevelOneIsTheRiseToLevelThree) {
+  EXPECT_TRUE(check_leaves_dropped_level(newest(), change()));
+  wanted.site.level = kSecondLevel;
+  EXPECT_THAT(check_leaves_dropped_level(newest(), change()).error(), HasSubstr("`level = 3`"));
+  wanted.site.level = kThirdLevel;
+  EXPECT_TRUE(check_leaves_dropped_level(newest(), change()));
+  wanted.site.level = kFirstLevel;
+  wanted.controllers.pop_back();
+  EXPECT_FALSE(check_leaves_dropped_level(newest(), change()));
+  EXPECT_EQ(push(signed_by(change())), "ok") << "an older release may have made it";
 }
 
 TEST_F(ChangeTest, ARenumberingThatWasSignedAtLevelOneStillDropsIt) {

@@ -73,9 +73,17 @@ TEST_F(Refusal, AReleaseThatLacksTheLevel) {
 TEST_F(Refusal, AReleaseThatHasDroppedTheLevel) {
   expect_named(
       [](Hello& hello) {
-        hello.levels = {Level(2), Level(3)};
+        hello.levels = {Level(3), Level(4)};
       },
-      "too new: .*whose lowest level is 2");
+      "too new: .*whose lowest level is 3");
+}
+
+TEST_F(Refusal, AReleaseThatHasOnlyALevelWhichThisOneHasDropped) {
+  expect_named(
+      [](Hello& hello) {
+        hello.levels = {kFirstLevel, kFirstLevel};
+      },
+      "too old: .*roll 0.3.0 over both, or upgrade every node in one stop");
 }
 
 TEST_F(Refusal, ARiseEndsTheLinkBeforeAnotherFrameIsWritten) {

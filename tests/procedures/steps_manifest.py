@@ -171,8 +171,6 @@ def renumber(world):
     world.discard_backup_of(first, second, *world.appliers)
     for controller in model.controllers:
         controller.is_retired = controller.is_removed
-        if controller.is_retired and "level" in cluster.settings:
-            cluster.settings["level"] = 2
     cluster.settings["epoch"] += 1
     cluster.init(inventory, "--base", base)
     cluster.start(*hosts)

@@ -4,6 +4,6 @@ namespace toruscast {
 
 std::string_view release() { return "0.5.0"; }
 
-LevelRange supported_levels() { return {kFirstLevel, Level(4)}; }
+LevelRange supported_levels() { return {kSecondLevel, Level(4)}; }
 
 }  // namespace toruscast
