@@ -124,6 +124,12 @@ TEST_F(Validator, TakesANoteAtAnyLevelAndARiseFromTheFirstBeginsNewTerms) {
     header.note = {Seq(3), Seq(1), Seq(2)};
     return Entry::seal(header, {}, settings.cluster, *signers.at(version - 1));
   };
+  Manifest first = *history.first();
+  first.site.level = kFirstLevel;
+  history = ManifestHistory(first_manifest(first).value());
+  settings = {};
+  signers.clear();
+  adopt();
   EXPECT_EQ(settings.level, kSecondLevel);
   EXPECT_EQ(check(with_note(1)), kValid);
   change([](Manifest& wanted, ControllerPolicy&) { wanted.site.level = kThirdLevel; });

@@ -86,7 +86,7 @@ class SharedTopics(ClusterTest):
 
     def test_a_keeper_that_is_behind_on_a_revoked_one_does_not_take_its_successors_lock(self):
         begin_again(self, controller_setting(0, **KEEPER), controller_setting(4, **KEEPER),
-                    log={"retain_bytes": 10 << 20})
+                    log={"retain_bytes": 10 << 20}, skip_gaps=False)
         self.second.publish(b"", "--wait", "all")
         self.reinstall(self.second)
         push(self.first, sign(self, options=["--revoke", "4", "--successor"]))
