@@ -95,6 +95,9 @@ void describe_in_environment(const client::Delivery& delivery, bool is_on_trial)
                               int report) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != guard) ::_exit(1);
+  // A signal that is ignored stays so across exec. systemd ignores SIGPIPE for its services, and a
+  // pipeline in the program could then run for ever.
+  for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
