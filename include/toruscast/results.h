@@ -36,6 +36,11 @@ class Reporter {
                 bool will_retry = false);
   // In place of the two above, for a message that is passed over because it has expired.
   void expired(const Delivery& delivery);
+  // In place of them too, for a deletion that has succeeded without a command of its own.
+  void had_nothing_to_undo(const Delivery& deletion);
+  // The program goes on without whatever orders were in this gap. Their publishers hear that they
+  // have failed.
+  void skipped(const std::string& topic, const Gap& gap);
   // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
   void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
 

@@ -81,6 +81,15 @@ std::string describe_fit_node(const NodeStatus& node) {
   for (const Json& source : node.json.at("sources")) {
     if (source.at("stall") != "") notes.push_back(text(source, "stall"));
   }
+  // Nothing is left to repair after a gap that `apply` was told to accept, so it is no warning.
+  std::map<std::string, uint64_t> skipped;
+  for (const Json& applier : node.json.at("appliers"))
+    skipped[text(applier, "topic")] = applier.value("topic_skipped", uint64_t{0});
+  for (const auto& [topic, count] : skipped) {
+    if (count > 0)
+      notes.push_back(
+          fmt::format("the apply of {} has passed over {} messages in gaps", topic, count));
+  }
   if (!notes.empty()) return fmt::format("ready, though {}", fmt::join(notes, "; "));
   return fmt::format("ready, with all {} links up", node.json.at("links").size());
 }

@@ -141,6 +141,11 @@ class NodeScrape : public Scrape {
             all.front()->value("topic_" + outcome, 0.0), {{"topic", topic}});
       }
     }
+    for (const auto& [topic, all] : by_topic) {
+      add("apply_skipped_total",
+          "Messages in gaps that were passed over, of which any may have been an order.",
+          all.front()->value("topic_skipped", 0.0), {{"topic", topic}});
+    }
   }
 
   void add_status(const Json& status, bool per_source) {

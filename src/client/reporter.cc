@@ -8,6 +8,7 @@
 #include "client/failed_start.h"
 #include "client/sharing.h"
 #include "toruscast/results.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::client {
 namespace {
@@ -219,6 +220,23 @@ void Reporter::finished(const Delivery& delivery, int exit_code, std::string_vie
 void Reporter::expired(const Delivery& delivery) {
   const auto lock = parts_->begin_call();
   if (!parts_->has_left) parts_->send_final(report_on(delivery, ResultGroup::kExpired));
+}
+
+void Reporter::had_nothing_to_undo(const Delivery& deletion) {
+  const auto lock = parts_->begin_call();
+  auto report = report_on(deletion, ResultGroup::kSucceeded);
+  report.error = kNothingToUndo;
+  if (!parts_->has_left) parts_->send_final(report);
+}
+
+void Reporter::skipped(const std::string& topic, const Gap& gap) {
+  const auto lock = parts_->begin_call();
+  if (parts_->has_left) return;
+  const std::string note = SkippedSeqs{Seq(gap.first_seq), Seq(gap.last_seq)}.to_note();
+  parts_->send_final({.source = Source(gap.source),
+                      .topic = topic,
+                      .outcome = ResultGroup::kExpired,
+                      .error = note});
 }
 
 void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint64_t seq) {

@@ -1,5 +1,6 @@
 #include "daemon/applier_connection.h"
 
+#include "wire/report_notes.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast {
@@ -58,6 +59,13 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   using enum request::ReportResult::Scope;
   if (request.scope.value > kOtherDeletions) return fail("a report has no such scope");
   reports_ += outcome != Outcome::kRunning;
+  if (request.seq == Seq() && outcome == Outcome::kExpired) {
+    const std::optional<SkippedSeqs> seqs = SkippedSeqs::from_note(request.error);
+    if (seqs && seqs->last <= core_.log().delivered(request.source)) {
+      store().note_skipped(*name, request.source, *seqs);
+      last_version_ = store().version();
+    }
+  }
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
   if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
   const std::string error(request.error.substr(0, results::kMaxErrorBytes));
@@ -65,6 +73,7 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   const bool is_of_a_run =
       request.scope.value == kMessage || (request.scope.value == kDeletionsOfKey &&
                                           (outcome != Outcome::kFailed || request.will_retry));
+  const bool is_idle = outcome == Outcome::kSucceeded && error == kNothingToUndo;
   store().report(*name,
                  {request.source,
                   request.seq,
@@ -74,7 +83,7 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
                   request.will_retry,
                   request.holds_up_others,
                   request.scope.value != kMessage,
-                  is_of_a_run && !is_reserved_key(request.key)},
+                  is_of_a_run && !is_idle && !is_reserved_key(request.key)},
                  now);
   last_version_ = store().version();
   return {};

@@ -234,7 +234,8 @@ Json describe_appliers(const results::ResultStore& store, Time now) {
                         {"succeeded", each.succeeded},
                         {"failed", each.failed},
                         {"topic_succeeded", each.of_topic.succeeded},
-                        {"topic_failed", each.of_topic.failed}});
+                        {"topic_failed", each.of_topic.failed},
+                        {"topic_skipped", each.of_topic.skipped}});
   }
   return appliers;
 }

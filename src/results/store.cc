@@ -1,5 +1,7 @@
 #include "results/store.h"
 
+#include <sysexits.h>
+
 #include <set>
 #include <utility>
 
@@ -174,6 +176,18 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   put(applier, std::move(report));
 }
 
+void ResultStore::note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs) {
+  Applier& applier = appliers_.at(name);
+  if (applier.histories.size() >= kMaxHistories && !applier.histories.contains(source)) return;
+  std::optional<SkippedSeqs>& latest = applier.histories[source].skipped;
+  // A program sends a report again if it has not heard that it was saved.
+  if (latest && latest->contains(seqs.first) && latest->contains(seqs.last)) return;
+  counts_by_topic_[name.topic].skipped += seqs.last + 1 - seqs.first;
+  if (latest && latest->last + 1 == seqs.first) seqs.first = latest->first;
+  latest = seqs;
+  note_applier(name);  // The new version has those who wait for a result look again.
+}
+
 void ResultStore::put(Applier& applier, Report report) {
   if (applier.histories.size() >= kMaxHistories && !applier.histories.contains(report.source)) {
     return;
@@ -303,6 +317,8 @@ std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) co
   if (const auto found = histories.find(order.source); found != histories.end()) {
     const History& history = found->second;
     if (order.seq <= history.forgotten) return NodeResult{Outcome::kForgotten};
+    if (!order.is_state && history.skipped && history.skipped->contains(order.seq))
+      return NodeResult{Outcome::kFailed, EX_DATAERR, "it was passed over in a gap"};
     if (auto implied = order.is_state ? history.implied_result(order) : std::nullopt)
       return implied;
   }

@@ -7,6 +7,7 @@
 #include "results/order.h"
 #include "results/record_store.h"
 #include "wire/codec.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::results {
 
@@ -38,6 +39,7 @@ constexpr KeyHash kOtherKeys{UINT64_MAX};
 struct RunCounts {
   uint64_t succeeded = 0;
   uint64_t failed = 0;
+  uint64_t skipped = 0;  // messages in gaps, of which any may have been an order
 };
 
 struct ApplierStatus {
@@ -87,8 +89,9 @@ class ResultStore final : public RecordStore {
 
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
-  // These three are for an applier that is connected.
+  // These four are for an applier that is connected.
   void report(const ApplierName& name, Report report, Time now);
+  void note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs);
   void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
   void disconnect(const ApplierName& name, bool on_purpose, Time now);
   // An applier that had left on purpose has tried to come back and could not, so it is dead.
@@ -130,6 +133,8 @@ class ResultStore final : public RecordStore {
     Seq forgotten;  // results up to this seq have been dropped for room
     std::map<ResultId, Finished> results;
     uint64_t arrivals = 0;
+    // The latest gap. It is not saved, so an order in it shows as not begun after a restart.
+    std::optional<SkippedSeqs> skipped;
 
     std::optional<NodeResult> implied_result(const Order& order) const;
   };
