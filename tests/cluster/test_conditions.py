@@ -7,7 +7,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import begin_again, send_signal, stream, wait_status, wipe
+from faults import begin_again, configure, send_signal, stream, wait_status, wipe
 from harness import PATIENCE_S, ClusterTest, message_line, wait_until
 from manifests import change_manifest, controller_setting, setting
 
@@ -108,6 +108,7 @@ class Conditions(ClusterTest):
         wait_until(logs_have_turned_over, "no log has the first owner's values")
         self.second.stop()
         wipe(self.second)
+        configure(self.second, skip_gaps=False)  # so that it stays behind
         self.second.start()
         wait_until(lambda: self.second.try_command("publish", "--topic", "launch").returncode == 0, "it has recovered")
         status = wait_status(self.second, lambda status: status["owners"][0]["source"] == 4, "it has its own keys")

@@ -20,7 +20,7 @@ OK, WARNING, CRITICAL, UNKNOWN = range(4)
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_manifest": [], "other_release": [],
                  "stalled_streams": [], "cables_down": [], "failing_apply": [], "halted_apply": [],
-                 "highest_level": 2}
+                 "highest_level": 3}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):

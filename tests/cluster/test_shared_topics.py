@@ -3,7 +3,7 @@
 import os
 import unittest
 
-from faults import begin_again, wipe
+from faults import begin_again, configure, wipe
 from harness import ClusterTest, known_issue, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, edit_inventory, push, setting, sign
 
@@ -102,6 +102,7 @@ class SharedTopics(ClusterTest):
         wait_until(logs_have_turned_over, "no log has the lock's message")
         self.first.stop()
         wipe(self.first)
+        configure(self.first, skip_gaps=False)  # so that it stays behind
         self.first.start()
         wait_until(lambda: self.first.try_command("publish", "--topic", "locks").returncode == 0, "it has recovered")
         self.assert_fails(self.first.try_command("txn", "locks", "--put", "k=-", "--if", "k=0"),
