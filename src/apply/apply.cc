@@ -100,7 +100,7 @@ class Applier {
     const client::WhileWaiting chore([this] { mind_runs(); });
     if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
     if (is_stopping_) return;
-    if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
+    if (steady_clock::now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
     if (reader_) ask_about_state([this] { reader_->refresh_state(); });
@@ -174,6 +174,11 @@ class Applier {
                                                                       : kRefreshEvery);
   }
 
+  void refresh_after_failure() {
+    if (reader_ && queue_.has_waiting_order()) reader_->refresh_after_failure();
+    refresh_at_ = steady_clock::now() + kRefreshEvery;
+  }
+
   void stop_reading_at(Result<> outcome) {
     // A failed order that has gone in a gap counts, or the next would be given up in its place.
     for (Place& place : cursor_.places | std::views::values)
@@ -196,15 +201,26 @@ class Applier {
   }
 
   void start_waiting_runs(bool only_orders) {
-    for (Run* run = nullptr; may_start() && (run = queue_.take_next(only_orders)) != nullptr;)
+    const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
+    while (Run* run = may_start() ? queue_.take_next(held_after, only_orders) : nullptr)
       run->is_order() ? start(*run) : ask_about_state([&] { start(*run); });
+  }
+
+  // An order runs only once its source's earlier values have been handed over.
+  uint64_t orders_wait_after(Source source) const {
+    Seq first = OwedValues::kNone;
+    if (reader_->takes_only_failed_orders()) return first.value;  // No value gets a turn meanwhile.
+    for (const auto& [topic, reconciler] : reconcilers_)
+      first = std::min(first, reconciler.holds_orders_after(source));
+    return first.value;
   }
 
   // When the topic should get a turn in the queue.
   Time state_due_at(const std::string& topic) const {
     if (reader_->takes_only_failed_orders()) return Time::max();
     const Time due = reconcilers_.at(topic).due_at();
-    return due == Time::max() || !end_of_log_ || queue_.has_state_turn(topic) ? Time::max() : due;
+    const bool is_wanted = due != Time::max() && (end_of_log_ || queue_.has_waiting_order());
+    return is_wanted && !queue_.has_state_turn(topic) ? due : Time::max();
   }
 
   // The order stays due. The next subscription has the node mend the value, or reports a gap.
@@ -255,7 +271,7 @@ class Applier {
     std::vector<pollfd> events{{stops_.fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
     for (const auto& run : queue_.running()) events.push_back({run->handler->fd(), POLLIN});
     const Time now = steady_clock::now();
-    Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
+    Time wake = is_stopping_ ? save_at_ : std::min(save_at_, refresh_at_);
     wake = std::min(wake, now + trials_.time_left());
     if (reader_) wake = std::min(wake, restore_check_.report_due_at());
     if (reader_ && may_start()) {

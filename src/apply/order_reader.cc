@@ -50,6 +50,11 @@ Result<> OrderReader::refresh() {
   return {};
 }
 
+void OrderReader::refresh_after_failure() {
+  std::ignore = renew_plan();
+  lists_all_ = true;
+}
+
 void OrderReader::refresh_state() {
   const auto changed = std::exchange(changed_, {});
   if (std::exchange(lists_all_, false)) {
@@ -234,8 +239,10 @@ Result<> OrderReader::read_batch(bool may_renew_plan) {
       has_new_source_ |= !plan_.knows(frame.source);
       // State is only a prompt to look at the node's table.
       if ((frame.flags.value & reply::Delivery::kState) != 0) {
-        if (options_.source.value_or(frame.source.value) == frame.source.value)
-          changed_.emplace(frame.message.topic, frame.source);
+        if (options_.source.value_or(frame.source.value) != frame.source.value) continue;
+        const std::string topic(frame.message.topic);
+        changed_.emplace(topic, frame.source);
+        reconcilers_.at(topic).note_message(frame.source, frame.seq, frame.message.key);
       } else if (followed_.contains(frame.source)) {
         outcome = take_order(frame);
         // The node hashes a large value before it opens it. This order must not wait for the next.
@@ -317,6 +324,8 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
   recover_set_aside(gap);
   const bool takes_unfinished = first_to_run_again(source, gap.first).value_or(kNever) <= gap.last;
   if (!takes_unfinished && gap.last <= place.passed) return {};
+  for (auto& [topic, reconciler] : reconcilers_) reconciler.note_gap(source);
+  lists_all_ = true;
   if (gap.is_of_earlier_epoch.value) {
     of_earlier_epochs_[source].push_back(gap.last);
   } else if (gap.missing_value.is_set()) {

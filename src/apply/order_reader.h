@@ -24,6 +24,8 @@ class OrderReader {
 
   // Asks the node how its streams stand. It subscribes once the RestoreCheck is done or overdue.
   Result<> refresh();
+  // In place of refresh() once reading has failed, for the orders that still wait for values.
+  void refresh_after_failure();
   // Takes a batch of what has arrived, without waiting.
   Result<> read();
   // The same, but it leaves all that would change the plan to the next read(). So it may be called

@@ -35,6 +35,11 @@ void Reconciler::refresh(std::optional<Source> only) {
     if (!plan_.knows(source)) forget(source);
   }
   unready_.clear();
+  std::erase_if(owed_, [this](const auto& each) {
+    const TopicOwner* owner = plan_.owner(topic_);
+    if (!plan_.knows(each.first) || (owner && !owner->obstacle.empty())) return false;
+    return !plan_.takes_state(plan_.stream(each.first), topic_);
+  });
   if (awaits_owner()) return;
   bool all_listed = true;
   for (const StreamDescription& stream : plan_.streams()) {
@@ -137,8 +142,36 @@ void Reconciler::note_order(Source source, std::string_view key) {
   }
 }
 
+void Reconciler::note_message(Source source, Seq seq, std::string_view key) {
+  owed_[source].add(state::slot_of(topic_, key), seq);
+}
+
+void Reconciler::note_gap(Source source) {
+  if (listed_.contains(source)) listed_.at(source).reset();
+}
+
+Seq Reconciler::holds_orders_after(Source source) const {
+  // The topic's state then waits for orders itself.
+  if (!plan_.knows(source) || plan_.has_last_orders(topic_)) return OwedValues::kNone;
+  const bool is_listed = listed_.contains(source) && listed_.at(source);
+  if (!is_listed && plan_.takes_state(plan_.stream(source), topic_)) return {};
+  return owed_.contains(source) ? owed_.at(source).first() : OwedValues::kNone;
+}
+
+// A value that the program or a rival has refused has had its turn, like an order that has failed.
+void Reconciler::drop_paid_debts() {
+  const auto awaits_turn = [this](const Digest& slot) {
+    const auto key = keys_.find(slot);
+    return slot == turn_ || (key != keys_.end() && key->second.queued &&
+                             (key->second.backoff == 0s || options_.stop_on_failure));
+  };
+  for (auto& [source, owed] : owed_) owed.drop_unless(awaits_turn);
+}
+
 void Reconciler::list_changes(Source source) try {
   std::optional<Seq>& listed = listed_[source];
+  const bool is_first_listing = !listed;
+  const Seq newest_message = owed_[source].newest();  // more may be read during the listing
   const Time asked_at = Trials::now();
   auto listing = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
   const bool has_missed_deletions =
@@ -153,11 +186,15 @@ void Reconciler::list_changes(Source source) try {
   for (const auto& [seq, slot] : changes) {
     Seq& newest = keys_[slot].newest[source];
     if (seq <= newest) continue;
+    // The subscription has not told of every change, and the listing names only the last.
+    if (is_first_listing) owed_[source].add(slot, newest);
     newest = seq;
     if (heard_ && seq > (*heard_)[source]) keys_[slot].with_news.insert(source);
     note_change(slot);
     if (trials_.awaits_record(slot)) records.push_back(slot);
   }
+  owed_[source].note_listed(std::max(newest_message, *listed));
+  drop_paid_debts();
   // A lease must be renewed while the program is busy, so these do not wait for their turn.
   for (const Digest& slot : records) {
     if (auto record = client::get_slot(options_.socket, topic_, source, slot)) note_record(*record);
@@ -197,6 +234,7 @@ void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Se
   for (const auto& [slot, held] : held_.by_slot()) {
     if (held.topic != topic_ || present.contains(slot) || !find_held(slot, source)) continue;
     keys_[slot].newest.try_emplace(source);
+    owed_[source].add(slot, Seq());
     note_change(slot);
   }
 }
@@ -256,6 +294,7 @@ void Reconciler::forget(Source source) {
   unanswered_.erase(source);
   owes_report_.erase(source);
   listed_.erase(source);
+  owed_.erase(source);
   for (auto& [slot, key] : keys_) {
     if (key.newest.erase(source) > 0) note_change(slot);
   }
@@ -284,18 +323,31 @@ std::optional<Delivery> Reconciler::take_next() {
   if (due_at() > steady_clock::now()) return std::nullopt;
   const Digest slot = queue_.extract(queue_.begin()).mapped();
   keys_.at(slot).queued.reset();
-  try {
-    std::optional<Delivery> chosen = choose(slot);
-    if (!chosen || trials_.is_on_trial(*chosen)) return chosen;
-    // The search for a way back may have taken long.
-    if (pass_over_if_expired(*chosen, reporter_)) return std::nullopt;
-    held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
-    return chosen;
-  } catch (const client::Error& error) {
-    report_waiting(error.what());
-    enqueue(slot, steady_clock::now() + kFirstRetry);
-    return std::nullopt;
-  }
+  std::optional<Delivery> chosen = begin_turn(slot);
+  if (!chosen) end_turn(/*is_still_owed=*/true);
+  return chosen;
+}
+
+std::optional<Delivery> Reconciler::begin_turn(const Digest& slot) try {
+  turn_ = slot;
+  for (auto& [source, owed] : owed_) owed.begin_turn(slot);
+  std::optional<Delivery> chosen = choose(slot);
+  if (!chosen || trials_.is_on_trial(*chosen)) return chosen;
+  // The search for a way back may have taken long.
+  if (pass_over_if_expired(*chosen, reporter_)) return std::nullopt;
+  held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
+  return chosen;
+} catch (const client::Error& error) {
+  report_waiting(error.what());
+  enqueue(slot, steady_clock::now() + kFirstRetry);
+  return std::nullopt;
+}
+
+// A key that is still owed is dropped all the same if it has no further turn to wait for.
+void Reconciler::end_turn(bool is_still_owed) {
+  turn_.reset();
+  for (auto& [source, owed] : owed_) owed.end_turn(is_still_owed);
+  drop_paid_debts();
 }
 
 void Reconciler::hold_if_unlisted(const Digest& slot, const Delivery& newest) {
@@ -433,6 +485,7 @@ void Reconciler::note_success(const Delivery& value) {
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
     reporter_.finished(deletion, 0);
+  end_turn(/*is_still_owed=*/false);
   if (trials_.wants_to_try(slot)) note_change(slot);
   if (value.kind != Delivery::kDeleted)
     return held_.accept(
@@ -446,6 +499,7 @@ void Reconciler::note_trial_run(const Delivery& value) {
   const auto found = keys_.find(state::slot_of(topic_, value.message.key));
   if (found != keys_.end() && (found->second.rejected || value.seq == 0) && !found->second.queued)
     enqueue(found->first, steady_clock::now() + kFirstRetry);
+  if (turn_ == state::slot_of(topic_, value.message.key)) end_turn(/*is_still_owed=*/true);
 }
 
 void Reconciler::erase_if_idle(const Digest& slot) {
@@ -464,6 +518,7 @@ void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::stri
       fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
   // If the key has changed while the program ran, the new value must not wait.
   keys_.at(slot).queued ? warn(failure) : back_off(slot, failure);
+  end_turn(/*is_still_owed=*/options_.stop_on_failure);
 }
 
 // The result stands, but the node must no longer count the key as failing.

@@ -5,6 +5,7 @@
 
 #include "apply/apply_plan.h"
 #include "apply/held_keys.h"
+#include "apply/owed_values.h"
 #include "apply/trials.h"
 #include "base/time.h"
 #include "rollout/listing_dates.h"
@@ -37,6 +38,13 @@ class Reconciler {
   void refresh(std::optional<Source> only = std::nullopt);
   // An order may undo this key's value, which is handed over again once the source's orders end.
   void note_order(Source source, std::string_view key);
+
+  // The log has a message of the source that changes this key.
+  void note_message(Source source, Seq seq, std::string_view key);
+  // The log lacks messages of the source, which may have changed any key.
+  void note_gap(Source source);
+  // The source's orders after this seq wait, since an earlier value has yet to be handed over.
+  Seq holds_orders_after(Source source) const;
 
   // When the next key is due, or Time::max().
   Time due_at() const;
@@ -100,6 +108,9 @@ class Reconciler {
   void erase_if_idle(const Digest& slot);
   void note_record(const client::Delivery& record);
   void forget(Source source);
+  std::optional<client::Delivery> begin_turn(const Digest& slot);
+  void end_turn(bool is_still_owed);
+  void drop_paid_debts();
   void note_change(const Digest& slot);
   void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
@@ -122,6 +133,8 @@ class Reconciler {
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
+  std::map<Source, OwedValues> owed_;
+  std::optional<Digest> turn_;                      // the key that is being fetched or run
   std::map<Source, std::set<Digest>> overwritten_;  // slots, by the source of the order
   // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
   // until the node has answered for that source on this connection.

@@ -16,6 +16,36 @@ constexpr size_t kMostWaitingFiles = 256;
 constexpr size_t kFewWaitingFiles = 60;
 constexpr size_t kOwnFiles = 64;
 
+// Finds the held orders in one pass over the runs that wait.
+class HeldOrders {
+ public:
+  explicit HeldOrders(const RunQueue::HeldAfter& held_after) : held_after_(held_after) {}
+
+  bool takes(const RunQueue::Run& run) {
+    if (!run.is_order()) return false;
+    const uint32_t source = run.delivery.source;
+    const auto [entry, is_new] = sources_.try_emplace(source);
+    if (is_new) entry->second.held_after = held_after_(source);
+    const bool is_held = run.delivery.seq > entry->second.held_after ||
+                         (run.is_serial && entry->second.has_held_serial_order) ||
+                         (!held_.empty() && held_.contains(run.same_key_before.lock().get()));
+    if (!is_held) return false;
+    held_.insert(&run);
+    entry->second.has_held_serial_order |= run.is_serial;
+    return true;
+  }
+
+ private:
+  struct OfSource {
+    uint64_t held_after = 0;
+    bool has_held_serial_order = false;
+  };
+
+  const RunQueue::HeldAfter& held_after_;
+  std::map<uint32_t, OfSource> sources_;
+  std::set<const RunQueue::Run*> held_;
+};
+
 }  // namespace
 
 RunQueue::RunQueue(size_t job_slots)
@@ -39,17 +69,19 @@ void RunQueue::add(Run run) {
 
 void RunQueue::link(const RunPtr& run) {
   const client::Message& message = run->delivery.message;
-  if (run->is_serial) run->serial_before = std::exchange(last_serial_, run);
   if (run->is_order() && !message.key.empty())
     run->same_key_before = std::exchange(last_by_key_[{message.topic, message.key}], run);
 }
 
-RunQueue::Run* RunQueue::take_next(bool only_orders) {
+RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders) {
   const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
+  HeldOrders held(held_after);
+  bool is_serial_slot_free = jobs == running_.size();
   const auto next = std::ranges::find_if(waiting_, [&](const RunPtr& run) {
-    return (run->is_order() || !only_orders) && run->serial_before.expired() &&
-           run->same_key_before.expired() &&
-           (run->is_serial ? jobs == running_.size() : jobs < job_slots_);
+    if (held.takes(*run)) return false;
+    const bool has_slot =
+        run->is_serial ? std::exchange(is_serial_slot_free, false) : jobs < job_slots_;
+    return has_slot && (run->is_order() || !only_orders) && run->same_key_before.expired();
   });
   if (next == waiting_.end()) return nullptr;
   waiting_bytes_ -= cost_of((*next)->delivery.message);
@@ -74,7 +106,6 @@ void RunQueue::set_waiting_aside() {
   }
   waiting_.clear();
   waiting_bytes_ = 0;
-  last_serial_.reset();
   last_by_key_.clear();
   for (const RunPtr& run : running_) link(run);
 }

@@ -1,6 +1,7 @@
 // Decides when `toruscast apply` may start each run of its program.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <set>
 
@@ -12,6 +13,9 @@ namespace toruscast::cli {
 // Runs start in the order in which they were added, except that one is passed over while it has to
 // wait. A serial run waits until the serial run before it has ended, and an order until the order
 // before it with the same topic and key has. A run that is not serial also needs a free job slot.
+//
+// An order may also be held for its source's earlier values. Whatever must follow it is then held
+// too. Nothing else waits for a held order, least of all the turns that hand those values over.
 class RunQueue {
  public:
   struct Run {
@@ -20,12 +24,15 @@ class RunQueue {
     bool is_serial = false;
     ValueCheck check;                // of an order's large value
     std::optional<Handler> handler;  // once it has started
-    std::weak_ptr<Run> serial_before, same_key_before;
+    std::weak_ptr<Run> same_key_before;
     bool holds_up_others = false;  // as the node was last told
 
     bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
   };
   using RunPtr = std::shared_ptr<Run>;
+
+  // For a source, the seq after which its orders are held.
+  using HeldAfter = std::function<uint64_t(uint32_t source)>;
 
   explicit RunQueue(size_t job_slots);
 
@@ -33,7 +40,7 @@ class RunQueue {
   bool is_full() const;
   void add(Run run);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
-  Run* take_next(bool only_orders = false);
+  Run* take_next(const HeldAfter& held_after, bool only_orders = false);
   // Puts a value straight into running(). No serial run starts until it has ended.
   Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.
@@ -46,6 +53,7 @@ class RunQueue {
 
   const std::list<RunPtr>& running() const { return running_; }
   bool has_waiting() const { return !waiting_.empty(); }
+  bool has_waiting_order() const { return std::ranges::any_of(waiting_, &Run::is_order); }
   // The running jobs that an order waits for, because of its key or for a free slot.
   std::set<const Run*> awaited_jobs() const;
   bool has_state_turn(const std::string& topic) const;
@@ -53,7 +61,7 @@ class RunQueue {
 
  private:
   size_t cost_of(const client::Message& message) const;
-  // Makes the run the last of its kinds.
+  // Makes the run the last with its key.
   void link(const RunPtr& run);
 
   const size_t job_slots_;
@@ -62,7 +70,6 @@ class RunQueue {
   std::list<RunPtr> running_;
   std::map<std::pair<uint32_t, uint64_t>, Run> set_aside_;  // by source and seq
   size_t waiting_bytes_ = 0;
-  std::weak_ptr<Run> last_serial_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Run>> last_by_key_;
 };
 

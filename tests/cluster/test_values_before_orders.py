@@ -1,0 +1,90 @@
+"""Under one `apply`, an order waits until its controller's earlier values have been handed over."""
+
+import unittest
+
+from harness import message_line, wait_until
+from test_orders import OrdersTest, job, order, until_there_is
+
+
+def value(key, script=b":"):
+    return message_line(script, topic="routes", key=key)
+
+
+class ValuesBeforeOrders(OrdersTest):
+    def arguments(self, *options):
+        return ["--topic", "routes", *super().arguments(*options)]
+
+    def begin(self, *options):
+        apply = self.start_apply(*options)
+        self.send(order("first"))
+        self.wait_for("first")
+        return apply
+
+    def send_from_another_controller(self, line):
+        self.nodes[4].publish_lines([line])
+
+    def test_values_and_orders_that_come_together_run_in_their_order(self):
+        self.begin("--serial")
+        keys = [f"{kind} {turn}" for turn in range(10) for kind in ("table", "order")]
+        self.send(*((value if key.startswith("table") else order)(key) for key in keys))
+        wait_until(lambda: len(self.handed()) > len(keys), "all have run")
+        self.assertEqual(self.handed()[1:], keys)
+
+    def test_a_job_waits_until_the_table_is_installed_and_those_of_other_controllers_do_not(self):
+        self.begin()
+        self.send(value("table", until_there_is(self.go) + b'; echo installed >>"$1"'), job("mine"))
+        self.wait_for("table")
+        self.send_from_another_controller(job("theirs"))
+        self.wait_for("theirs")
+        self.go.touch()
+        self.wait_for("mine")
+        self.assertEqual(self.handed(), ["first", "table", "theirs", "installed", "mine"])
+
+    def test_a_job_waits_for_every_key_of_a_transaction(self):
+        self.begin()
+        (self.dir / "script").write_text("sleep 0.1")
+        self.send(order("busy", until_there_is(self.go)))
+        self.nodes[0].command("txn", "routes", *(f"--put={key}={self.dir / 'script'}" for key in "abc"))
+        self.send(job("job"))
+        self.go.touch()
+        self.wait_for("job")
+        self.assertCountEqual(self.handed()[:self.handed().index("job")], ["first", "busy", *"abc"])
+
+    def test_after_a_start_it_waits_for_values_that_the_cursor_has_passed(self):
+        apply = self.begin()
+        self.send(value("old"), order("second"))
+        wait_until(lambda: {"old", "second"} <= set(self.handed()), "both have run")
+        apply.terminate()
+        apply.wait()
+        self.send(value("replaced"), job("job"), value("replaced"))
+        self.notes.write_text("")
+        self.start_apply()
+        wait_until(lambda: len(self.handed()) == 3, "all have run")
+        self.assertEqual(self.handed(), ["old", "replaced", "job"])
+
+    def test_a_key_that_changes_all_the_time_holds_an_order_for_one_turn(self):
+        self.begin()
+        self.send(value("hot", until_there_is(self.go)))
+        self.wait_for("hot")
+        self.send(value("hot"), order("order"), value("hot"))
+        self.go.touch()
+        self.wait_for("order")
+        self.assertEqual(self.handed()[:4], ["first", "hot", "hot", "order"])
+
+    def test_a_value_that_has_failed_has_had_its_turn(self):
+        self.begin()
+        self.send(value("table", b"false"), order("order"))
+        self.wait_for("order")
+        self.assertEqual(self.handed()[:3], ["first", "table", "order"])
+
+    def test_but_with_stop_on_failure_orders_wait_until_it_succeeds(self):
+        self.begin("--stop-on-failure")
+        self.send(value("table", f"test -e {self.go}".encode()), order("order"))
+        wait_until(lambda: self.handed().count("table") >= 2, "it has tried again")
+        self.assertNotIn("order", self.handed())
+        self.go.touch()
+        self.wait_for("order")
+
+
+if __name__ == "__main__":
+    unittest.main()
