@@ -121,6 +121,10 @@ foreach(group TrimmedUnsettled AtTheFirstLevel WithoutItsFile AbsentController S
   toruscast_python_test(trimmed_unsettled/${group} ${group})
 endforeach()
 
+foreach(group AtLevelOne RiseInAStop AtLevelTwo)
+  toruscast_python_test(samples/${group} ${group})
+endforeach()
+
 foreach(group Roll Rise Batches)
   toruscast_python_test(levels/${group} ${group})
 endforeach()

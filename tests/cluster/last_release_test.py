@@ -11,14 +11,14 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from faults import configure, read_config, stop, wipe
-from harness import BIN, json_lines, message_line, run, succeed, wait_until
-from manifests import edit_inventory, setting
+from faults import configure, read_config, stop, wait_status, wipe
+from harness import BIN, PATIENCE_S, json_lines, message_line, run, succeed, wait_until
+from manifests import edit_inventory, setting, sign
 from rekeying import KeysTest
 from test_apply_reports import ReportsTest
 from test_orders import order
-from test_site import Traffic
-from test_standby import TOPIC, WithApply
+from test_site import INVENTORY, Traffic
+from test_standby import PROGRAM, TOPIC, WithApply
 
 NEW = Path(__file__).resolve().parents[2] / "build/bin"
 RETAIN_BYTES = 24 << 20
@@ -26,8 +26,9 @@ RETAIN_BYTES = 24 << 20
 
 class Roll(WithApply, KeysTest):
     NODES = 27
-    # The logs are short, so that they can turn over.
+    # The logs are short, so that they can turn over. The hosts keep a manifest file of level 1.
     INVENTORY = f"""
+        level = 1
         cluster = "halvard"
         shape = "3x3x3"
         hosts = "cn[0-26]"
@@ -65,16 +66,29 @@ class Roll(WithApply, KeysTest):
             self.jobs[number] = self.owner.publish(b"%d\n" % number, "--id", f"job-{number}", topic="jobs")["seq"]
             self.assertIn(seq, (None, self.jobs[number]))
 
+    def restart_appliers(self, folder, *of_jobs):
+        for applier in self.appliers:
+            applier.terminate()
+            applier.wait(PATIENCE_S)
+        apply = [folder / "toruscast", "apply", "--socket", self.reader.socket, "--topic"]
+        self.appliers = [self.enterContext(subprocess.Popen([*apply, *options])) for options in (
+            [TOPIC, "--deletions", "--cursor", self.dir / "cursor", "--", "sh", "-c", PROGRAM, self.folder],
+            ["jobs", *of_jobs, "--cursor", self.dir / "jobs", "--", "sh", "-c", 'cat >>"$0"', self.runs],
+        )]
+        for applier in self.appliers:
+            self.addCleanup(applier.kill)
+
     def make_a_past(self):
         first, self.owner, self.reader = self.nodes[0], self.nodes[13], self.nodes[8]
         self.state, self.jobs, self.runs = {}, [], self.dir / "runs"
         self.boot()
         for node in self.nodes:
             node.wait_ready()
-        self.start_apply()
+        self.raise_the_level(BIN)
         self.runs.touch()
-        options = ("--socket", self.reader.socket, "--topic", "jobs", "--cursor", self.dir / "jobs", "--from-start")
-        self.spawn("apply", *options, "--", "sh", "-c", 'cat >>"$0"', self.runs)
+        self.folder, self.appliers = self.dir / "applied", []
+        self.folder.mkdir()
+        self.restart_appliers(BIN, "--from-start")
         self.order()
         for key in ("kept", "deleted"):
             self.put(key, "good", first)
@@ -123,16 +137,29 @@ class Roll(WithApply, KeysTest):
                 node.start([folder / "toruscastd"])
             for node in nodes:
                 node.wait_ready()
+            if self.reader in nodes:
+                self.restart_appliers(folder)
+            self.order()
             self.put(f"batch-{number}", os.urandom(8).hex())
             self.traffic.flows()
         self.delete("batch-0")
         self.assert_all_is_there()
 
-    def raise_the_level(self):
+    def reimage(self, node, folder):
+        """Its neighbours run this build, which has dropped the level of the node's manifest file."""
+        node.stop()
+        wipe(node)
+        configure(node, skip_gaps=True)
+        node.start([folder / "toruscastd"])
+        node.wait_ready()
+        self.assertEqual(node.status()["manifest"]["level"], 2)
+        self.assertEqual(node.command("get", TOPIC, "kept"), b"good")
+
+    def raise_the_level(self, folder):
         level = self.owner.status()["manifest"]["level"] + 1
         inventory = edit_inventory(self.dir / "site", setting(level=level))
-        succeed(NEW / "toruscast", "config", "sign", inventory, "--out", self.dir / "rise")
-        succeed(NEW / "toruscast", "config", "push", self.dir / "rise", "--socket", self.owner.socket)
+        succeed(folder / "toruscast", "config", "sign", inventory, "--out", self.dir / "rise")
+        succeed(folder / "toruscast", "config", "push", self.dir / "rise", "--socket", self.owner.socket)
         for node in self.nodes:
             wait_until(lambda node=node: node.status()["manifest"]["level"] == level, "it has risen")
 
@@ -143,9 +170,12 @@ class Roll(WithApply, KeysTest):
             configure(node, log=read_config(node)["log"] | {"retain_bytes": 8 * RETAIN_BYTES})
         self.traffic = Traffic(self.owner)
         self.addCleanup(self.traffic.finish)
-        for folder in (NEW, BIN, NEW):
+        self.roll(NEW)
+        for folder in (BIN, NEW):
+            self.reimage(self.nodes[20], folder)
+        for folder in (BIN, NEW):
             self.roll(folder)
-        self.raise_the_level()
+        self.raise_the_level(NEW)
         self.traffic.flows()
         self.traffic.finish()
         self.assert_all_is_there()
@@ -156,6 +186,35 @@ class Roll(WithApply, KeysTest):
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
+
+
+class AtLevelOne(KeysTest):
+    INVENTORY = "level = 1" + INVENTORY
+
+    def restart(self, nodes, folder):
+        stop(nodes, signal.SIGTERM)
+        for node in nodes:
+            node.start([folder / "toruscastd"])
+
+    def test_a_roll_is_refused_and_can_be_undone_and_a_stop_cannot(self):
+        self.boot()
+        controller, node = self.nodes[0], self.nodes[8]
+        controller.wait_ready()
+        controller.publish(b"old", "--wait", "all")
+        self.restart([node], NEW)
+        wait_status(node, lambda status: "raise the level under an earlier release" in str(status), "it is refused")
+        self.restart([node], BIN)
+        node.wait_ready()
+
+        self.restart(self.nodes, NEW)
+        for each in self.nodes:
+            each.wait_ready()
+        self.assertEqual(controller.publish(b"new", "--wait", "all")["seq"], 2)
+        change = sign(self, setting(max_state_keys=5000))
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", controller.socket), "`level = 3`")
+        wait_until((node.data / "level-3").exists, "its data is marked")
+        node.stop(signal.SIGTERM)
+        self.assert_fails(run("toruscastd", "--config", node.config), "this release is too old")
 
 
 class NewApply(ReportsTest):
