@@ -162,7 +162,7 @@ class Applier {
 
   void refresh() {
     if (!reader_ || reader_->is_outdated())
-      reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_);
+      reader_.emplace(options_, cursor_, restore_check_, plan_, queue_, reconcilers_, reporter_);
     stop_reading_at(reader_->refresh());
     // A trial that was left behind may end before the cursor's witnesses have spoken.
     for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);

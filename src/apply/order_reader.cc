@@ -20,13 +20,14 @@ bool can_judge_gap(const StreamDescription& stream, Seq last) {
 
 OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor,
                          RestoreCheck& restore_check, ApplyPlan& plan, RunQueue& queue,
-                         Reconcilers& reconcilers)
+                         Reconcilers& reconcilers, client::Reporter& reporter)
     : options_(options),
       cursor_(cursor),
       restore_check_(restore_check),
       plan_(plan),
       queue_(queue),
       reconcilers_(reconcilers),
+      reporter_(reporter),
       connection_(options.socket),
       stream_check_(options.socket) {
   queue_.set_waiting_aside();  // they come again, once their stream has been checked
@@ -326,6 +327,7 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
   if (!takes_unfinished && gap.last <= place.passed) return {};
   for (auto& [topic, reconciler] : reconcilers_) reconciler.note_gap(source);
   lists_all_ = true;
+  bool may_hold_orders = true;
   if (gap.is_of_earlier_epoch.value) {
     of_earlier_epochs_[source].push_back(gap.last);
   } else if (gap.missing_value.is_set()) {
@@ -346,7 +348,9 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
     const auto loss = takes_unfinished ? kOrders : plan_.loss_in_gap(stream, gap.first, gap.last);
     const std::string lack = fmt::format("this node lacks {} messages of source {} before seq {}",
                                          gap.last + 1 - gap.first, source, gap.last + 1);
+    may_hold_orders = loss == kOrders;
     if (loss != kNone && were_never_used(options_.socket, source, gap.first, gap.last)) {
+      may_hold_orders = false;
       warn(
           fmt::format("source {} was revoked after seq {}, and goes on at seq {}. What it sent in "
                       "between is void",
@@ -360,9 +364,17 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
   while (const auto lost = first_to_run_again(source, gap.first)) {
     if (*lost > gap.last) break;
     place.unfinished.erase(*lost);
+    if (may_hold_orders) report_skipped(source, *lost, *lost);
   }
+  if (may_hold_orders && gap.last > place.passed)
+    report_skipped(source, std::max(gap.first, place.passed + 1), gap.last);
   place.passed = std::max(place.passed, gap.last);
   return {};
+}
+
+void OrderReader::report_skipped(Source source, Seq first, Seq last) {
+  for (const std::string& topic : options_.topics)
+    reporter_.skipped(topic, {source.value, first.value, last.value});
 }
 
 void OrderReader::report_earlier_epochs() {

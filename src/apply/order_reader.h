@@ -20,7 +20,8 @@ using Reconcilers = std::map<std::string, Reconciler>;  // by topic
 class OrderReader {
  public:
   OrderReader(const ApplyOptions& options, CursorFile& cursor, RestoreCheck& restore_check,
-              ApplyPlan& plan, RunQueue& queue, Reconcilers& reconcilers);
+              ApplyPlan& plan, RunQueue& queue, Reconcilers& reconcilers,
+              client::Reporter& reporter);
 
   // Asks the node how its streams stand. It subscribes once the RestoreCheck is done or overdue.
   Result<> refresh();
@@ -63,6 +64,7 @@ class OrderReader {
   bool postpones(Source source, Seq seq) const;
   void recover_set_aside(const reply::Gap& gap);
   Result<> take_gap(const reply::Gap& gap);
+  void report_skipped(Source source, Seq first, Seq last);
   std::string describe_doubt(Source source, Seq first) const;
   void report_earlier_epochs();
 
@@ -72,6 +74,7 @@ class OrderReader {
   ApplyPlan& plan_;
   RunQueue& queue_;
   Reconcilers& reconcilers_;
+  client::Reporter& reporter_;
   client::Connection connection_;
   StreamCheck stream_check_;
   bool has_plan_ = false;

@@ -386,7 +386,7 @@ std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& 
                       source, topic_, printable(deletion.message.key)));
       key.newest.erase(source);
     } else if (!is_own && !is_orphan) {
-      reporter_.finished(deletion, 0);  // the program has nothing to undo
+      reporter_.had_nothing_to_undo(deletion);
       key.newest.erase(source);
     } else if (fetched.values.empty() && !of_held_value) {
       // From here on the key is this source's, so that the deletion is due at every start.
@@ -484,7 +484,7 @@ void Reconciler::note_success(const Delivery& value) {
   if (!key.queued) key.with_news.clear();
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
-    reporter_.finished(deletion, 0);
+    reporter_.had_nothing_to_undo(deletion);
   end_turn(/*is_still_owed=*/false);
   if (trials_.wants_to_try(slot)) note_change(slot);
   if (value.kind != Delivery::kDeleted)
