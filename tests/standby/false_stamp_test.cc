@@ -24,6 +24,14 @@ TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdraw
   at(a).node().set_stamper(stamper);
   world.publish(a);
   world.run_for(1s);
+  // A sentinel that has restarted since cannot tell that the stamp is false, so no fence records
+  // it.
+  for (const NodeId node : world.nodes()) {
+    if (node == world.host(a)) continue;
+    world.kill(node);
+    world.machine(node).start();
+  }
+  world.run_for(5s);
   revoke(a, good);
   ASSERT_EQ(state::good_state_until(*at(b).settings().controller(a)), Seq());
   ASSERT_EQ(state::named_good_seq(*at(b).settings().controller(a)), good);
