@@ -129,13 +129,16 @@ Duration GetRequests::age_of_owner(Core& core, Time now) const {
 }
 
 // For an answer that is too old. Returns true if it has refused the request instead.
-bool GetRequests::renew(Core& core, ClientSocket& socket, Time now) {
+// A node that lacks entries gains nothing by newer statements, so it asks only for the old ones.
+bool GetRequests::renew(Duration max_age, Core& core, ClientSocket& socket, Time now) {
   if (now >= wait_->asked_at + kGetPatience) {
     return finish(socket, reply::Refused{"too few sentinels have confirmed in time that this node "
                                          "has the newest messages; see its status"});
   }
-  wait_->needs_step = !std::exchange(wait_->has_challenged, true);
-  if (wait_->needs_step) core.assembly().quorum().challenge();
+  if (max_age >= wait_->challenged_for.value_or(Duration::max())) return false;
+  wait_->challenged_for = max_age;
+  wait_->needs_step = true;
+  core.assembly().quorum().challenge_older_than(now - max_age);
   return false;
 }
 
@@ -143,7 +146,7 @@ bool GetRequests::renew(Core& core, ClientSocket& socket, Time now) {
 bool GetRequests::refuse(std::string_view reason, const Status& status, Core& core,
                          ClientSocket& socket, Time now) {
   if (now < wait_->asked_at + kGetPatience && has_just_grown_stale(status))
-    return renew(core, socket, now);
+    return renew(kMaxValueAge, core, socket, now);
   return finish(socket, reply::Refused{reason});
 }
 
@@ -156,7 +159,7 @@ bool GetRequests::list_keys(const request::ListKeys& request, Core& core, Client
                                      status, core.settings(), core.keeper());
   if (!keys) return refuse(keys.error(), status, core, socket, now);
   if (std::max(status.of(request.source).age, age_of_owner(core, now)) > kMaxValueAge)
-    return renew(core, socket, now);
+    return renew(kMaxValueAge, core, socket, now);
   if (!request.wants_deletions.value) return finish(socket, reply::Keys{std::move(*keys)});
   const state::Table& table = core.keeper().table(request.source);
   return finish(socket, reply::Keys{with_deletions(std::move(*keys), table, request.topic,
@@ -236,7 +239,8 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
     const bool is_denial = !*found && question.wants_certain_absence;
     const Duration age =
         std::max(state::age_of_answer(question, status, core.settings()), age_of_owner(core, now));
-    if (age > (is_denial ? now - wait.asked_at : kMaxValueAge)) return renew(core, socket, now);
+    if (age > (is_denial ? now - wait.asked_at : kMaxValueAge))
+      return renew(is_denial ? 0s : kMaxValueAge, core, socket, now);
     if (!*found) return deny(request, core, socket, now);
     wait.source = (*found)->source;
     wait.fresh_as_of = now - age;

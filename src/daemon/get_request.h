@@ -33,7 +33,7 @@ class GetRequests {
  private:
   struct Wait {
     Time asked_at;
-    bool has_challenged = false;
+    std::optional<Duration> challenged_for;  // the least age that it has asked for
     bool needs_step = false;
     std::optional<standby::LoggedRecord> owner;  // if the topic has standbys
     std::string topic;                           // likewise
@@ -51,7 +51,7 @@ class GetRequests {
   bool list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now);
   bool get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket, Time now);
   bool deny(const Request& request, Core& core, ClientSocket& socket, Time now);
-  bool renew(Core& core, ClientSocket& socket, Time now);
+  bool renew(Duration max_age, Core& core, ClientSocket& socket, Time now);
   bool refuse(std::string_view reason, const Status& status, Core& core, ClientSocket& socket,
               Time now);
   bool is_awaited(Core& core, Time now) const;

@@ -137,8 +137,9 @@ void QuorumService::note_logged(const Entry& entry) {
     has_work_ = true;
   }
   // This node has leapt or skipped, so the others have trimmed the entry that its statement names
-  // and cannot count that statement. It therefore speaks at once until it has drawn level.
-  if (issuer_ && entry.index() > stream.next) {
+  // and cannot count that statement. It therefore speaks at once until it has drawn level, unless
+  // a quorum are ahead of it and do without its word.
+  if (issuer_ && entry.index() > stream.next && entry.index() > held_by_quorum(entry.source())) {
     issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())),
                    /*concerns_all=*/true);
     has_work_ = true;
@@ -162,10 +163,12 @@ void QuorumService::note_suspension(Duration length) {
   challenge();
 }
 
-void QuorumService::challenge() {
+void QuorumService::challenge() { challenge_older_than(Time::max() - suspended_); }
+
+void QuorumService::challenge_older_than(Time time) {
   has_work_ = true;
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
-    if (sentinel == self_) continue;
+    if (sentinel == self_ || newest_as_of_[sentinel] >= time + suspended_) continue;
     remotes_[sentinel].relay.challenge();
     busy_relays_.set(sentinel);
   }
@@ -328,6 +331,19 @@ Time QuorumService::end_doubts(Time now) {
   return Time::max();
 }
 
+// More news of the other sentinels would not settle the entry here. They are known to hold it, or
+// their statements wait for this node's log to catch up.
+SentinelSet QuorumService::yet_to_state(Source source, Index index) const {
+  const StreamTracker& tracker = (*streams_.find(source))->tracker;
+  SentinelSet sentinels;
+  for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    const Position& stated = tracker.newest(sentinel);
+    const bool is_ahead = stated.held >= index && stated.last.index >= store_.next(source);
+    sentinels[sentinel] = !is_ahead && tracker.held(sentinel).index < index;
+  }
+  return sentinels;
+}
+
 Time QuorumService::spread(Time now) {
   Time wake = Time::max();
   const auto has_come = [&](Time due) {
@@ -336,7 +352,7 @@ Time QuorumService::spread(Time now) {
   };
   SentinelSet overdue;
   for (const auto& [source, wait] : waits_) {
-    if (has_come(*wait.since + kSettleTimeout)) overdue.set();
+    if (has_come(*wait.since + kSettleTimeout)) overdue |= yet_to_state(source, wait.index);
   }
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     if (sentinel == self_) {

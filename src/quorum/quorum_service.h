@@ -91,6 +91,8 @@ class QuorumService final : public Service, public Quorum {
   Index logged_beyond_plane(Source source) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
+  // The same, but it spares the sentinels whose newest word is known to have stood at this time.
+  void challenge_older_than(Time time);
 
   // Brings it up to date with the newest statements. The settings have all its streams.
   void advance(Uncontested& progress, Time now);
@@ -175,6 +177,7 @@ class QuorumService final : public Service, public Quorum {
   Time end_doubts(Time now);
   Time respond(Time now);
   Time step_relays(Time now);
+  SentinelSet yet_to_state(Source source, Index index) const;
   Time spread(Time now);
   Time await_own_orders(Gossip::Needs& needs, Time now);
   void check_caught_up(Time now);
