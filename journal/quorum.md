@@ -146,11 +146,11 @@ It asks all its neighbours while the news is 1.4 s old, or while an awaited entr
 | as a sentinel, date its statements ahead | up to 20 challenges a second from each node, and a check of each response |
 | as a sentinel, state anything | one voice of the quorum |
 
-The sentinel first states whatever its disk has gained, so the node learns of all that it had by then.
+The sentinel first states whatever its disk has gained, so the node learns of all that it had by then. [That statement goes only to the challenger](lateness-causes-no-work.md).
 
 A challenge takes a shortest path. If it is not answered within 0.1 s and 60 ms for each hop, it goes to all neighbours, so the node just behind a fault goes round it.
 That timeout then doubles, and halves again only after a response that took under a sixth of it.
 
 That a statement was made after this node's start follows from the nonce alone. How much later follows from the sentinel's clock, on the assumption that
-two monotonic clocks differ in rate by less than 0.05%. No wall clock is trusted. A node challenges a sentinel again when it restarts, when its news keeps seeming 0.25 s old on arrival,
+two monotonic clocks differ in rate by less than 0.05%. No wall clock is trusted. A node challenges a sentinel again when it restarts, every few minutes, within a ration when its news keeps seeming 0.4 s old on arrival,
 and at once when it seems to come from the future. So while a time daemon slows a controller's clock by more than that, settling can take one more round trip.

@@ -12,10 +12,9 @@ A statement has no room for a new field, and a relay could falsify a mark outsid
 
 **Cost.** Other nodes learn up to a second later that an order has settled, as in 0.2.0. Liars on all of a controller's paths to six sentinels can hold its answers for up to a second.
 
-**What remains.** Statements for state still go to every node, since `get` waits for them. Beside 100 state messages a second, a simulated node with 500 kB/s delivers 12% of that. This is known issue 46, and `KnownIssueOfStateOnSlowLinks` is expected to fail. We tried to have a node that lags ask only one neighbour. That gave 34%, and is not merged.
+**What remains.** Statements for state still go to every node, since `get` waits for them. Beside 100 state messages a second, a simulated node with 500 kB/s delivered 12% of that. This is known issue 46, and `KnownIssueOfStateOnSlowLinks` is expected to fail. A node that lags now [asks all its neighbours only for a sentinel that has yet to state the entry](../lateness-causes-no-work.md), which gives 36%.
 
-**A second attempt** is in [a patch](statements-starved-slow-links.patch), which needs no new format. A node asks all its neighbours only for a sentinel that has yet to state the awaited entry.
-And a node whose log is two statements behind a sentinel takes no more of them for up to half a second, unless a neighbour wants them.
+**A second attempt** is in [a patch](statements-starved-slow-links.patch), which needs no new format. Beside that rule, a node whose log is two statements behind a sentinel takes no more of them for up to half a second, unless a neighbour wants them.
 That gave 34% over the test's four seconds, and about 60% in the last two, but the test asks for 50% over all four. In the first 1.4 s the pause never began, since it was timed from a statement's date, and all came late from a queue.
 The patch now also times it from the arrival. That last change has not been compiled, and no other test has been run with the patch.
 
