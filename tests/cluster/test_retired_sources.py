@@ -8,8 +8,8 @@ import unittest
 
 from faults import start, stop, wipe
 from harness import json_lines, run, succeed
-from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
-from test_renumbering import INVENTORY, RenumberingTest, with_other_neighbours
+from manifests import change_manifest, controller_setting, edit_inventory, without_controller
+from test_renumbering import RenumberingTest, with_other_neighbours
 
 ORDERS = [b"first", b"second", b"third"]
 

@@ -9,7 +9,7 @@ import signal
 import unittest
 from pathlib import Path
 
-from faults import configure, read_config, start, stop, wait_status, wipe, write_config
+from faults import configure, read_config, start, wait_status, wipe, write_config
 from harness import ClusterTest, json_lines, run, succeed, wait_until
 from manifests import change_manifest, edit_inventory, manifest_version, setting
 from sample_site import ADDRESSES, APPLIER, FIRST_OWNER, STANDBY, Site, payload
@@ -62,7 +62,8 @@ class SampleTest(ClusterTest):
             first = min(row["seq"] for row in log if row["source"] == STANDBY)
             kept = [order for order in self.orders() if order["seq"] >= first]
             options = ("--topic", "launch", "--after", f"{STANDBY}:{first - 1}", "--jsonl", "--count", len(kept))
-            got = [(row["seq"], base64.b64decode(row["data"])) for row in json_lines(node.command("subscribe", *options))]
+            rows = json_lines(node.command("subscribe", *options))
+            got = [(row["seq"], base64.b64decode(row["data"])) for row in rows]
             self.assertEqual(got, [(order["seq"], payload(order)) for order in kept])
             self.assert_has_the_state(node)
             found = node.status()["log"]

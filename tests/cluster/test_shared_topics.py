@@ -5,7 +5,7 @@ import unittest
 
 from faults import begin_again, configure, wipe
 from harness import ClusterTest, known_issue, message_line, run, succeed, wait_until
-from manifests import change_manifest, controller_setting, edit_inventory, push, setting, sign
+from manifests import change_manifest, controller_setting, edit_inventory, push, sign
 
 KEEPER = {"topics": ["launch", "locks"], "state_topics": ["locks"]}
 
