@@ -19,13 +19,14 @@ Public bug reports of other Slurm integrations gave a list of things to try. Sev
 | An order 24 s late failed a batch job, since `srun` waits 20 s for a prolog and the prolog 30 s for the order. | Ship `MessageTimeout=60`. Shorten the prolog's wait. Add `DeferBatch`. | `DeferBatch`. The first changes every Slurm request at the site, and the second drains more nodes. From allocation to the script took 0.1 to 0.2 s with it and without, in 12 jobs each. |
 | With `JobRequeue=0`, a controller's outage of 12 s cancelled 3 of 12 queued jobs. | Document it. Retry in the hook. | The hook retries until the order is published or refused for good. Slurm ends it if the job is cancelled. A second copy of an order is harmless, so the usual try has no id. |
 | An order expired during a boot of over ten minutes, and the node was drained. | Expire after `ResumeTimeout`. Publish once the nodes are up. | The second. A longer expiry does not help once the logs have trimmed the order. It costs one `sinfo` for each job. |
-| The unit had `--from-start`, to find orders from before its start. | Keep the cursor in `/var/lib`. Use `--from-now`, and hold slurmd back until `apply` runs. | The second. No order that a boot needs is older than slurmd any more, and a reimage is then like any boot. |
+| The unit had `--from-start`, to find orders from before its start. | Keep the cursor in `/var/lib`. Use `--from-now`, and hold slurmd back until the cursor has begun. | The second. No order that a boot needs is older than slurmd any more, and a reimage is then like any boot. |
 | The health check undid a drain for a failed epilog, since Slurm ignores a second drain. | Have the epilog leave a mark. Use the state `FAIL`. | `FAIL`, which covers every drain of Slurm's own and needs nothing of the site's epilog. |
 | A node stayed drained if `scontrol` timed out and yet took effect. | | The mark that spares slurmctld a question goes before the request, and lapses after ten minutes. |
 | Later parts of a heterogeneous job found no order under `$SLURM_JOB_ID`. | Publish under the leader's id. Link that name to the part's order. | The link. With one key, two parts on one node would replace each other's order before their prologs had read it. |
 | No user could read an order, since systemd keeps a dynamic user's preserved folder under `/run/private`. | Do not preserve it. Use a static user. | A static user, since a restart of the unit must not remove the orders of running jobs. |
 
 **Wrong guesses.** The retrying hook at first gave up at any refusal, but a controller that is recovering also refuses after 5 s. It answers *unknown* to a message with an id, so the hook now asks once more with one.
+The unit at first waited only for the cursor's file, but that exists before a node that is catching up has fixed the cursor's place.
 We expected Slurm to replace a failed node's reason when it drains it. It sets the flag and keeps the reason, so the hook looks at the flag and writes a reason of its own.
 One test took 60 s, which looked like a cost of `DeferBatch`. It was the trial: its first process reaped no orphans, so a batch step waited for a zombie.
 

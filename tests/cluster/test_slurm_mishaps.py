@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import BIN, PATIENCE_S
@@ -125,10 +126,33 @@ class Mishaps(unittest.TestCase):
         shutil.rmtree(cluster.folder / "hosts" / host / "data")
         for each in host, "cn17":
             cluster.start_daemon(each)
-            wait_until(lambda: subprocess.run(cluster.on(each, "toruscast", "status"), capture_output=True).stdout,
-                       "the daemon answers")
             cluster.start_units(each, "-b")
         self.assert_completes(job)
+
+    def test_a_boot_holds_slurmd_back_while_the_node_is_catching_up(self):
+        """Its cursor would begin only at the end of that, and so after the order of a job that had started."""
+        host, cluster = "cn26", self.cluster
+        neighbours = [cluster.daemons[each] for each in ("cn08", "cn17", "cn20", "cn23", "cn24", "cn25")]
+        cluster.appliers[host].terminate()
+        cluster.appliers[host].wait()
+        self.stop_daemon(host)
+        (cluster.folder / f"{host}.run/toruscast-slurm/cursor").unlink()
+        for neighbour in neighbours:
+            neighbour.send_signal(signal.SIGSTOP)
+        cluster.start_daemon(host)
+        with subprocess.Popen(cluster.on(host, "/etc/slurm/toruscast/hooks/begin-cursor"), stderr=subprocess.PIPE,
+                              text=True) as hook:
+            try:
+                self.assertTrue(any("has not reached the present" in line for line in hook.stderr))
+            finally:
+                for neighbour in neighbours:
+                    neighbour.send_signal(signal.SIGCONT)
+            self.assertEqual(hook.wait(PATIENCE_S), 0)
+        with ThreadPoolExecutor(1) as pool:
+            job = pool.submit(run_checked, [host])
+            wait_until(prolog_is_waiting, "the order has been sent before `apply` runs")
+            cluster.start_apply(host)
+            job.result()
 
     def test_a_node_whose_epilog_fails_while_it_is_unfit_stays_drained(self):
         host = "cn19"

@@ -18,6 +18,7 @@ EXAMPLE = Path(__file__).resolve().parents[1]
 HOSTS = [f"cn{number:02}" for number in range(27)]
 CONTROLLER, LIAR, PAUSED = "cn00", "cn01", "cn03"  # both faults are neighbours of the controller
 HOOKS = (EXAMPLE / "toruscast.conf").read_text()
+UNIT = (EXAMPLE / "toruscast-slurm.service").read_text().replace("\\\n", "")
 
 INVENTORY = """\
 cluster = "trial"
@@ -108,14 +109,14 @@ class Cluster:
             program = ["toruscast-lab", "rogue", "--plan", self.folder / "lie.json"]
         self.daemons[host] = self._spawn(host, *program, "--config", self._config(host))
 
+    def start_apply(self, host: str) -> None:
+        self.appliers[host] = self._spawn(host, *re.findall(r"(?m)^ExecStart=/usr/bin/(.*)", UNIT)[0].split())
+
     def start_units(self, host: str, *slurmd_options: str) -> None:
         """The example's unit and then slurmd, in the order that systemd would keep."""
-        unit = (EXAMPLE / "toruscast-slurm.service").read_text().replace("\\\n", "")
-        (apply,) = re.findall(r"^ExecStart=/usr/bin/(.*)", unit, re.MULTILINE)
-        (wait,) = re.findall(r"^ExecStartPost=-(.*)", unit, re.MULTILINE)
-        self.appliers[host] = self._spawn(host, *apply.split())
-        slurmd = shlex.join(["slurmd", "-D", "-N", host, *slurmd_options])
-        self.slurmds[host] = self._spawn(host, "sh", "-c", f"{wait}; exec {slurmd}")
+        output(*self.on(host, *re.findall(r"(?m)^ExecStartPre=-(.*)", UNIT)[0].split()))
+        self.start_apply(host)
+        self.slurmds[host] = self._spawn(host, "slurmd", "-D", "-N", host, *slurmd_options)
 
     def pause_relay(self) -> None:
         self.daemons[PAUSED].send_signal(signal.SIGSTOP)
