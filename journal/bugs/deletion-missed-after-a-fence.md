@@ -1,4 +1,4 @@
-# `apply --deletions` missed a deletion after a revocation (partly open)
+# `apply --deletions` missed a deletion after a revocation
 
 **How it showed.** A key from before a revocation's good seq was deleted, however much later, while `apply` was away. If the node then had a gap or restarted on a trimmed log, the program kept the value, and the deletion counted as applied.
 The same followed any takeover by a standby that had once been revoked.
@@ -20,8 +20,9 @@ So from level 2 on, the fence lists the keys that were deleted after the good se
 | Each daemon saves its table's keys at the fence | A node that is away then, or is reimaged, lacks the file. |
 | The successor publishes the keys that it has inherited | That takes seqs and rows for the whole table, where the attacker's deletions are usually few. |
 
-**What is left.** A fence has no list at level 1, if it is set in a stop, after `--state-of`, if most sentinels have forgotten deletions since the good seq, or if there are over 504. `apply` then reports its doubt, as above.
+**The limit.** A fence has no list if release 0.2.0 set it, if it is set in a stop, after `--state-of`, if most sentinels have forgotten deletions since the good seq, or if there are over 504. `apply` then reports its doubt, as above.
 In those cases the two histories, in which the attacker or the successor has deleted the key, leave the node with the same table, log and manifest. No rule on that node can hand over the one deletion and withhold the other, and a wrong guess would let an attacker delete a program's value.
+So the answer is a failure that names the key, which `check` and the publisher both see, and never a wrong deletion or a false success. The argument shows that no rule on the node can do without the list. That a fence may lack one is the price of a bounded manifest and bounded tombstones.
 
 We tried to keep the list when `--state-of` raises the seq, since it then still has every deletion of the attacker's. But it also has the honest ones up to the new seq, and no seqs to tell them by.
 An independent test found that a standby which had forgotten them left those keys out, and `apply` then missed their deletions in silence. So that was undone. `RaisedGoodSeq` in `tests/cluster/test_forgetful_standby.py` shows it.
@@ -29,4 +30,4 @@ An independent test found that a standby which had forgotten them left those key
 **Cost.** One listing at each start, and one line for each key, on a topic that has outlasted a revocation. Three extensions of the client protocol. A key that an attacker did delete makes `check` warn once the node has forgotten that.
 Ballots and fence steps have a new field, of up to 4 KiB in a step.
 
-**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `KnownIssueOfADeletionAfterAFence` in `tests/state/deletion_test.cc` shows what is left.
+**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `Deletion.IsNotInferredIfAnAttackerMayHaveMadeIt` in `tests/state/deletion_test.cc` shows the limit.

@@ -1,6 +1,6 @@
 # A connected node among three faults falls past retention
 
-This is **open**.
+This is a limit. [No rule can close it](../skipping-by-default.md#a-connected-node-among-three-faults), and the node now skips by itself and goes on.
 
 **Found by** a test under overload, in one of 19 runs: 27 daemons, logs of 16 MiB, a liar, and ten nodes that were mostly paused.
 
@@ -13,4 +13,4 @@ With a liar and two mostly paused nodes beside it, a real daemon was given up fo
 **Why it is not fixed.** This is past the budget of two faults, and the controller cannot tell such a node from a liar that claims to be stuck. To wait for it would let one liar stop all publishers, and a bounded log cannot keep a busy stream for it.
 [A quiet stream is now kept](stalled-stream-trimmed-by-a-busy-one.md), and [a segment no longer outgrows its part of the history](log-passes-retain-bytes.md). Either may have played a part in the first sighting.
 
-**Test.** `KnownIssueOfThreeFaultyNeighbours` in tests/sim/connected_node_test.cc, which is expected to fail. With two faults the node keeps up.
+**Test.** `ThreeFaultyNeighbours` in tests/sim/connected_node_test.cc. With two faults the node keeps up.

@@ -12,8 +12,12 @@ Once a successor has published, the range's end is only an upper bound, and `app
 
 The first fix only looked the value up after the fence. It missed a dropped topic, a fence that waits and a takeover. A second independent test found that it also took a successor's good value for withheld once the log had lost it.
 
-**Open.** An `apply` that cannot learn of this goes back to what it held. So it is if its node is cut off, or if it starts again while its daemon is down or does not answer for 3 s.
-The value on trial may be the very cause of that, so going back must not wait. To go back to no value instead would take a good table from every canary that a trial has cut off. `test_nor_while_the_daemon_is_down` is expected to fail.
+**The limit.** An `apply` that cannot learn of this goes back to what it held. So it is if its node is cut off, or if it starts again while its daemon is down or does not answer for 3 s.
+The value on trial may be the very cause of that, so going back must not wait. To go back to no value instead would take a good table from every canary that a trial has cut off.
+
+No rule can do better. In one history the trial has cut the node off, or has stopped its daemon. In the other the same has happened, and the earlier value has also been revoked. `apply` has the same files and gets the same silence in both, and the first demands that it goes back.
+That covers a daemon that is down as well as a node that is cut off. The daemon's disk may know of the revocation, but `apply` runs as another user and cannot read it, and a daemon that was stopped a moment earlier would not know either.
+The harm is bounded: a revocation or a drop takes no value away from any program, so the canary ends with the value that every node outside the trial still has installed.
 
 **Cost.** An extension of the reply to DescribeTopics. After a drop, the canary's program is left with no value, while the others keep theirs.
 

@@ -1,7 +1,9 @@
 """Under one `apply`, an order waits until its controller's earlier values have been handed over."""
 
+import os
 import unittest
 
+from faults import configure, start, stop
 from harness import message_line, wait_until
 from test_orders import OrdersTest, job, order, until_there_is
 
@@ -42,7 +44,7 @@ class ValuesBeforeOrders(OrdersTest):
 
     def test_a_job_waits_for_every_key_of_a_transaction(self):
         self.begin()
-        (self.dir / "script").write_text("sleep 0.1")
+        (self.dir / "script").write_text(":")
         self.send(order("busy", until_there_is(self.go)))
         self.nodes[0].command("txn", "routes", *(f"--put={key}={self.dir / 'script'}" for key in "abc"))
         self.send(job("job"))
@@ -56,11 +58,15 @@ class ValuesBeforeOrders(OrdersTest):
         wait_until(lambda: {"old", "second"} <= set(self.handed()), "both have run")
         apply.terminate()
         apply.wait()
-        self.send(value("replaced"), job("job"), value("replaced"))
+        self.send(value("replaced"), job("job"), value("replaced", until_there_is(self.go) + b'; echo done >>"$1"'))
         self.notes.write_text("")
         self.start_apply()
-        wait_until(lambda: len(self.handed()) == 3, "all have run")
-        self.assertEqual(self.handed(), ["old", "replaced", "job"])
+        self.wait_for("replaced")
+        self.send_from_another_controller(job("theirs"))
+        self.wait_for("theirs")
+        self.go.touch()
+        self.wait_for("job")
+        self.assertEqual(self.handed(), ["old", "replaced", "theirs", "done", "job"])
 
     def test_a_key_that_changes_all_the_time_holds_an_order_for_one_turn(self):
         self.begin()
@@ -84,6 +90,24 @@ class ValuesBeforeOrders(OrdersTest):
         self.assertNotIn("order", self.handed())
         self.go.touch()
         self.wait_for("order")
+
+    def test_an_order_before_a_gap_still_gets_its_value_and_runs(self):
+        apply = self.begin()
+        apply.terminate()
+        apply.wait()
+        self.send(value("table"), order("before the gap"))
+        others = self.nodes[:8]
+        stop(self.nodes)
+        for node in others:
+            configure(node, log={"segment_bytes": 1 << 18, "retain_bytes": 1 << 20})
+        start(others)
+        self.nodes[0].wait_ready()
+        while any(node.dump()[0]["seq"] < 10 for node in others):
+            self.nodes[0].publish(os.urandom(60_000), "--to", "1")
+        self.node.start()
+        self.send(order("after the gap"))
+        self.assert_fails(self.apply(), "--accept-gaps")
+        self.assertEqual(self.handed(), ["first", "table", "before the gap"])
 
 
 if __name__ == "__main__":

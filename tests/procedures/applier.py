@@ -41,6 +41,8 @@ class Applier:
         self.process = None
         # The program's effects: the digest of the value that it holds, by topic and key.
         self.held = {}
+        # The topic, key and digest of every value that it has been given.
+        self.ever_handed = set()
         # The keys that it may go on holding, because they were withheld or went with their topic.
         self.abandoned = set()
         # By source, the seq of the last order that has run here or that this host is excused from.

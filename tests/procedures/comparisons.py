@@ -122,6 +122,11 @@ def judge_order(model, applier, run):
     for seq, message in stream.items():
         if message.topic == ORDERS and last < seq < run.seq:
             assert model.may_be_trimmed(message, applier.host), f"{what} passes over {message}: {applier.last_words()}"
+    for topic in model.topics.values():
+        for key, row in topic.in_force().items():
+            is_earlier = row.source == run.source and row.seq < run.seq
+            assert not is_earlier or (topic.name, key, digest(row.data)) in applier.ever_handed, \
+                f"{what} runs {run.source}:{run.seq} before it has handed over {row}"
     if run.topic != PROBES:
         message = stream.get(run.seq)
         assert message and (message.topic, digest(message.data)) == (ORDERS, run.digest), f"{what} runs {run}"
@@ -137,6 +142,7 @@ def judge_new_runs(world, applier):
             assert (run.topic, run.key, run.digest) in world.offered, \
                 f"`apply` on {applier.host} hands over a value that is not in force: {run}"
             applier.held[run.topic, run.key] = run.digest
+            applier.ever_handed.add((run.topic, run.key, run.digest))
 
 
 def compare_apply(world, applier):

@@ -68,7 +68,7 @@ TEST(ConnectedNode, LosesNothingOfAStalledStreamWhileAnotherTurnsTheLogsOver) {
 }
 
 // See journal/bugs/node-among-faults-falls-past-retention.md.
-TEST(KnownIssueOfThreeFaultyNeighbours, ANodeFallsPastRetentionOnABusyStream) {
+TEST(ThreeFaultyNeighbours, StopANodeAndNotThePublishers) {
   World world({.shape = *Shape::parse("3x3x3"),
                .controllers = {NodeId(kBusy.value)},
                .machine = {.log = {.retain_bytes = 16 * MiB}}});
@@ -80,7 +80,7 @@ TEST(KnownIssueOfThreeFaultyNeighbours, ANodeFallsPastRetentionOnABusyStream) {
   ASSERT_FALSE(is_past_retention(world, kBusy));
   world.machine(neighbours[4]).set_paused(true);
   flood(world, 8s, 15ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_past_retention(world, kBusy)), "is_past_retention");
+  EXPECT_TRUE(is_past_retention(world, kBusy));
 }
 
 // See "The answers on 4,096 nodes" in journal/holding-the-peak.md. Two blocks take three quarters
