@@ -18,6 +18,7 @@ The retry shows the deeper fault. A word said "I have synced these bytes", and t
 
 - Words from ahead of the message count for 25 s, and only if the message follows their offer in the log.
 - Otherwise the controller offers the value again, and names the message's seq. A node vouches only if it keeps the value for that seq, or has had every value from that seq on since it started. Any other node refuses at once.
+- The controller remembers, until it restarts, which values it has seen on a quorum with their settled messages. Their retries need no word once retention has passed them.
 - The early answer asks the same of a majority of the neighbours.
 - A take-over treats each copy as a publish that must be acknowledged before its term begins. It copies a value again if the nodes refuse.
 
@@ -35,10 +36,12 @@ None of these was timed, since they differ in what they answer.
 | The seq is a new field of the offer. | That takes level 3, and leaves the fault in a cluster at level 2. |
 | **The seq's low half is in the ticket.** | Chosen. Release 0.3.0 only compares tickets, and its own never have the highest bit. |
 
+Our first version had no such memory, and also wanted the neighbours' word for a settled answer. Under load on disks of 64 MiB, with 18 restarts in 110 s, it answered *unknown* to the retries of 5 of 20 acknowledged orders. Three restarted neighbours were enough.
+
 ## Costs and limits
 
 - A retry that has to upload its bytes takes two rounds, and each node reads its file once more.
-- The retry of an evicted order is *unknown* once too many sentinels have restarted, or after a forced start. No file records which values a node once had.
+- The retry of an evicted order is *unknown* once the controller and too many sentinels have restarted, or after a forced start. No file records which values a node once had.
 - A sentinel on 0.3.0 vouches as before, so the rule is whole only once the roll has ended.
 - Publishes of the same bytes under different seqs take turns, since a node has one ticket for each value.
 

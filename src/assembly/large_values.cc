@@ -197,7 +197,8 @@ void LargeValues::end_offers_before_gaps(Time now) {
 Time LargeValues::step(Time now) {
   end_offers_before_gaps(now);
   if (!outbox_ || outbox_->is_idle()) return Time::max();
-  return outbox_->step({quorum_->size(), hears_quorum(now)}, now);
+  return outbox_->step({quorum_->size(), hears_quorum(now), quorum_->settled_seq(*own_source_)},
+                       now);
 }
 
 bool LargeValues::hears_quorum(Time now) const {

@@ -189,13 +189,27 @@ std::shared_ptr<const Outgoing> Outbox::confirm(const BlobRef& ref, Seq seq, boo
   Outgoing& outgoing =
       outgoing_.emplace_back(Outgoing{.id = id, .must_settle = must_settle, .seq = seq});
   if (!first_round) store_.set_suspect(id, true);  // Its file may have rotted since.
-  if (first_round && (first_round->has_sentinels || !must_settle) && seq > store_.newest(source_)) {
+  const Blob* blob = store_.find(id);
+  if (was_on_a_quorum(seq) && !(blob && blob->is_named())) {
+    // Retention has passed the value since, so there is nothing left to mend or to ask about.
+    outgoing.phase = Outgoing::kSafe;
+    outgoing.quorum_until = Time::max();
+  } else if (first_round && (first_round->has_sentinels || !must_settle) &&
+             seq > store_.newest(source_)) {
     outgoing.phase = Outgoing::kSafe;
     outgoing.quorum_until = first_round->vouched_until;
   } else {
     await_receipts(outgoing, now);
   }
   return {&outgoing, [this](Outgoing* ended) { end(*ended); }};
+}
+
+// The settled message keeps the value from now on, so the words no longer expire.
+void Outbox::remember_confirmed(Outgoing& outgoing) {
+  outgoing.quorum_until = Time::max();
+  if (was_on_a_quorum(outgoing.seq)) return;
+  confirmed_.insert(std::ranges::upper_bound(confirmed_, outgoing.seq), outgoing.seq);
+  if (confirmed_.size() > kRememberedPublishIds) confirmed_.pop_front();
 }
 
 void Outbox::await_receipts(Outgoing& outgoing, Time now) {
@@ -277,6 +291,8 @@ Time Outbox::step(QuorumView quorum, Time now) {
     if (!outgoing.is_sent() || outgoing.phase != Outgoing::kSafe) continue;
     if (now >= outgoing.quorum_until) {
       await_receipts(outgoing, now);
+    } else if (outgoing.must_settle && outgoing.seq <= quorum.settled) {
+      remember_confirmed(outgoing);
     } else {
       wake = std::min(wake, outgoing.quorum_until);
     }
@@ -347,7 +363,10 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
   outgoing.confirmations = std::max(outgoing.confirmations, confirmations);
 
   const size_t links = settings_.shape.links();
-  const size_t majority = std::min(settings_.shape.majority(), links);
+  // The neighbours had the value before its message went out. Afterwards their word is needed only
+  // for an answer that does without the sentinels.
+  const size_t majority =
+      outgoing.is_sent() && outgoing.must_settle ? 0 : std::min(settings_.shape.majority(), links);
   const bool can_have_quorum = holders.full_sentinels + quorum.size <= settings_.sentinels.size();
   const bool is_kept =
       holders.neighbours >= majority && store_.find(outgoing.id)->phase == Blob::kStored;
@@ -364,6 +383,8 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
     outgoing.phase = Outgoing::kSafe;
     outgoing.has_sentinels = holders.sentinels >= quorum.size;
     if (outgoing.is_sent()) outgoing.quorum_until = outgoing.vouched_until;
+    if (outgoing.is_sent() && outgoing.has_sentinels && outgoing.seq <= quorum.settled)
+      remember_confirmed(outgoing);
   } else if (holders.full_neighbours + majority > links ||
              (outgoing.must_settle && !can_have_quorum)) {
     give_up(outgoing,

@@ -1,6 +1,7 @@
 // A controller's own blobs, from the start of a publish until its message may be proposed.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "blobs/blob_service.h"
@@ -22,9 +23,9 @@ struct Outgoing {
   };
 
   // The one rule for whether a publish may be acknowledged as far as its value goes. Ask it of the
-  // result of Outbox::confirm(), at the moment of the answer. It is true while a majority of the
-  // neighbours vouch for the whole value, and a quorum of the sentinels if it must settle. False
-  // means that their words are being collected, and an error that they will not come.
+  // result of Outbox::confirm(), at the moment of the answer. It is true while a quorum of the
+  // sentinels vouch for the whole value, or a majority of the neighbours if it need not settle.
+  // False means that their words are being collected, and an error that they will not come.
   Result<bool> is_on_a_quorum(Time now) const {
     if (phase == kFailed) return tl::unexpected(error);
     return now < quorum_until;
@@ -64,10 +65,12 @@ class Outbox {
  public:
   // Has the controller seal an entry with these offers. False if it cannot just now.
   using Propose = std::function<bool(const BlobOffers&)>;
-  // How many sentinels make a quorum, and whether so many are being heard.
+  // How many sentinels make a quorum, whether so many are being heard, and the last of this
+  // controller's messages that has settled.
   struct QuorumView {
     size_t size;
     bool is_heard;
+    Seq settled;
   };
 
   // What a value waits for before it is offered.
@@ -95,6 +98,8 @@ class Outbox {
   // `first_round` is what has brought the value to kSafe, or null if its bytes were only hashed.
   std::shared_ptr<const Outgoing> confirm(const BlobRef& ref, Seq seq, bool must_settle,
                                           const Outgoing* first_round, Time now);
+  // Whether this run has seen that message and its value on a quorum of the sentinels together.
+  bool was_on_a_quorum(Seq seq) const { return std::ranges::binary_search(confirmed_, seq); }
   // The machine has been suspended, and its clock may not show that.
   void note_suspension(Duration length);
 
@@ -122,6 +127,7 @@ class Outbox {
   void rename(Outgoing& outgoing);
   void admit(Time now);
   void offer(Outgoing& outgoing);
+  void remember_confirmed(Outgoing& outgoing);
   void await_receipts(Outgoing& outgoing, Time now);
   Time offer_again(Outgoing& outgoing, QuorumView quorum, Time now);
   bool waits_for_other_offer(const Outgoing& outgoing) const;
@@ -142,7 +148,8 @@ class Outbox {
   Gates gates_;
   // The tickets of state whose publishes have ended, and whose messages may be on their way.
   std::map<BlobId, uint64_t> unlogged_state_;
-  uint64_t serial_;  // of the last stand-in or ticket
+  std::deque<Seq> confirmed_;  // in order, and as many as the controller remembers ids
+  uint64_t serial_;            // of the last stand-in or ticket
   Time propose_at_ = Time::max();
   Time stepped_at_;
 };

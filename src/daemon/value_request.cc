@@ -21,12 +21,16 @@ std::optional<Digest> state_slot(const MessageView& message, const Core& core) {
 }
 
 // Otherwise a retry's bytes may be the only ones that can reach a quorum.
-bool has_value_of(Seq seq, Core& core) {
-  return std::ranges::any_of(core.large_values().store().blobs(), [&](const auto& each) {
-    const auto& [id, blob] = each;
-    return id.source == core.node().own_source() && blob.phase == Blob::kStored &&
-           (blob.first_seq == seq || blob.known_seq == seq);
-  });
+bool has_delivered_value_of(Seq seq, Core& core) {
+  const bool is_past_retention =
+      core.large_values().outbox()->was_on_a_quorum(seq) &&
+      core.large_values().store().is_gone(*core.node().own_source(), seq);
+  return is_past_retention ||
+         std::ranges::any_of(core.large_values().store().blobs(), [&](const auto& each) {
+           const auto& [id, blob] = each;
+           return id.source == core.node().own_source() && blob.phase == Blob::kStored &&
+                  (blob.first_seq == seq || blob.known_seq == seq);
+         });
 }
 
 }  // namespace
@@ -57,7 +61,7 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const Pi
                                       Time now) {
   if (!outgoing_ && !upload_) {
     if (!id && now < awaits_id_until_) return ByteSpan();
-    if (!id || !id->first_try || !has_value_of(id->first_try->seq, core))
+    if (!id || !id->first_try || !has_delivered_value_of(id->first_try->seq, core))
       outgoing_ =
           core.large_values().outbox()->begin(size_, slot_, /*must_settle=*/is_state(), now);
   }

@@ -40,6 +40,13 @@ class Confirmation : public testing::Test {
     for (Member& member : torus.members) ASSERT_EQ(member.disk.used(), 0);
   }
 
+  void restart_the_others() {
+    for (uint32_t node = 1; node < torus.members.size(); ++node) {
+      torus.kill(node);
+      torus.start(node);
+    }
+  }
+
   Torus torus{"3x3"};
   const Value value{MiB, 1};
   const BlobId id{Source(0), value.ref};
@@ -69,14 +76,24 @@ TEST_F(Confirmation, HoldsForARetryWhoseValueTheNodesKeptForItsTime) {
   EXPECT_EQ(verdict(*retry(Seq(1), /*must_settle=*/true)), true);
 }
 
-TEST_F(Confirmation, FailsIfTheNodesHaveRestartedSinceTheyEvictedTheValue) {
+TEST_F(Confirmation, FailsIfAllHaveForgottenThatTheyOnceHadTheValue) {
   ASSERT_EQ(torus.publish(0, value), "");
   evict_everywhere(Seq(1));
-  for (uint32_t node = 1; node < torus.members.size(); ++node) {
-    torus.kill(node);
-    torus.start(node);
-  }
+  restart_the_others();
   EXPECT_FALSE(verdict(*retry(Seq(1), /*must_settle=*/true)).has_value());
+}
+
+TEST_F(Confirmation, HoldsForARetryThatItsControllerHasSeenSettle) {
+  auto sent = retry(Seq(1), /*must_settle=*/true);
+  torus.log_message(id);
+  torus.run(1s);
+  EXPECT_FALSE(torus[0].outbox->was_on_a_quorum(Seq(1)));
+  torus.settled = Seq(1);
+  torus.tick();
+  sent.reset();
+  evict_everywhere(Seq(1));
+  restart_the_others();
+  EXPECT_EQ(verdict(*torus[0].outbox->confirm(id.ref, Seq(1), true, nullptr, torus.now)), true);
 }
 
 }  // namespace

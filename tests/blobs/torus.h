@@ -178,6 +178,7 @@ class Torus {
 
   const Shape shape;
   std::vector<Member> members;
+  Seq settled;  // of either controller
   Duration tick_length = 1ms;
   Time now = Time() + 24h;
 
@@ -190,7 +191,8 @@ class Torus {
       entries_[member.logged++](member);
     Time wake = member.service->step(now);
     if (!member.outbox->is_idle())
-      wake = std::min(wake, member.outbox->step({sentinel_quorum(shape), /*is_heard=*/true}, now));
+      wake = std::min(
+          wake, member.outbox->step({sentinel_quorum(shape), /*is_heard=*/true, settled}, now));
     return member.disk.jobs.empty() ? wake : now;
   }
 
