@@ -5,6 +5,7 @@
 #include "lab/sim/describe.h"
 #include "lab/sim/random.h"
 #include "wire/codec.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::lab {
 namespace {
@@ -234,6 +235,14 @@ EntryPtr SimLedger::last_entry(Source source) const {
   const auto stream = streams_.find(source);
   if (stream == streams_.end() || stream->second.decided.empty()) return nullptr;
   return stream->second.decided.rbegin()->second;
+}
+
+bool SimLedger::is_forced_jump(Source source, Seq first, Seq end) const {
+  if (end <= first || !has_forced_jump(end - first)) return false;
+  return std::ranges::none_of(streams_.at(source).decided, [&](const auto& each) {
+    const Header& header = each.second->header();
+    return header.count > 0 && header.first_seq < end && header.next_seq() > first;
+  });
 }
 
 Seq SimLedger::last_seq(Source source) const {

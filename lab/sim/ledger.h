@@ -106,6 +106,8 @@ class SimLedger {
   // The highest that any node has decided.
   EntryPtr last_entry(Source source) const;
   Seq last_seq(Source source) const;
+  // Whether a forced start has left out all the seqs from `first` to just before `end`.
+  bool is_forced_jump(Source source, Seq first, Seq end) const;
   const std::vector<EntryPtr>& proposals(Source source) { return streams_[source].proposals; }
   uint64_t acknowledgements() const { return acknowledgements_; }
 

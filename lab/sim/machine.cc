@@ -383,7 +383,9 @@ void Machine::show_subscriber() {
     ledger_.shown_to_subscriber(id(), *entry);
     Cursor& cursor = *std::ranges::find(process_->subscriber, header.source, &Cursor::source);
     const bool announced_gap =
-        header.first_seq > cursor.next && log.floor(header.source) > Index(1);
+        header.first_seq > cursor.next &&
+        (log.floor(header.source) > Index(1) ||
+         ledger_.is_forced_jump(header.source, cursor.next, header.first_seq));
     if (header.first_seq != cursor.next && !announced_gap) {
       return ledger_.violate("order: a subscriber of n{} got seq {} of source {}, not {}", id(),
                              header.first_seq, header.source, cursor.next);
@@ -393,6 +395,8 @@ void Machine::show_subscriber() {
   }
   // A gap that ends in an entry without messages gives the subscriber nothing to read.
   for (const auto& [source, next] : process_->subscriber) {
+    if (ledger_.is_forced_jump(source, next, log.delivered(source) + 1))
+      delivered_[source] = log.delivered(source);
     const Index floor = log.floor(source);
     if (floor == Index(1) || log.delivered(source) < next) continue;
     const EntryPtr first = ledger_.entry(source, floor);

@@ -3,6 +3,7 @@
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "command/output.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::cli {
 namespace {
@@ -346,15 +347,19 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
     }
     using enum ApplyPlan::Loss;
     const auto loss = takes_unfinished ? kOrders : plan_.loss_in_gap(stream, gap.first, gap.last);
-    const std::string lack = fmt::format("this node lacks {} messages of source {} before seq {}",
-                                         gap.last + 1 - gap.first, source, gap.last + 1);
+    const bool has_jump = has_forced_jump(gap.last + 1 - gap.first);
+    const std::string lack =
+        has_jump ? describe_forced_jump(source.value, gap.first.value, gap.last.value)
+                 : fmt::format("this node lacks {} messages of source {} before seq {}",
+                               gap.last + 1 - gap.first, source, gap.last + 1);
     may_hold_orders = loss == kOrders;
     if (loss != kNone && were_never_used(options_.socket, source, gap.first, gap.last)) {
       may_hold_orders = false;
-      warn(
-          fmt::format("source {} was revoked after seq {}, and goes on at seq {}. What it sent in "
-                      "between is void",
-                      source, gap.first - 1, gap.last + 1));
+      const std::string revoked = fmt::format(
+          "source {} was revoked after seq {}, and goes on at seq {}. What it sent in between is "
+          "void",
+          source, gap.first - 1, gap.last + 1);
+      warn(has_jump ? lack : revoked);
     } else if (loss == kOrders && !options_.accept_gaps) {
       return fail("{}; --accept-gaps goes on without them", lack);
     } else if (loss != kNone) {

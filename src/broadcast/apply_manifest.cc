@@ -195,6 +195,8 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   settings.fault_budget = manifest.topology.fault_budget;
   settings.level = std::max(manifest.site.level, supported_levels().oldest);
   if (manifest.site.level > kFirstLevel && !settings.notes_since) settings.notes_since = version;
+  if (settings.level >= kThirdLevel && !settings.third_level_since)
+    settings.third_level_since = version;
   settings.site_bytes_per_s = manifest.site.site_bytes_per_s;
   const bool has_new_limits = settings.max_state_keys != manifest.site.max_state_keys ||
                               settings.max_state_value_bytes != manifest.site.max_state_value_bytes;
@@ -218,7 +220,9 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
         (record->is_running() && !controller.is_running())) {
       controller.restarted_at = version;
     }
-    if (has_new_limits || settings.notes_since == version) controller.terms_since = version;
+    const bool has_new_formats =
+        settings.notes_since == version || settings.third_level_since == version;
+    if (has_new_limits || has_new_formats) controller.terms_since = version;
     if (parent) follow_former_host(controller, *parent, manifest);
     follow_policy(controller, *record, settings.epoch);
     follow_topics(controller, *record, version, settings.standby_groups);

@@ -36,6 +36,8 @@ std::string_view describe(Validity validity) {
       return "it is of another source";
     case kVoid:
       return "the key that signed it has been revoked";
+    case kAboveItsLevel:
+      return "its format needs a higher level than its version of the manifest has";
     case kUnsigned:
       return "it lacks the controller's signature";
     case kForbiddenTopic:
@@ -92,6 +94,8 @@ Validity EntryValidator::check_ancestor(const Entry& entry) const {
 Validity EntryValidator::check_origin(const Entry& entry) const {
   if (entry.source() != controller_.source) return kOtherSource;
   if (entry.header().manifest > settings_.manifest) return kUnknownVersion;
+  if ((entry.header().marks & Header::kJumps) && !settings_.may_jump(entry.header()))
+    return kAboveItsLevel;
   return controller_.is_void(entry) ? kVoid : kValid;
 }
 

@@ -12,6 +12,7 @@ enum class Validity : uint8_t {
   kUnknownVersion,
   kOtherSource,
   kVoid,
+  kAboveItsLevel,
   kUnsigned,
   kForbiddenTopic,
   kTooLarge,

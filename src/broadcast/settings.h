@@ -84,6 +84,12 @@ struct Settings {
   // release that wrote no SettleNote, so its lack of one says nothing.
   std::optional<ManifestVersion> notes_since{};
 
+  // The first version at level 3, if there is one.
+  std::optional<ManifestVersion> third_level_since{};
+
+  bool may_jump(const Header& header) const {
+    return third_level_since && header.manifest >= *third_level_since;
+  }
   bool may_have_note(const Header& header) const {
     return notes_since && header.manifest >= *notes_since;
   }

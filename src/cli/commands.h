@@ -138,11 +138,13 @@ struct ForceRecoveryOptions {
 constexpr const char* kForceRecoveryRisk =
     "This is safe if at most one of the controller's neighbours lies, or has lost or\n"
     "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
-    "message may be lost, and its seq used twice. A later restart may also have to wait\n"
-    "for one of the dead neighbours. If you suspect the controller, revoke it first.\n"
+    "message may be lost. A later restart may also have to wait for one of the dead\n"
+    "neighbours. If you suspect the controller, revoke it first.\n"
     "If its status speaks of the sentinels, the risk is another: it is safe unless the\n"
-    "controller and its neighbours have come back from a backup. If they have, it gives\n"
-    "out seqs that the rest of the torus has used for other messages.\n"
+    "controller and its neighbours have come back from a backup. If they have, they\n"
+    "fork from the rest of the torus.\n"
+    "From level 3 on, a forced controller leaves out over a trillion seqs, so that it\n"
+    "uses none twice. Readers are told of that gap.\n"
     "If its status speaks of a receipt, it is safe only on the condition that the\n"
     "status names. See renumbering.md.";
 Result<> force_recovery(const ForceRecoveryOptions& options);

@@ -9,6 +9,7 @@
 #include "client/state_keys.h"
 #include "command/json.h"
 #include "command/output.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::cli {
 namespace {
@@ -71,6 +72,8 @@ Result<> subscribe(const SubscribeOptions& options) {
           "gap: {}:{} names its nodes by the ids from before a renumbering; --all-targets shows it",
           gap.source, gap.first_seq));
     }
+    if (has_forced_jump(gap.last_seq + 1 - gap.first_seq))
+      return warn("gap: " + describe_forced_jump(gap.source, gap.first_seq, gap.last_seq));
     warn(fmt::format("gap: this node lacks {} messages of source {} before seq {}",
                      gap.last_seq + 1 - gap.first_seq, gap.source, gap.last_seq + 1));
   };

@@ -5,6 +5,7 @@
 #include "wire/closing_entry.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast {
 namespace {
@@ -299,7 +300,19 @@ Time Proposer::step(Time now) {
 }
 
 bool Proposer::force() {
-  return recovery_ ? recovery_->force() : stream_.next() > closing_ && check_.force();
+  if (!(recovery_ ? recovery_->force() : stream_.next() > closing_ && check_.force())) return false;
+  if (!std::exchange(was_forced_, true) && !recovery_) jump_over_seqs();
+  return true;
+}
+
+// Nodes that it has not heard may have delivered other messages under its next seqs.
+void Proposer::jump_over_seqs() {
+  const Seq target = batch_.header.first_seq + forced_jump(context_.settings.nonce);
+  if (!context_.settings.may_jump(batch_.header) || target > kLastJumpTarget) return;
+  INVARIANT(batch_.header.count == 0);
+  batch_.header.first_seq = target;
+  batch_.header.marks |= Header::kJumps;
+  owes_entry_ = true;
 }
 
 std::optional<Seq> Proposer::end_of_epoch() const {
@@ -331,6 +344,7 @@ void Proposer::lead(Recovery::Outcome outcome) {
     batch_.header.first_seq = batch_.header.first_seq + std::min(unused, kMostUnusedSeqs);
     forget_ids_from_next_entry();
   }
+  if (was_forced_) jump_over_seqs();
   const bool may_be_retried = last && earlier >= generation_of(outcome.incarnation);
   if (notes_) notes_->resume(may_be_retried ? &last->header() : nullptr);
   close_batch();

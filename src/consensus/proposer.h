@@ -85,6 +85,7 @@ class Proposer {
  private:
   std::optional<Seq> end_of_epoch() const;
   void lead(Recovery::Outcome outcome);
+  void jump_over_seqs();
   std::optional<std::string> obstacle_to_sealing() const;
   bool resume_stamper();
   bool wants_small_entries() const;
@@ -105,7 +106,7 @@ class Proposer {
   std::deque<Draft> drafts_;
   // From the version of the oldest draft to that of the batch.
   std::map<ManifestVersion, SealKeys> seal_keys_;
-  bool owes_entry_ = false;       // no entry names the batch's version yet
+  bool owes_entry_ = false;       // no entry has the batch's version or its jump yet
   bool is_last_awaited_ = false;  // the last batch that was closed hurries the sentinels
   size_t sealing_entries_ = 0;    // in the SealJob that is out
   size_t unsealed_bytes_ = 0;     // the most that those and `drafts_` may come to as entries
@@ -114,6 +115,7 @@ class Proposer {
   std::optional<Time> commit_awaited_since_;
   Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
   TwinDetector twins_{context_};
+  bool was_forced_ = false;
   RestartCheck check_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;

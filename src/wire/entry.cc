@@ -6,6 +6,7 @@
 #include "base/parse_number.h"
 #include "wire/closing_entry.h"
 #include "wire/codec.h"
+#include "wire/forced_jump.h"
 #include "wire/targets.h"
 
 namespace toruscast {
@@ -298,8 +299,8 @@ EntryPtr Entry::decode(Bytes bytes) {
   // No counter may come near wrapping around.
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
-  constexpr uint8_t kAllMarks =
-      Header::kBacklogged | Header::kAwaited | Header::kNamesManifest | Header::kHasNote;
+  constexpr uint8_t kAllMarks = Header::kBacklogged | Header::kAwaited | Header::kNamesManifest |
+                                Header::kHasNote | Header::kJumps;
   const bool names_manifest = header.marks & Header::kNamesManifest;
   // planted: an-entry-expands-without-a-bound
   if (!in.ok() || header.marks > kAllMarks ||
@@ -409,7 +410,13 @@ bool follows(const Header& header, const Entry* previous) {
   // After a fence it may leave out seqs that some node has delivered from the revoked controller.
   const auto continues = [&](Seq next, Incarnation before) {
     const bool is_fence = generation_of(header.incarnation) > generation_of(before);
-    return header.first_seq >= next && header.first_seq - next <= (is_fence ? kMostUnusedSeqs : 0);
+    if (header.first_seq < next) return false;
+    const uint64_t for_fence = (header.first_seq - next) % kJumpUnitSeqs;
+    const uint64_t jump = header.first_seq - next - for_fence;
+    const bool is_valid_jump =
+        jump >= kLeastJumpSeqs && jump <= kMostJumpSeqs && header.first_seq <= kLastJumpTarget;
+    return for_fence <= (is_fence ? kMostUnusedSeqs : 0) &&
+           ((header.marks & Header::kJumps) ? is_valid_jump : jump == 0);
   };
   if (previous == nullptr) {
     return header.index == Index{1} && continues(Seq{1}, Incarnation()) &&

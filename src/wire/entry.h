@@ -120,7 +120,7 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;        // the publish ids of the entries before this one
-  uint8_t marks = 0;  // any of the four below
+  uint8_t marks = 0;  // any of the five below
   // The version under which the entry was sealed, and by which it is judged for ever.
   ManifestVersion manifest = kFirstManifest;
   SettleNote note{};  // only from level 2 on
@@ -135,6 +135,8 @@ struct Header {
   static constexpr uint8_t kNamesManifest = 4;
   // Sealing sets this unless `note` is empty, which then takes no bytes.
   static constexpr uint8_t kHasNote = 8;
+  // It leaves out seqs after a forced start, which takes level 3. See forced_jump.h.
+  static constexpr uint8_t kJumps = 16;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }

@@ -120,6 +120,21 @@ class FaultTest(ClusterTest):
     def setUp(self):
         super().setUp()
         self.sent = {source: [] for source in self.CONTROLLERS}
+        self.jumps = []  # Each has a source, the number of its earlier messages, and the seqs that it has left out.
+
+    def seq_of(self, source, number):
+        return number + sum(seqs for jumped, earlier, seqs in self.jumps if jumped == source and earlier < number)
+
+    def publish_after_a_forced_start(self, count, source=0, early=False):
+        """The first must follow a jump, and the others go on from it."""
+        payload, earlier = os.urandom(500), len(self.sent[source])
+        answer = self.nodes[source].publish(payload, *(["--wait", "early"] if early else []))
+        seqs = answer["seq"] - self.seq_of(source, earlier + 1)
+        self.assertIn(seqs, range(1 << 40, 1 << 44, 1 << 32))
+        self.jumps.append((source, earlier, seqs))
+        self.sent[source].append(payload)
+        if count > 1:
+            self.publish(count - 1, source, early=early)
 
     def at(self, *ids):
         return [self.nodes[node] for node in ids]
@@ -136,7 +151,7 @@ class FaultTest(ClusterTest):
         answers = self.nodes[source].publish_lines(map(message_line, payloads), *(["--wait", "early"] if early else []))
         for answer, payload in zip(answers, payloads, strict=True):
             self.sent[source].append(payload)
-            self.assertEqual(answer, {"source": source, "seq": len(self.sent[source])})
+            self.assertEqual(answer, {"source": source, "seq": self.seq_of(source, len(self.sent[source]))})
 
     def assert_refuses_to_publish(self, controller):
         done = controller.try_command("publish", "--jsonl", input=message_line(b"too early"))
@@ -144,9 +159,9 @@ class FaultTest(ClusterTest):
 
     def assert_delivered(self, nodes=None):
         """Their logs come to hold what was published, in order, once, and nothing else."""
-        wanted = [(source, seq, hashlib.sha256(payload).hexdigest())
+        wanted = [(source, self.seq_of(source, number), hashlib.sha256(payload).hexdigest())
                   for source, payloads in sorted(self.sent.items())
-                  for seq, payload in enumerate(payloads, 1)]
+                  for number, payload in enumerate(payloads, 1)]
         for node in nodes or self.nodes:
             wait_status(node, self.has_everything, f"{node.folder} has everything")
             logged = [(line["source"], line["seq"], line["sha256"]) for line in node.dump()]
@@ -154,7 +169,8 @@ class FaultTest(ClusterTest):
 
     def has_everything(self, status):
         return not status["log"]["has_holes"] and all(
-            each["delivered"] >= len(self.sent[each["source"]]) for each in status["sources"])
+            each["delivered"] >= self.seq_of(each["source"], len(self.sent[each["source"]]))
+            for each in status["sources"])
 
     def assert_catching_up_until_caught_up(self, nodes):
         waiting = list(nodes)

@@ -9,10 +9,10 @@ import time
 import unittest
 
 import raw_client as raw
-from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
-                    wait_status, wipe)
-from harness import BIN, PATIENCE_S, Node, known_issue, succeed, wait_until
-from manifests import give_manifest
+from faults import (FaultTest, begin_again, configure, copy_folder, links_up, read_config, send_signal, start, stop,
+                    stream, wait_status, wipe)
+from harness import BIN, PATIENCE_S, Node, json_lines, succeed, wait_until
+from manifests import change_manifest, give_manifest, setting
 
 
 class Rack(FaultTest):
@@ -49,13 +49,13 @@ class Restart(Rack):
         self.assert_fails(self.force("--accept-risk"), "first run force-recovery on each whose status asks for it")
         self.acceptors[2].command("force-recovery", "--accept-risk")
         wait_status(self.controller, lambda status: "force-recovery" in status["reason"], "it names the way on")
-        self.assert_fails(self.force(), "message may be lost, and its seq used twice")
+        self.assert_fails(self.force(), "message may be lost")
         self.assert_refuses_to_publish(self.controller)
 
         # It may be between two rounds of its recovery, and then has no answers yet.
         wait_status(self.controller, lambda _: self.force("--accept-risk").returncode == 0, "it is forced")
         self.controller.wait_ready()
-        self.publish(50)
+        self.publish_after_a_forced_start(50)
         self.assert_delivered(self.others(dead))
 
         stop([self.controller])  # the consent was for one start
@@ -64,6 +64,21 @@ class Restart(Rack):
         self.controller.wait_ready()
         self.publish(5)
         self.assert_delivered()
+
+    def test_a_forced_start_leaves_out_seqs_only_once_the_level_has_risen_to_3(self):
+        def force_beside_two_dead():
+            stop([self.controller, *self.acceptors[:2]])
+            self.restart_beside(4)
+            wait_status(self.controller, lambda _: self.force("--accept-risk").returncode == 0, "it is forced")
+            start(self.acceptors[:2])
+            self.controller.wait_ready()
+
+        begin_again(self, setting(level=2))
+        force_beside_two_dead()
+        self.publish(1)
+        change_manifest(self, setting(level=3))
+        force_beside_two_dead()
+        self.assertGreater(self.controller.publish(b"forced", "--wait", "all")["seq"], 1 << 40)
 
     def test_beside_one_dead_and_one_reimaged_neighbour_it_needs_no_command(self):
         dead, reimaged = self.acceptors[:2]
@@ -109,7 +124,7 @@ class PowerCutBesideTwoDeadNeighbours(Rack):
         wait_until(lambda: self.ADVICE.encode()
                    in self.elsewhere.try_command("check", "--torus", "--timeout", "500ms").stdout,
                    "the check names the command")
-        self.assert_fails(self.force_everywhere(), "message may be lost, and its seq used twice")
+        self.assert_fails(self.force_everywhere(), "message may be lost")
         self.assert_refuses_to_publish(self.controller)
 
         done = self.force_everywhere("--accept-risk", "--json")
@@ -117,9 +132,20 @@ class PowerCutBesideTwoDeadNeighbours(Rack):
         recovered = {self.nodes[int(host["host"])]: host["recovered"]
                      for host in map(json.loads, done.stdout.splitlines())}
         self.assertEqual(recovered, {node: node not in self.dead for node in self.rack})
-        self.publish(5)
+        self.publish_after_a_forced_start(5)
         self.assert_delivered(self.others(self.dead))
         self.assertEqual(self.force_everywhere("--accept-risk").stdout.count(b"needed no force"), 5)
+
+    def test_apply_warns_of_the_jump_and_goes_on_and_a_retry_is_still_known(self):
+        self.power_on(self.others(self.dead))
+        self.assertEqual(self.force_everywhere("--accept-risk").returncode, 0)
+        retry = ("--id", "after:5:job", "--wait", "applied", "--to", 13, "--timeout", PATIENCE_S)
+        applying = self.spawn("apply", "--socket", self.elsewhere.socket, "--topic", "launch", "--from-start",
+                              "--cursor", self.dir / "cursor", "--count", "6", "--", "true", stderr=subprocess.PIPE)
+        seq = self.controller.publish(b"job", *retry)["seq"]
+        self.assertIn(f"goes on at seq {seq} after a forced start", applying.communicate(timeout=PATIENCE_S)[1].decode())
+        self.assertEqual(applying.returncode, 0)
+        self.assertEqual(self.controller.publish(b"job", *retry)["seq"], seq)
 
     def test_no_node_passes_the_consent_on_to_a_host_that_refuses_the_login(self):
         self.power_on(self.others(self.dead))
@@ -287,16 +313,18 @@ class RestoredBlock(FaultTest):
         self.sent[0].append(b"new")
         self.assert_delivered()
 
-    @known_issue("has reused a settled seq")
     def test_nor_does_it_use_one_if_it_is_forced(self):
         self.controller.command("force-recovery", "--accept-risk")
-        self.assertGreater(self.controller.publish(b"rival", "--wait", "early")["seq"], 7,
-                           "it has reused a settled seq")
+        seq = self.controller.publish(b"rival", "--wait", "early")["seq"]
+        self.assertGreater(seq, 1 << 40, "it has reused a settled seq")
+        done = self.nodes[1].try_command("subscribe", "--from-start", "--jsonl", "--count", 2)
+        self.assertEqual([line["seq"] for line in json_lines(done.stdout) if "data" in line], [1, seq])
+        self.assertIn(f"goes on at seq {seq} after a forced start", done.stderr.decode())
 
     def test_if_it_is_forced_it_stops_once_the_rest_is_back(self):
         self.assert_fails(self.controller.try_command("force-recovery"), "come back from a backup")
         self.controller.command("force-recovery", "--accept-risk")
-        self.assertEqual(self.controller.publish(b"rival", "--wait", "early")["seq"], 2, "that is the risk")
+        self.controller.publish(b"rival", "--wait", "early")
         start(self.others(self.block))
         wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
         self.assert_refuses_to_publish(self.controller)

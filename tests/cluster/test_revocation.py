@@ -349,9 +349,10 @@ class AfterAnEnd(KeysTest):
         self.edit("topics =", receipt + "\ntopics =")
         self.change("init", self.inventory)
 
-    def assert_goes_on_with(self, seq):
+    def assert_goes_on_with(self, *seqs):
         self.controller.wait_ready()
-        self.assertEqual(self.controller.publish(b"clean")["seq"], seq)
+        seq = self.controller.publish(b"clean")["seq"]
+        self.assertIn(seq, seqs)
         self.node.stop()
         wipe(self.node)
         self.node.start()
@@ -377,7 +378,7 @@ class AfterAnEnd(KeysTest):
         self.start_all()
         wait_until(lambda: b"from before its revocation" in self.controller.command("status"), "it says why")
         self.controller.command("force-recovery", "--accept-risk")
-        self.assert_goes_on_with(100_002)
+        self.assert_goes_on_with(*range(100_002 + (1 << 40), 1 << 44, 1 << 32))
 
 
 class PastTheFence(KeysTest):

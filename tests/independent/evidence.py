@@ -150,7 +150,9 @@ def is_forgeable(record, source, seq):
 
 
 def is_void(record, source, first, last):
-    """Whether these are exactly the seqs that a revoked controller's successor has left out."""
+    """Whether these are exactly the seqs that a revoked controller's successor or a forced start has left out."""
+    if last + 1 - first in range(1 << 40, 1 << 44, 1 << 32):
+        return any(forced["source"] == source for forced in record["forced"])
     return any((attack["node"], attack["last_seq"] + 1, attack["last_seq"] + attack.get("unused", 0))
                == (source, first, last) for attack in record["compromised"])
 

@@ -110,6 +110,7 @@ class ControllerFaults(Faults):
             time.sleep(1)
             self._note("held", since=since, faulty=[], down=[], gagged=source)
             consent("operator", "--accept-risk", safe=True, allowed=True)
+            self._note("forced", source=source)
             self._expect_publishes(source)
 
     def fork(self):

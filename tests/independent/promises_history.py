@@ -38,7 +38,7 @@ def gaps_are_narrow(record):
         later = next(dump for dump in dumps[skip["node"]] if dump["t"] > skip["t"] and dump["when"] != "rotten")
         everywhere = set.intersection(*kept)
         for source, before, after in holes(later["messages"]):
-            needless = [seq for seq in range(before + 1, after) if (source, seq) in everywhere]
+            needless = sorted(seq for of, seq in everywhere if of == source and before < seq < after)
             yield f"node {skip['node']} skipped {source}:{needless[0]} to {needless[-1]}" if needless else None
         yield None if everywhere else f"the neighbours {skip['sound']} had nothing in common, so nothing was shown"
 

@@ -16,7 +16,7 @@ import doctored_macs_and_log
 import doctored_service
 import doctored_spares
 import record
-from evidence import PROMISES, drop_hostile_claims, seq_of_fence
+from evidence import PROMISES, drop_hostile_claims, is_void, seq_of_fence
 from promises import missing_span
 
 
@@ -235,6 +235,11 @@ class PromisesTest(unittest.TestCase):
                 events["revoked"] = {"kind": "compromised", "since": 0, "clean_at": 1, "t": 1, "node": 0,
                                      "last_seq": last_seq, "unused": unused}
                 self.assertEqual(not judge(name, events)[2], excused)
+
+    def test_a_forced_start_excuses_only_a_jump_of_its_own_source(self):
+        for seqs, source, excused in ((1 << 40, 0, True), ((1 << 40) + 1, 0, False), (1, 0, False), (1 << 40, 1, False)):
+            record = {"forced": [{"source": source}], "compromised": []}
+            self.assertEqual(is_void(record, 0, 2, seqs + 1), excused)
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):

@@ -1,6 +1,7 @@
 // A controller that starts asks the sentinels, so that a block from one backup takes back nothing
 // that has settled. That wait must end wherever it safely can.
 #include "tests/sim/scripted_world.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::lab {
 namespace {
@@ -143,6 +144,28 @@ TEST_F(Block, AControllerThatIsCutOffAfterItHasAdoptedAChainTakesNoPublishes) {
   expect_it_to_go_on_to(Seq(2));
 }
 
+TEST_F(Block, AControllerThatIsForcedOnlyAfterItsClosingEntryStillJumps) {
+  world.ask_for_early_answers();
+  controller().kill();
+  controller().intercept({.on_send = [this](Port, const Frame& frame) {
+    if (!std::holds_alternative<Lead>(frame)) return true;
+    for (NodeId node : rest) {
+      for (Port port : world.ports()) world.network().set_cut(node, port, true);
+    }
+    return true;
+  }});
+  controller().start();
+  publish(1);
+  world.run_for(30s);
+  ASSERT_THAT(controller().status().reason, HasSubstr("to log the entry that ends its recovery"));
+  ASSERT_TRUE(controller().force_recovery());
+  ASSERT_TRUE(world.run_until([&] { return acknowledgements() == 2; }, kCatchUpBound));
+  const Seq last = world.ledger().last_seq(kSource);
+  EXPECT_GT(last.value, kLeastJumpSeqs);
+  world.repair();
+  expect_it_to_go_on_to(last);
+}
+
 TEST_F(Block, WithoutAQuorumOneCommandEndsTheWaitForOneStart) {
   world.ask_for_early_answers();
   stop(rest);
@@ -159,7 +182,10 @@ TEST_F(Block, WithoutAQuorumOneCommandEndsTheWaitForOneStart) {
     EXPECT_TRUE(world.run_until([&] { return acknowledgements() == start + 1; }, kCatchUpBound));
   }
   start(rest);
-  expect_it_to_go_on_to(Seq(3));
+  const Seq last = world.ledger().last_seq(kSource);
+  EXPECT_GT(last.value, 2 * kLeastJumpSeqs);
+  EXPECT_EQ(last.value % kJumpUnitSeqs, 3u);
+  expect_it_to_go_on_to(last);
 }
 
 TEST_F(Block, APowerCutOfAllNeedsNoCommandEvenIfHalfTheSentinelsAreReimaged) {

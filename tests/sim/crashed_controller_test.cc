@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_world.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::lab {
 namespace {
@@ -240,7 +241,7 @@ TEST_F(RestartedController, GoesOnBesideTwoDeadNeighboursOnlyWhenItIsToldTo) {
   ASSERT_TRUE(controller().force_recovery());
   world.run_for(1s);
   publish(2);
-  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+  EXPECT_THAT(nodes_not_at(Seq(4) + forced_jump(controller().settings().nonce)), IsEmpty());
 
   restart();  // the consent was for one start
   EXPECT_EQ(controller().status().state, State::kRecovering);

@@ -3,6 +3,7 @@
 #include "lab/sim/keys.h"
 #include "tests/sim/scripted_world.h"
 #include "tests/wire/sign_again.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::lab {
 namespace {
@@ -41,11 +42,11 @@ class FalseTip : public ScriptedWorld {
     world.run_for(10s);
   }
 
-  void expect_to_publish() {
+  void expect_to_publish(uint64_t left_out_seqs = 0) {
     EXPECT_EQ(controller().status().reason, "");
     publish(1);
     world.run_for(1s);
-    EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+    EXPECT_THAT(nodes_not_at(Seq(2) + left_out_seqs), IsEmpty());
   }
 };
 
@@ -304,7 +305,7 @@ TEST_F(FalseTip, ThatIsWithheldBesideADeadNeighbourIsNamedAndCanBeOverruled) {
   EXPECT_THAT(controller().status().reason, HasSubstr("force-recovery"));
   ASSERT_TRUE(controller().force_recovery());
   world.run_for(1s);
-  expect_to_publish();
+  expect_to_publish(forced_jump(controller().settings().nonce));
 }
 
 }  // namespace

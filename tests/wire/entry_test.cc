@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "tests/wire/sample_entries.h"
 #include "wire/codec.h"
+#include "wire/forced_jump.h"
 #include "wire/targets.h"
 
 namespace toruscast {
@@ -48,6 +49,24 @@ TEST(Entry, FollowsOnlyTheEntryThatItNames) {
   EXPECT_TRUE(second->follows(first.get()));
   EXPECT_FALSE(second->follows(nullptr));
   EXPECT_FALSE(second->follows(SampleStream().next(21).get()));
+}
+
+TEST(Entry, LeavesOutSeqsOnlyInAMarkedJumpOfAValidLength) {
+  SampleStream stream;
+  const EntryPtr first = stream.next(20);
+  const auto may_leave_out = [&](uint64_t seqs, uint8_t marks) {
+    Header header = header_after(first->source(), first.get(), first->header().incarnation);
+    header.first_seq = header.first_seq + seqs;
+    header.marks = marks;
+    return follows(header, first.get());
+  };
+  for (const uint64_t random : {uint64_t{0}, uint64_t{3839}, UINT64_MAX}) {
+    EXPECT_TRUE(may_leave_out(forced_jump(random), Header::kJumps));
+    EXPECT_FALSE(may_leave_out(forced_jump(random), 0));
+    EXPECT_FALSE(may_leave_out(forced_jump(random) + 1, Header::kJumps));
+  }
+  for (const uint64_t seqs : {uint64_t{0}, kLeastJumpSeqs - kJumpUnitSeqs, 2 * kMostJumpSeqs})
+    EXPECT_FALSE(may_leave_out(seqs, Header::kJumps)) << seqs;
 }
 
 TEST(Entry, HasRoomForTheLargestMessageAndRefusesALargerOne) {

@@ -1,0 +1,37 @@
+# A forced start leaves out seqs
+
+## The problem
+
+`force-recovery` lets a controller start without the nodes that may know better. If its block had come back from a backup, it then gave out seqs that had settled elsewhere for other messages. That was [known issue 90](bugs/forced-block-reuses-settled-seqs.md), and a test showed it on 64 nodes.
+
+The block cannot tell that history from a plain power cut, so it must act alike in both. We had concluded that nothing could be done. That was wrong: it can leave out seqs in both, and the harmless history then pays with a reported gap.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Refuse to be forced. | A controller could then never start while six sentinels are off. |
+| Leave out 100,000 seqs, as after a revocation. | A backup may be any age, and the peak uses that many in 33 s. |
+| Leave out a fixed, large number. | Two forced starts from one backup would use the same seqs. |
+| **Leave out a random multiple of 2^32, from 2^40 to 2^44.** | Chosen. The lost history would need 11 years at 3,000 messages a second to get there. Two forced starts from one backup collide once in 3,840 times. |
+
+These figures are arithmetic. The roll call's short reports have only the low 32 bits of a seq, which such a jump leaves as they were.
+
+## The rule
+
+- Every kind of forcing on the controller makes one jump in that start. If it is forced only after its closing entry, a further entry carries the jump.
+- That entry has a mark, which takes level 3. The mark lets an acceptor judge the level without the entry before. Our first plan had no mark, and acceptors at level 2 would then have staged a jump that no node could deliver.
+- No jump ends past 2^52, so a program that reads seqs as doubles stays right. That allows at least 256 jumps, and about 480 on average. After that a forced start goes on with its next seq.
+- The publish ids stay, so a retry still gets its first seq.
+- Subscribers are told of the gap. `apply` warns and goes on, as it does after a revocation. To stop there would need an operator on every node after each forced start, although most lose nothing. A block that did lose something says `forked` once it meets the rest.
+
+## What is left
+
+- The block still forks, and must be seeded.
+- At level 2 a forced start uses its next seq, as 0.3.0 does.
+- A controller does not know that only its neighbours were forced. If those were past the fault budget too, the seq of a message that had not settled can be used again.
+- A compromised controller can use up the jumps.
+
+## Tests
+
+`RestoredBlock`, `Restart` and `PowerCutBesideTwoDeadNeighbours` in tests/cluster/test_consensus.py, `Block` in tests/restart, and `Entry.LeavesOutSeqsOnlyInAMarkedJumpOfAValidLength`.
