@@ -1,90 +1,109 @@
-"""Saves what a release stores, for test_upgrade.py. Run it with that release's programs:
+"""Saves what a release stores, for test_samples.py. Run it with that release's programs:
 
-    TORUSCAST_BIN=RELEASE/build/bin python3 make_sample.py samples/NAME.tar.xz
+    TORUSCAST_BIN=RELEASE/build/bin python3 make_sample.py samples/NAME.tar.xz [--level N] [--rise-to N]
 
-The sample is a site of nine hosts after a power cut. Retention has trimmed its first messages, so
-some state values and publish ids are no longer in any log. Its last orders were acknowledged while
-only the controller and its neighbours ran. Its keys are used nowhere else.
+The sample is a site of nine hosts after a power cut. One controller has been revoked, and its standby has taken its
+state over. Retention has trimmed the first messages, so some state values and publish ids are no longer in any log.
+Both cursors of `apply` have work waiting. The site's keys are used nowhere else.
 """
 
+import argparse
 import json
-import random
-import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
-from faults import start, stop
-from harness import Node, message_line, succeed
-
-INVENTORY = """cluster = "sample"
-shape = "3x3"
-hosts = "cn[0-8]"
-addresses = "127.63.1.[1-9]"
-data_dir = "data"
-socket = "client.sock"
-pid_file = "pid"
-
-[log]
-segment_bytes = 65536
-retain_bytes = 524288
-
-[[controller]]
-host = "cn0"
-topics = ["launch", "routes"]
-state_topics = ["routes"]
-"""
-FAR_FROM_THE_CONTROLLER = (4, 5, 7, 8)
-APPLIER = 8
-PRINT_SEQ = ["--", "sh", "-c", "echo $TORUSCAST_SEQ"]
-NOISE = random.Random(1).randbytes(20_000)
+from faults import start, stop, wipe
+from harness import succeed, wait_until
+from manifests import edit_inventory, manifest_version, push, setting
+from sample_site import FIRST_OWNER, INVENTORY, STANDBY, Site
 
 
-def payload(name, kind):
-    """The record keeps these two arguments in place of the bytes."""
-    return {"empty": b"", "text": f"{name} via 10.0.0.1\n".encode() * 200, "noise": name.encode() + NOISE}[kind]
+class Story(Site):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.sent, self.state = [], {}
 
+    def send(self, source, topic, key, kind):
+        message = {"topic": topic, "key": key, "kind": kind, "id": f"id-{len(self.sent)}"}
+        message |= {"source": source, "seq": self.publish(source, message)["seq"]}
+        self.sent.append(message)
+        for node in self.nodes:
+            node.wait_delivered(source, message["seq"])
+        return message
 
-def line_of(message):
-    return message_line(payload(message["id"], message["kind"]), message["topic"], message["key"], id=message["id"])
+    def put(self, source, key, kind):
+        self.state[key] = self.send(source, "routes", key, kind)
+        return self.state[key]["seq"]
 
+    def delete(self, key):
+        self.nodes[STANDBY].command("delete", "routes", key, "--wait", "all")
+        del self.state[key]
 
-def hosts_of(site):
-    return [Node(site / "hosts" / f"cn{n}") for n in range(9)]
+    def order(self, *kinds):
+        for kind in kinds:
+            self.send(STANDBY, "launch", f"job-{len(self.sent)}", kind)
 
+    def change(self, nodes, *options):
+        file = self.folder / "change"
+        succeed("toruscast", "config", "sign", self.inventory, "--out", file, *options)
+        push(self.nodes[STANDBY], file)
+        file.unlink()
+        version = manifest_version(self.nodes[STANDBY])
+        wait_until(lambda: all(manifest_version(node) == version for node in nodes), "all have the change")
 
-def play(site, nodes):
-    sent = []
+    def boot(self, level):
+        self.inventory.write_text((f"level = {level}\n" if level else "") + INVENTORY)
+        succeed("toruscast", "init", self.inventory)
+        for node in self.nodes:
+            succeed("toruscast", "first-boot", "--config", node.config)
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
 
-    def send(topic, key, kind):
-        message = {"topic": topic, "key": key, "kind": kind, "id": f"id-{len(sent)}"}
-        sent.append(message | {"seq": nodes[0].publish_lines([line_of(message)])[0]["seq"]})
+    def revoke(self, good_seq):
+        revoked, *rest = self.nodes
+        revoked.stop()
+        wipe(revoked)
+        public_keys = b""
+        for use in ("node", "signing"):
+            (revoked.folder / f"{use}.key").unlink()
+            public_keys += succeed("toruscast", "key", "make", use, revoked.folder / f"{use}.key")
+        (self.folder / "keys/cn0.toml").write_bytes(public_keys)
+        self.change(rest, "--revoke", "cn0", "--successor", "--good-state-until", good_seq)
+        revoked.start()
+        revoked.wait_ready()
 
-    def apply(topic, count, *options):
-        for node in nodes:
-            node.wait_delivered(0, len(sent))
-        cursor = site / f"{topic}.cursor"
-        nodes[APPLIER].command("apply", "--topic", topic, "--cursor", cursor, "--count", count, *options, *PRINT_SEQ)
+    def play(self, level, rise_to):
+        self.boot(level)
+        for key, kind in [("table", "text"), ("två", "noise"), ("void", "empty"), ("big", "large"),
+                          ("replaced", "text"), ("deleted", "text"), ("deleted-late", "text")]:
+            good_seq = self.put(FIRST_OWNER, key, kind)
+        self.order("text", "large")
+        self.apply("launch", 2, "--from-start")
+        if rise_to:
+            edit_inventory(self.folder, setting(level=rise_to))
+            self.change(self.nodes)
 
-    for key, kind in [("table", "text"), ("två ord", "noise"), ("", "empty"), ("replaced", "text")]:
-        send("routes", key, kind)
-    apply("routes", 4)
-    for _ in range(12):
-        for kind in ("noise", "noise", "noise", "text", "empty"):
-            send("launch", "job", kind)
-        apply("launch", 5)
-    applied = len(sent)
-    send("routes", "replaced", "noise")
-    send("launch", "job", "text")
-    for node in nodes:
-        node.wait_delivered(0, len(sent))
-    stop([nodes[n] for n in FAR_FROM_THE_CONTROLLER])
-    for kind in ("noise", "text"):
-        send("launch", "job", kind)
-    stop([node for n, node in enumerate(nodes) if n not in FAR_FROM_THE_CONTROLLER])
-    logs = [node.dump() for node in nodes]
-    assert all(log[0]["seq"] > 4 and log[-1]["seq"] < len(sent) for log in logs[1:])
-    return {"sent": sent, "applied": applied, "logs": logs}
+        self.send(FIRST_OWNER, "routes", "forged", "text")
+        self.revoke(good_seq)
+        self.nodes[STANDBY].command("take-over", "routes")
+        self.delete("deleted")
+        self.apply("routes", len(self.state), "--deletions")
+        for _ in range(16):
+            self.order("noise", "noise", "noise", "noise", "text", "empty")
+            self.apply("launch", 6)
+
+        applied = len(self.sent)
+        self.put(STANDBY, "replaced", "noise")
+        self.delete("deleted-late")
+        self.order("text", "large", "noise")
+        for node in self.nodes:
+            node.wait_ready()
+        stop(self.nodes)
+        logs = [node.dump() for node in self.nodes]
+        assert all(min(row["seq"] for row in log if row["source"] == STANDBY) > 20 for log in logs), "nothing trimmed"
+        return {"sent": self.sent, "state": self.state, "applied": applied, "logs": logs}
 
 
 def without_owner(member):
@@ -92,25 +111,22 @@ def without_owner(member):
     return None if member.name.endswith((".log", "/pid")) and "/data/" not in member.name else member
 
 
-def main(sample):
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("sample")
+    parser.add_argument("--level", type=int, help="the level of the first manifest; by default the release's highest")
+    parser.add_argument("--rise-to", type=int, help="a level to which the cluster rises after its first messages")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        site = Path(folder)
-        (site / "inventory.toml").write_text(INVENTORY)
-        succeed("toruscast", "init", site / "inventory.toml")
-        nodes = hosts_of(site)
+        story = Story(Path(folder))
         try:
-            for node in nodes:
-                succeed("toruscast", "first-boot", "--config", node.config)
-            start(nodes)
-            for node in nodes:
-                node.wait_ready()
-            (site / "record.json").write_text(json.dumps(play(site, nodes)))
+            Path(folder, "record.json").write_text(json.dumps(story.play(options.level, options.rise_to)))
         finally:
-            for node in nodes:
+            for node in story.nodes:
                 node.reap()
-        with tarfile.open(sample, "w:xz") as archive:
-            archive.add(site, "site", filter=without_owner)
+        with tarfile.open(options.sample, "w:xz", preset=9) as archive:
+            archive.add(folder, "site", filter=without_owner)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main()

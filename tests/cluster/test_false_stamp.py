@@ -3,7 +3,7 @@
 import signal
 import unittest
 
-from faults import start_rogue, stream, wait_status, wipe
+from faults import start, start_rogue, stop, stream, wait_status, wipe
 from harness import known_issue, run
 from manifests import sign
 from rekeying import KeysTest
@@ -14,6 +14,7 @@ UNUSED_SEQS = 100_000
 
 class FalseStamp(KeysTest):
     INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\n'
+    RESTARTS = False  # A sentinel that has restarted since the stamp cannot tell that it is false.
 
     def setUp(self):
         super().setUp()
@@ -32,6 +33,11 @@ class FalseStamp(KeysTest):
 
         for node in rest:
             wait_status(node, has_a_false_stamp, "it has a false stamp")
+        if self.RESTARTS:
+            stop(rest, signal.SIGTERM)
+            start(rest)
+            for node in rest:
+                wait_status(node, lambda status: "lacks part of the state" in status["reason"], "it has restarted")
         self.controller.stop()
         wipe(self.controller)
         self.make_successor()
@@ -53,8 +59,8 @@ class FalseStamp(KeysTest):
         self.assertEqual(self.nodes[8].command("get", "policy", "k"), b"clean")
 
 
-class FalseStampAtTheFirstLevel(FalseStamp):
-    INVENTORY = "level = 1" + FalseStamp.INVENTORY
+class FalseStampThatNoFenceRecords(FalseStamp):
+    RESTARTS = True
 
     @known_issue("this controller lacks part of its state")
     def test_the_successor_publishes_state(self):

@@ -6,6 +6,7 @@ import json
 import random
 import shutil
 import signal
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -25,7 +26,7 @@ def level_of(node):
 
 class SampleTest(ClusterTest):
     def open(self, sample):
-        self.dir = Path(self.enterContext(__import__("tempfile").TemporaryDirectory()))
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
         shutil.unpack_archive(Path(__file__).parent / f"samples/{sample}.tar.xz", self.dir)
         self.site = Site(self.dir / "site")
         self.nodes, self.controller = self.site.nodes, self.site.nodes[STANDBY]

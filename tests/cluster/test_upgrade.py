@@ -1,4 +1,4 @@
-"""What log format 14's release stored opens whole, after the steps in CHANGELOG.md."""
+"""What release 0.1.0 stored opens whole, after the steps in CHANGELOG.md. See samples/README.md."""
 
 import base64
 import json
@@ -10,14 +10,16 @@ import tomllib
 import unittest
 from pathlib import Path
 
-import make_busy_sample as busy
 from faults import start, stop, wait_status, wipe
 from harness import ClusterTest, Node, json_lines, message_line, run, succeed
-from make_sample import APPLIER, PRINT_SEQ, line_of, payload
 from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
+from sample_site import APPLIER, line_of, payload
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
+
+PRINT_SEQ = ["--", "sh", "-c", "echo $TORUSCAST_SEQ"]
+YEAR_2100_MS = 4_102_444_800_000
 
 
 class UpgradeTest(ClusterTest):
@@ -48,6 +50,9 @@ class UpgradeTest(ClusterTest):
 
 
 class FromLogFormat14(UpgradeTest):
+    """Nine hosts after a power cut. Retention has trimmed the first messages, so some state values and publish ids
+    are no longer in any log. The last orders were acknowledged while only the controller and its neighbours ran."""
+
     def apply(self, topic, count):
         options = ["--topic", topic, "--cursor", self.site / f"{topic}.cursor", "--count", count]
         return [int(seq) for seq in self.nodes[APPLIER].command("apply", *options, *PRINT_SEQ).split()]
@@ -71,9 +76,9 @@ class FromLogFormat14(UpgradeTest):
             kept = sent[log[0]["seq"] - 1:]
             got = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", len(kept)))
             self.assertEqual([(each["seq"], each["key"], base64.b64decode(each["data"])) for each in got],
-                             [(each["seq"], each["key"], payload(each["id"], each["kind"])) for each in kept])
+                             [(each["seq"], each["key"], payload(each)) for each in kept])
             for key, message in state.items():
-                self.assertEqual(node.command("get", "routes", key), payload(message["id"], message["kind"]))
+                self.assertEqual(node.command("get", "routes", key), payload(message))
 
         retries = self.nodes[0].publish_lines(map(line_of, sent))
         self.assertEqual([answer.get("seq", answer) for answer in retries], [message["seq"] for message in sent])
@@ -108,18 +113,35 @@ class FromLogFormat14(UpgradeTest):
 
 
 class AfterAPowerCutUnderLoad(UpgradeTest):
+    """Two controllers were publishing, so the logs end in different places, and some publishes have had no answer."""
+
     SAMPLE = "log-format-14-busy"
     HOSTS = 27
+    STATE_TOPICS = {0: "routes", 26: "policy"}
+    MESSAGES = 600  # of each controller
+
+    def message(self, source, number):
+        """Its topic, key, data and expiry. The longest key and the largest payload are among them."""
+        data = f"{source}:{number} ".encode() * (number % 40)
+        topic, key = ("launch", f"job-{number}")
+        if number % 3 == 0:
+            topic, key = self.STATE_TOPICS[source], "x" * (number % 5 * 256)
+        return topic, key, data.ljust(65536) if number == 10 else data, YEAR_2100_MS if number % 4 == 1 else None
+
+    def lines_of(self, source):
+        for number in range(1, self.MESSAGES + 1):
+            topic, key, data, expiry = self.message(source, number)
+            yield message_line(data, topic, key, id=f"id-{number}", **({"expires_unix_ms": expiry} if expiry else {}))
 
     def test_each_retry_lands_once_and_every_node_has_every_message_and_value(self):
         for node, ends in zip(self.nodes, self.record["ends"], strict=True):
             self.assertEqual({str(row["source"]): row["seq"] for row in node.dump()}, ends)
         self.upgrade()
-        seqs = range(1, busy.MESSAGES + 1)
-        for source in busy.STATE_TOPICS:
-            self.assertEqual(self.nodes[source].publish_lines(busy.lines_of(source)),
+        seqs = range(1, self.MESSAGES + 1)
+        for source in self.STATE_TOPICS:
+            self.assertEqual(self.nodes[source].publish_lines(self.lines_of(source)),
                              [{"source": source, "seq": seq} for seq in seqs])
-        wanted = [(source, seq, *busy.message(source, seq)) for source in busy.STATE_TOPICS for seq in seqs]
+        wanted = [(source, seq, *self.message(source, seq)) for source in self.STATE_TOPICS for seq in seqs]
         state = {(topic, key): data for _, _, topic, key, data, _ in wanted if topic != "launch"}
         for node in self.nodes:
             rows = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", len(wanted)))
@@ -132,7 +154,9 @@ class AfterAPowerCutUnderLoad(UpgradeTest):
 
 
 class WithAPast(UpgradeTest):
-    """See make_history_sample.py for what this site has been through."""
+    """This site has replaced keys of both kinds, retired a topic, dropped one's state, forgotten a source, fenced a
+    controller and renumbered. Three replacements of keys are unfinished. The logs keep everything, so a node with an
+    empty disk needs the rules of all that past."""
 
     SAMPLE = "log-format-14-history"
 
@@ -143,7 +167,7 @@ class WithAPast(UpgradeTest):
         rows = [{key: row[key] for key in old[0]} for row in node.dump()]
         self.assertEqual([row for row in old if row not in rows], [])
         self.assertEqual([each["alarm"] for each in node.status()["sources"] if each["alarm"]], [])
-        sent = {(each["topic"], each["key"]): payload(each["id"], each["kind"]) for each in self.record["sent"]}
+        sent = {(each["topic"], each["key"]): payload(each) for each in self.record["sent"]}
         for kept in [("routes", "early"), ("routes", "late"), ("policy", "late")]:
             self.assertEqual(node.command("get", *kept), sent[kept])
         for gone in [("flags", "early"), ("quota", "early"), ("policy", "early")]:
