@@ -1,3 +1,5 @@
+include(costs/schedule.cmake)
+
 add_custom_target(unit_tests)
 
 # One test program for each folder here, linked with the rest of the arguments.
@@ -12,7 +14,7 @@ function(toruscast_unit_tests folder)
   set_tests_properties(${folder} PROPERTIES LABELS unit)
 endfunction()
 
-# For a program that takes minutes under the sanitizers. The test with the folder's name is the first.
+# For a program that takes minutes. The test with the folder's name is the first.
 function(toruscast_shards folder count)
   set_tests_properties(${folder} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=0")
   math(EXPR last "${count} - 1")
@@ -32,10 +34,10 @@ toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
 toruscast_shards(sim 44)
-add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
+add_test(NAME sim_seeds COMMAND toruscast-lab sim --jobs 8 --seeds 2000)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
-add_test(NAME sim_seeds_early COMMAND toruscast-lab sim --seeds 2000 --early-answers)
+add_test(NAME sim_seeds_early COMMAND toruscast-lab sim --jobs 8 --seeds 2000 --early-answers)
 add_test(NAME sim_failed_seeds_early COMMAND toruscast-lab sim --keep-going --jobs 2 --early-answers
                                              --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
 set_tests_properties(sim_failed_seeds sim_failed_seeds_early PROPERTIES LABELS sim PROCESSORS 2)
@@ -47,12 +49,16 @@ set_tests_properties(sim_known_waits PROPERTIES LABELS sim PASS_REGULAR_EXPRESSI
 add_test(NAME sim_known_issue COMMAND toruscast-lab sim --early-answers --seed 1000000400875)
 set_tests_properties(sim_known_issue PROPERTIES LABELS sim
                      PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 0 nodes faulty")
-add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
-add_test(NAME sim_pairs_early COMMAND toruscast-lab sim --pairs --early-answers)
+add_test(NAME sim_pairs COMMAND toruscast-lab sim --jobs 8 --pairs)
+add_test(NAME sim_pairs_early COMMAND toruscast-lab sim --jobs 8 --pairs --early-answers)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
-set_tests_properties(sim_seeds sim_seeds_early sim_pairs sim_pairs_early PROPERTIES LABELS sim RUN_SERIAL ON)
-# It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone. Its cost starts it first.
-set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8 COST 200)
+set_tests_properties(sim_seeds sim_seeds_early sim_pairs sim_pairs_early PROPERTIES LABELS sim PROCESSORS 8)
+set_tests_properties(sim_full_size PROPERTIES LABELS sim)
+# It has one thread but takes 4 GB.
+cmake_host_system_information(RESULT memory_mib QUERY TOTAL_PHYSICAL_MEMORY)
+if(memory_mib LESS 15000)
+  set_tests_properties(sim_full_size PROPERTIES RUN_SERIAL ON)
+endif()
 add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)
 add_test(NAME planted_markers COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/markers_test.py)
 set_tests_properties(planted_bugs_fit planted_markers PROPERTIES LABELS unit)
@@ -104,3 +110,5 @@ if(TORUSCAST_FUZZ)
 endif()
 
 add_subdirectory(independent)
+
+toruscast_schedule_tests()

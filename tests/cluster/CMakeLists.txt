@@ -1,14 +1,18 @@
 # Tests that start real processes.
 function(toruscast_cluster_test name)
-  add_test(NAME ${name} COMMAND python3 ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
+  add_test(NAME ${name} COMMAND ${metered} python3 -B ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES LABELS cluster TIMEOUT 300)
+  # The lab's runs are under load, and judge how late messages are.
+  if(NOT name MATCHES "^cluster/")
+    set_tests_properties(${name} PROPERTIES PROCESSORS 4)
+  endif()
 endfunction()
 
 # The test cluster/NAME or cluster/NAME/GROUP runs test_NAME.py with the rest of the arguments.
 # It exits 77 where the machine lacks what it needs, and says what.
 function(toruscast_python_test name)
   string(REGEX MATCH "^[^/]+" stem ${name})
-  toruscast_cluster_test(cluster/${name} -B test_${stem}.py -v ${ARGN})
+  toruscast_cluster_test(cluster/${name} test_${stem}.py -v ${ARGN})
   set_tests_properties(cluster/${name} PROPERTIES SKIP_RETURN_CODE 77
                        ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
   set(registered_files ${registered_files} test_${stem}.py PARENT_SCOPE)
@@ -26,7 +30,7 @@ toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
 add_library(slow_disk MODULE slow_disk.cc)
 foreach(group Time Cpu)
-  toruscast_cluster_test(lab-stages/${group} -B stages_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+  toruscast_cluster_test(lab-stages/${group} stages_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                          $<TARGET_FILE:slow_disk> ${group})
   set_tests_properties(lab-stages/${group} PROPERTIES SKIP_RETURN_CODE 77)
 endforeach()
@@ -140,3 +144,5 @@ endforeach()
 if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
   set_tests_properties(cluster/package PROPERTIES DISABLED ON)
 endif()
+
+toruscast_schedule_tests()

@@ -1,6 +1,8 @@
 # Between them, these seeds take every kind of step.
 foreach(seed 33 73 85 96)
-  add_test(NAME procedures/${seed} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --seed ${seed})
+  add_test(NAME procedures/${seed} COMMAND ${metered} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --seed ${seed})
   set_tests_properties(procedures/${seed} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 600
                        ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+toruscast_schedule_tests()
