@@ -10,9 +10,10 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 import unittest
+
+from harness import FolderTest
 
 LAB = None
 SCENARIO = """
@@ -51,10 +52,9 @@ WATCHED = "compare_deliveries = true\nwatch_readiness = true\n"
 HOSTS = 3  # each has one plane of nine nodes, and one controller
 
 
-class Fleet(unittest.TestCase):
+class Fleet(FolderTest):
     def setUp(self):
-        self.root = pathlib.Path(tempfile.mkdtemp(prefix="toruscast-"))
-        self.addCleanup(shutil.rmtree, self.root, ignore_errors=True)
+        self.root = self.make_folder()
         net = f"127.{random.randint(230, 250)}.{random.randint(0, 255)}"
         port = random.randint(10_000, 30_000)
         self.hosts = ",".join(f"{net}.{place + 1}:{port}" for place in range(HOSTS))

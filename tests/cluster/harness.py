@@ -4,8 +4,10 @@ import base64
 import functools
 import json
 import os
+import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -49,7 +51,7 @@ def wait_until(condition, what):
 
 
 def known_issue(symptom):
-    """Marks a test of a bug in the README's known issues. It passes only while an assertion fails with
+    """Marks a test of a bug in docs/known-issues.md. It passes only while an assertion fails with
     `symptom` in its message, so it turns red if it fails for another reason, and once the bug is fixed."""
     def mark(test):
         @functools.wraps(test)
@@ -133,7 +135,26 @@ class Node:
         return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
 
 
-class ClusterTest(unittest.TestCase):
+class FolderTest(unittest.TestCase):
+    """A test whose folders stay if it fails, since the daemons' logs may be the only trace of a rare failure."""
+
+    def make_folder(self):
+        self._folders.append(Path(tempfile.mkdtemp(prefix="toruscast-")))
+        return self._folders[-1]
+
+    def run(self, result):
+        self._folders = []
+        failed_before = len(result.failures) + len(result.errors)
+        super().run(result)
+        for folder in self._folders:
+            if len(result.failures) + len(result.errors) > failed_before:
+                print(f"The folder of {self.id()} is kept in {folder}", file=sys.stderr)
+            else:
+                shutil.rmtree(folder, ignore_errors=True)
+        return result
+
+
+class ClusterTest(FolderTest):
     """Each test gets a new cluster, as `self.nodes`."""
 
     SHAPE = "3x3"
@@ -141,7 +162,7 @@ class ClusterTest(unittest.TestCase):
     CARRIERS = ()  # further controllers, which push changes of the manifest so that those take no seq of the others
 
     def setUp(self):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         controllers = ",".join(map(str, (*self.CONTROLLERS, *self.CARRIERS)))
         succeed("toruscast-lab", "up", "--shape", self.SHAPE, "--controllers", controllers,
                 "--dir", self.dir, "--retain-mib", RETAIN_MIB)

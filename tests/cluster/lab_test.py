@@ -7,9 +7,10 @@ import resource
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 import unittest
+
+from harness import FolderTest
 
 BIN = pathlib.Path(sys.argv.pop(1))
 LAB = BIN / "toruscast-lab"
@@ -26,9 +27,9 @@ def eventually(condition):
         time.sleep(0.05)
 
 
-class Lab(unittest.TestCase):
+class Lab(FolderTest):
     def setUp(self):
-        self.root = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.root = self.make_folder()
         self.dir = self.root / "a"
 
     def lab(self, *arguments, **options):

@@ -58,7 +58,7 @@ class Rights(ClusterTest):
     """The daemons run as OWNER, who is not root."""
 
     def setUp(self):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         os.chown(self.dir, OWNER.uid, OWNER.gid)
         self.dir.chmod(0o755)
         self.addCleanup(run_as, OWNER, "toruscast-lab", "down", "--dir", self.dir)

@@ -14,7 +14,7 @@ from unittest import mock
 
 from faults import (FaultTest, begin_again, configure, links_up, start, start_rogue, stop,
                     wait_status, wipe)
-from harness import BIN, PATIENCE_S, ClusterTest, is_running, message_line, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, FolderTest, is_running, message_line, wait_until
 from manifests import controller_setting
 
 INSTALL_ROUTES = Path(__file__).parents[2] / "examples/routes/install-routes"
@@ -127,7 +127,7 @@ class Machine:
         self.test.assertEqual([line.split()[-1] for line in lines if line.startswith("installed")], list(messages))
 
 
-class ScriptTest(unittest.TestCase):
+class ScriptTest(FolderTest):
     """The script by itself, against what `ip route add` makes of the same lines on a fresh machine."""
 
     TABLES = [
@@ -139,7 +139,7 @@ class ScriptTest(unittest.TestCase):
     ]
 
     def setUp(self):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         self.machine = Machine(self, None)
 
     def install(self, lines, key="table", end="\n", encoding="utf-8"):

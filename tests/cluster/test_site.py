@@ -10,7 +10,6 @@ import socket
 import struct
 import subprocess
 import sys
-import tempfile
 import threading
 import unittest
 from pathlib import Path
@@ -86,7 +85,7 @@ class SiteTest(ClusterTest):
     NODES = 9
 
     def setUp(self):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         self.inventory = self.dir / "site/inventory.toml"
         self.inventory.parent.mkdir()
         self.inventory.write_text(self.INVENTORY.format(random.randrange(64, 250), random.randrange(250)))
@@ -190,7 +189,7 @@ class Init(SiteTest):
         self.assertEqual(succeed("toruscast", "init", inventory), b"")
 
     def test_the_hosts_that_an_interrupted_run_changed_are_named_by_the_next(self):
-        self.edit("shape =", "skip_gaps = true\nshape =")
+        self.edit("shape =", "skip_gaps = false\nshape =")
         obstacle = self.dir / "site/hosts/cn7/config.toml"
         obstacle.unlink()
         (obstacle / "full").mkdir(parents=True)
@@ -285,7 +284,7 @@ class Layout(ClusterTest):
     """Commands that need no daemon, on 4x4x4. Node 21 lies at (1, 1, 1)."""
 
     def setUp(self):
-        self.inventory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-"))) / "inventory.toml"
+        self.inventory = self.make_folder() / "inventory.toml"
 
     def init(self, racks):
         controllers = "".join(f'[[controller]]\nhost = "{host}"\ntopics = ["launch"]\n' for host in ["cn0", "cn21"])
@@ -368,7 +367,7 @@ class UnderTraffic(SiteTest):
             self.assertEqual([each["alarm"] for each in node.status()["sources"] if each["alarm"]], [])
 
     def test_rolling_a_change_of_tuning_and_replacing_nodes(self):
-        self.edit("shape =", "skip_gaps = true\nshape =")
+        self.edit("shape =", "skip_gaps = false\nshape =")
         self.roll(self.change("init", self.inventory))
         self.replace(self.nodes[1])
         self.replace(self.controller)

@@ -84,18 +84,20 @@ def main():
     parser.add_argument("--level", type=int, help="the level at which the cluster begins; by default the highest")
     parser.add_argument("--without-history", action="store_true",
                         help="do not compare `history`, whose bugs in release 0.2.0 hide others")
-    parser.add_argument("--keep", action="store_true", help="leave the hosts' folders behind")
+    parser.add_argument("--keep", action="store_true", help="leave the hosts' folders behind, even if it passes")
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     steps = [STEPS[name] for name in options.only] if options.only else choose_steps(options.seed, options.steps)
     folder = Path(tempfile.mkdtemp(prefix="toruscast-"))
     world = World(folder, options.seed, options.level, compares_history=not options.without_history)
+    passed = False
     try:
         play(world, options.seed, steps)
+        passed = True
     finally:
         world.close()
-        if options.keep:
+        if options.keep or not passed:
             print(f"the hosts' folders are in {folder}")
         else:
             shutil.rmtree(folder)
