@@ -61,6 +61,7 @@ class Node:
         self.id = number
         self.folder = pathlib.Path(cluster_dir) / "nodes" / str(number)
         self.own_limits = []  # options of the lab's rogue, which set aside a limit of the manifest
+        self._ran_with_own_limits = False
         self.config_file = self.folder / "config.toml"
         self.config = tomllib.loads(self.config_file.read_text())
         self.socket = str(self.folder / "client.sock")
@@ -136,6 +137,10 @@ class Node:
 
     def start(self):
         self._note("start")
+        if self._ran_with_own_limits:
+            # The rogue has stored its altered manifest as the installed one, and a real daemon must refuse that.
+            (self.data / "installed-manifest").unlink(missing_ok=True)
+        self._ran_with_own_limits = bool(self.own_limits)
         program = ["toruscast-lab", "rogue", *self.own_limits] if self.own_limits else ["toruscastd" + self.release]
         self._spawn(*program, "--config", self.config_file)
         threading.Thread(target=self._watch_start, args=[self.process], daemon=True).start()
