@@ -8,6 +8,10 @@
 
 namespace toruscast::client {
 
+// The exit code of a run whose end nobody has seen, as after a crash. It may have had all of its
+// effect, a part of it or none.
+constexpr int kInterrupted = -32768;
+
 // Tells this machine's daemon what a program does with the messages that it takes. Any thread may
 // report. A call throws only in the child of a fork, and only wait_for_name(), leave() and the
 // destructor wait for an answer. What the daemon has not yet saved is sent again after it has
@@ -81,6 +85,8 @@ struct ResultGroup {
   std::string error;  // any bytes that the node chose, so escape them before they reach a terminal
   std::string hostlist;
   std::vector<uint32_t> nodes;
+
+  bool is_interrupted() const { return outcome == kFailed && exit_code == kInterrupted; }
 };
 
 struct Results {

@@ -1,6 +1,6 @@
-# An order can run again after a crash, or after a restore that nobody can see (open)
+# An order ran again after a crash, or after a restore that nobody can see
 
-**How it shows.** `apply` repeats the orders that were running when it crashed. It also repeats those that ended after a backup, if no node outside the restore has heard of any order since that backup.
+**How it shows.** `apply` repeated the orders that were running when it crashed. It still repeats those that began after a backup, if no node outside the restore has heard of any order since that backup.
 
 **Found by** reading the [fault model](../../docs/design/fault-model.md#a-cursors-memory), which states it.
 
@@ -8,6 +8,7 @@
 
 The program's effect and the cursor's write are two steps. A crash just before the effect and one just after it leave the same cursor.
 So `apply` must either repeat the order or risk never running it. Only the program can do better, by saving the source and seq together with its effect.
+`apply` now [takes the second way, and says so](../orders-run-at-most-once.md).
 
 What could be fixed is the time between a run's end and that write. It [was up to 30 s](ended-job-unsaved-beside-a-paused-daemon.md) beside a paused daemon.
 
@@ -25,5 +26,7 @@ Every disk is then the same in both. The orders must run in the first and must n
 None was built. Each breaks a promise in plain use or under an ordinary fault, to mend a case that needs a backup from after the last order that anybody heard of.
 
 What could be fixed is a backup of any age that passed for current [because the cursor had moved](moved-cursor-vouched-for-its-backup.md), or [had been copied](cursor-copied-out-of-sight.md).
+Nor did the argument cover an order that was still running when its host died, of which word could have left for as long as it ran. The version now rises before the run.
+What is left is a [limit](../../docs/design/fault-model.md#a-cursors-memory).
 
-**Test.** `tests/cluster/test_unwitnessed_restore.py`, which is expected to fail.
+**Test.** `tests/cluster/test_unwitnessed_restore.py`, which shows that limit and is expected to fail. `tests/cluster/test_interrupted_orders.py` has the rest.

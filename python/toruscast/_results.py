@@ -13,6 +13,7 @@ Outcome = Literal["succeeded", "failed", "expired", "superseded", "forked", "run
                   "not-delivered", "no-apply", "forgotten", "no-answer"]
 Until = Literal["answered", "finished", "first-failure"]
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
+_INTERRUPTED = -32768
 
 
 class ResultGroup(NamedTuple):
@@ -22,6 +23,11 @@ class ResultGroup(NamedTuple):
     error: str  # any text that the node chose, so escape it before it reaches a terminal
     hostlist: str
     nodes: tuple[int, ...]
+
+    @property
+    def is_interrupted(self) -> bool:
+        """The run was cut short, as by a crash, and may or may not have had its effect. It counts as failed."""
+        return self.outcome == "failed" and self.exit_code == _INTERRUPTED
 
 
 class Results(NamedTuple):

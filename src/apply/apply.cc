@@ -61,6 +61,7 @@ class Applier {
     while (true) {
       revert_trials();
       talk_to_node();
+      save_results();
       if (is_stopping_ || is_over()) trials_.wind_down();
       revert_trials();
       keep_alive();
@@ -117,6 +118,7 @@ class Applier {
   // For every wait for the daemon. It throws once a request to stop has waited long enough.
   void mind_runs() {
     finish_ended_runs();
+    save_results();
     keep_alive();
     const Time now = steady_clock::now();
     if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
@@ -200,10 +202,16 @@ class Applier {
     start_waiting_runs(/*only_orders=*/false);
   }
 
-  void start_waiting_runs(bool only_orders) {
+  void start_waiting_runs(bool only_orders) try {
     const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
-    while (Run* run = may_start() ? queue_.take_next(held_after, only_orders) : nullptr)
+    while (Run* run = may_start() ? queue_.take_next(held_after, only_orders) : nullptr) {
+      if (!run->is_order()) launch_orders();  // The choice of a value may take long.
       run->is_order() ? start(*run) : ask_about_state([&] { start(*run); });
+    }
+    launch_orders();
+  } catch (const client::Error&) {
+    launch_orders();
+    throw;
   }
 
   // An order runs only once its source's earlier values have been handed over.
@@ -247,7 +255,38 @@ class Applier {
       pass(run.delivery, std::nullopt);
       return queue_.remove(run);
     }
-    launch(run);
+    run.is_order() ? orders_to_launch_.push_back(&run) : launch(run);
+  }
+
+  // To go on past an interrupted order would be to go on past a failure.
+  bool repeats_interrupted() const {
+    return options_.repeat_interrupted || options_.stop_on_failure;
+  }
+
+  // One save records that all these orders have begun, and how the ones before them have ended.
+  void launch_orders() {
+    const std::vector<Run*> runs = std::exchange(orders_to_launch_, {});
+    if (runs.empty()) return;
+    if (repeats_interrupted()) {
+      save_results();
+    } else {
+      for (const Run* run : runs) unsaved_results_.note_begun(run->delivery);
+      raise_version();
+      save();
+    }
+    for (Run* run : runs) {
+      if (obstacle_) {
+        launch(*run);
+      } else {
+        leave_due(run->delivery);
+        queue_.remove(*run);
+      }
+    }
+  }
+
+  void leave_due(const Delivery& order) {
+    cursor_.places.at(Source(order.source)).begun.erase(Seq(order.seq));
+    has_unsaved_results_ = true;
   }
 
   void revert_trials() {
@@ -305,14 +344,11 @@ class Applier {
     }
     ::poll(events.data(), events.size(), 0);
     take_stop_request();  // before any of them is judged, since it may have got the signal too
-    bool has_finished_an_order = false;
     for (size_t i = 0; i < runs.size(); ++i) {
       if (events[i].revents == 0) continue;
-      has_finished_an_order |= runs[i]->is_order();
+      has_unsaved_results_ |= runs[i]->is_order();
       finish(*runs[i], runs[i]->handler->finish());
     }
-    // Before the next order starts, so that a crash repeats only those that were running.
-    if (has_finished_an_order) save();
   }
 
   void finish(const Run& run, const Result<Exit>& exit) {
@@ -333,14 +369,16 @@ class Applier {
     }
     // A program that cannot be run would fail every order, and one that fails during a stop may
     // have got the signal too.
-    const bool comes_again =
-        has_failed && (!run.is_order() || !exit || is_stopping_ || options_.stop_on_failure);
+    const bool is_cut_short = is_stopping_ || outcome.code == client::kInterrupted;
+    const bool comes_again = has_failed && (!run.is_order() || !exit || options_.stop_on_failure ||
+                                            (is_cut_short && options_.repeat_interrupted));
     reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
     counted_ += comes_again ? 0 : 1;
     if (!run.is_order()) {
       has_failed ? reconciler.note_failure(delivery, outcome, failure)
                  : reconciler.note_success(delivery);
     } else if (comes_again) {
+      leave_due(delivery);
       if (exit && !is_stopping_)
         cursor_.places.at(Source(delivery.source)).failed.emplace(delivery.seq);
       if (!obstacle_ || is_stopping_) warn(failure);
@@ -357,9 +395,11 @@ class Applier {
   void pass(const Delivery& order, const std::optional<Exit>& exit) {
     unsaved_results_.add(order, exit);
     Place& place = cursor_.places.at(Source(order.source));
-    place.unfinished.erase(Seq(order.seq));
-    place.failed.erase(Seq(order.seq));
-    place.last_finished = std::max(place.last_finished, Seq(order.seq));
+    if (!place.begun.contains(Seq(order.seq))) raise_version();
+    place.finish(Seq(order.seq));
+  }
+
+  void raise_version() {
     if (cursor_.version < UINT64_MAX) ++cursor_.version;
   }
 
@@ -377,8 +417,13 @@ class Applier {
     save();
   }
 
+  void save_results() {
+    if (has_unsaved_results_) save();
+  }
+
   // To exit at a failure would kill the jobs that are running.
   void save() {
+    has_unsaved_results_ = false;
     Result<> saved = cursor_.save();
     if (saved || !obstacle_) return;
     obstacle_ = std::move(saved);
@@ -409,6 +454,9 @@ class Applier {
   Trials trials_;
   Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
   std::optional<OrderReader> reader_;
+  std::vector<Run*> orders_to_launch_;  // They are in the queue, and have no handler yet.
+  // An order has ended since the last save. The next orders' save normally follows at once.
+  bool has_unsaved_results_ = false;
   Time refresh_at_;
   Time save_at_;
   Time give_up_at_;       // on the answers that it is waiting for

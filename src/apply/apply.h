@@ -30,6 +30,10 @@ struct ApplyOptions {
   // A failed order comes again at the next start. It is off because one bad order then stops every
   // node. Turn it on if later orders must not run without the earlier ones.
   bool stop_on_failure = false;
+  // An order that a crash or a stop cuts short comes again at the next start. It is off because the
+  // order may have had its effect. Turn it on if the program is safe to repeat. There is no gain in
+  // speed to measure. See journal/orders-run-at-most-once.md.
+  bool repeat_interrupted = false;
   size_t jobs = 256;  // that may run at once
   double stuck_after_s = 60;
   // Keeps `apply` going past lost messages; there is no gain to measure. It is off because those

@@ -66,6 +66,15 @@ void save_outcomes(Source source, const Place& place, Json& json) {
   }
 }
 
+// The place as the next process is to find it, if this one dies now.
+Place after_a_crash(Place place) {
+  for (auto& [seq, result] : std::exchange(place.begun, {})) {
+    place.finish(seq);
+    place.unsaved_results[seq] = std::move(result);
+  }
+  return place;
+}
+
 // The first release listed the sources that it knew of, and the topics that it followed in order.
 void convert_first_release(const Json& json, CursorFile& cursor) {
   cursor.exclusive = json.at("topics").get<std::set<std::string>>();
@@ -83,6 +92,13 @@ void convert_first_release(const Json& json, CursorFile& cursor) {
 }
 
 }  // namespace
+
+void Place::finish(Seq seq) {
+  unfinished.erase(seq);
+  failed.erase(seq);
+  begun.erase(seq);
+  last_finished = std::max(last_finished, seq);
+}
 
 Result<Fd> lock_cursor(const fs::path& file) {
   const std::string lock = file.string() + ".lock";
@@ -219,7 +235,9 @@ Result<> CursorFile::save() {
       Json::array();
   if (!with_unlisted_keys.empty()) json["with_unlisted_keys"] = with_unlisted_keys;
   NoOrdersList no_orders;
-  for (const auto& [source, place] : places) {
+  for (const auto& [source, present] : places) {
+    std::optional<Place> changed;
+    const Place& place = present.begun.empty() ? present : changed.emplace(after_a_crash(present));
     const auto add = [&json, id = source.value](const char* list, Json item) {
       item["source"] = id;
       json[list].push_back(std::move(item));

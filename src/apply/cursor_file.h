@@ -42,6 +42,9 @@ struct Place {
   Seq passed;
   // With the topic of each, which is empty until the order has been read in this process.
   std::map<Seq, std::string> unfinished;
+  // The unfinished orders that have begun and must not run again, each with the result that it has
+  // if this process dies. The file has them as if they had ended so.
+  std::map<Seq, OrderResult> begun;
   // The orders at which --stop-on-failure has stopped. Only those that are still due count.
   std::set<Seq> failed;
   // The results of orders that have been passed, until the daemon has them on its own disk.
@@ -57,6 +60,8 @@ struct Place {
   // second.
   std::map<std::string, std::pair<ManifestVersion, Seq>> retirements;
 
+  // The order has been dealt with.
+  void finish(Seq seq);
   // Every message up to here has been dealt with.
   Seq after() const { return unfinished.empty() ? passed : unfinished.begin()->first - 1; }
   bool has_failed(Seq seq) const {
@@ -129,7 +134,7 @@ class CursorFile {
   // present.
   void discard_restored();
 
-  // Rises with each order that has run. The node's witnesses remember it, so an old copy shows.
+  // Rises with each order that the file passes. The witnesses remember it, so an old copy shows.
   uint64_t version = 1;
   // That of the newest cursor with this name that this one knows of, which is normally itself.
   uint64_t generation = 0;

@@ -308,6 +308,7 @@ bool pass_over_if_expired(const client::Delivery& delivery, client::Reporter& re
 }
 
 std::string Exit::describe() const {
+  if (code == client::kInterrupted) return "was interrupted, since " + error + ",";
   return code < 0 ? fmt::format("died of signal {}", -code) : fmt::format("exited with {}", code);
 }
 
@@ -342,7 +343,7 @@ Result<Exit> Handler::finish() const {
   ssize_t got = ::read(fd(), &report, sizeof report);
   // A guard that has ended with an interruption unread leaves this error ahead of its report.
   if (got < 0 && errno == ECONNRESET) got = ::read(fd(), &report, sizeof report);
-  if (got != sizeof report) return fail("its guard was killed");
+  if (got != sizeof report) return Exit{client::kInterrupted, "its guard was killed"};
   if (report.start_error != 0) return fail("{}", std::strerror(report.start_error));
   return Exit{WIFSIGNALED(report.status) ? -WTERMSIG(report.status) : WEXITSTATUS(report.status),
               {report.error, report.error_bytes}};

@@ -38,7 +38,7 @@ class Handler {
   void kill() const;
   // Sends SIGINT to the program's group, as a terminal would.
   void interrupt() const;
-  // Fails if the program could not be started, or if nothing is known of its end.
+  // Fails if the program could not be started. If nothing is known of its end, it is interrupted.
   Result<Exit> finish() const;
 
  private:

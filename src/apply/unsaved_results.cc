@@ -1,5 +1,7 @@
 #include "apply/unsaved_results.h"
 
+#include "command/output.h"
+
 namespace toruscast::cli {
 namespace {
 
@@ -8,6 +10,14 @@ constexpr size_t kMostResults = 1024;
 constexpr size_t kErrorBytes = 200;  // the node keeps no more
 
 }  // namespace
+
+void UnsavedResults::note_begun(const client::Delivery& order) {
+  cursor_.places.at(Source(order.source)).begun[Seq(order.seq)] = {
+      .topic = order.message.topic,
+      .key = order.message.key,
+      .exit_code = client::kInterrupted,
+      .error = "apply was interrupted"};
+}
 
 void UnsavedResults::add(const client::Delivery& order, const std::optional<Exit>& exit) {
   size_t count = 0;
@@ -25,6 +35,12 @@ void UnsavedResults::add(const client::Delivery& order, const std::optional<Exit
 void UnsavedResults::report_leftovers(Source source) {
   for (auto& [seq, result] : cursor_.places.at(source).unsaved_results) {
     if (result.report_number != 0) continue;
+    if (result.exit_code == client::kInterrupted) {
+      warn(
+          fmt::format("the order {}:{} was interrupted, and is not run again. It may have had all "
+                      "of its effect, a part of it or none",
+                      source, seq));
+    }
     const client::Delivery order{
         .source = source.value, .seq = seq.value, .message = {result.topic, result.key}};
     result.has_expired ? reporter_.expired(order)

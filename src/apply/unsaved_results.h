@@ -13,6 +13,8 @@ class UnsavedResults {
   UnsavedResults(CursorFile& cursor, client::Reporter& reporter)
       : cursor_(cursor), reporter_(reporter) {}
 
+  // From the next save on, the cursor has this order as interrupted, until it gets its result.
+  void note_begun(const client::Delivery& order);
   // Call it right after the Reporter has been given the result. Without an exit, it has expired.
   void add(const client::Delivery& order, const std::optional<Exit>& exit);
   // Reports what an earlier process has left. The node's stream must be the cursor's.

@@ -93,7 +93,10 @@ Result<ChosenMessage> choose_message(const AppliedOptions& options) {
 void print_group(const ResultGroup& group) {
   std::string heading = fmt::format("{} ({}): {}", group.hostlist, group.nodes.size(),
                                     kWordings[group.outcome].phrase);
-  if (group.outcome == ResultGroup::kFailed) {
+  if (group.is_interrupted()) {
+    heading = fmt::format("{} ({}): interrupted, and may or may not have had its effect",
+                          group.hostlist, group.nodes.size());
+  } else if (group.outcome == ResultGroup::kFailed) {
     heading += group.exit_code < 0 ? fmt::format(" with signal {}", -group.exit_code)
                                    : fmt::format(" with exit code {}", group.exit_code);
   }
@@ -108,9 +111,10 @@ std::string groups_to_json(const std::vector<ResultGroup>& groups) {
   for (const ResultGroup& group : groups) {
     const bool has_run = group.outcome <= ResultGroup::kFailed;
     items.push_back(fmt::format(
-        R"({{"outcome":"{}","exit_code":{},"error":{},"hostlist":{},"nodes":[{}]}})",
+        R"({{"outcome":"{}","exit_code":{},{}"error":{},"hostlist":{},"nodes":[{}]}})",
         kWordings[group.outcome].name, has_run ? std::to_string(group.exit_code) : "null",
-        json_string(group.error), json_string(group.hostlist), fmt::join(group.nodes, ",")));
+        group.is_interrupted() ? R"("interrupted":true,)" : "", json_string(group.error),
+        json_string(group.hostlist), fmt::join(group.nodes, ",")));
   }
   return fmt::format("[{}]", fmt::join(items, ","));
 }

@@ -199,6 +199,8 @@ void define_apply(CLI::App& app, Commands& commands) {
       ->excludes(serial);
   command->add_flag("--stop-on-failure", options.stop_on_failure,
                     "Exit if an order fails, and run it again at the next start");
+  command->add_flag("--repeat-interrupted", options.repeat_interrupted,
+                    "Run an order again if a crash or a stop has cut it short");
   add_seconds(command, "--stuck-after", options.stuck_after_s,
               "A run that holds up others for longer makes the node unwell; 0: never")
       ->capture_default_str();

@@ -17,6 +17,9 @@ constexpr uint8_t kApplierRecord = 1;
 constexpr uint8_t kResultRecord = 2;
 constexpr uint8_t kDeletionsRecord = 3;  // a result whose report `covers_deletions`
 
+// The exit code that the libraries call kInterrupted.
+constexpr int16_t kInterruptedCode = INT16_MIN;
+
 constexpr size_t kMapNodeBytes = 112;
 // The sources that a cluster has had while one applier ran.
 constexpr size_t kMaxHistories = 1024;
@@ -150,6 +153,11 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   if (outcome == Outcome::kRunning) return note_running(applier, report, now);
   const bool was_running = applier.running.erase(message) > 0;
   const Finished* earlier = applier.find(message);
+  if (report.result.exit_code == kInterruptedCode && !report.will_retry) {
+    // The program may have died after it had reported a success, and before it had saved that.
+    if (!was_running && earlier && earlier->result.outcome == Outcome::kSucceeded) return;
+    applier.last_interrupted = {message, now};
+  }
   // A program sends a result again if it has not heard that it was saved.
   const bool is_repeat = !was_running && earlier && earlier->result.outcome == outcome;
   if (report.is_counted && !is_repeat) {
@@ -365,6 +373,7 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
     const Finished* finished = find(message);
     if (!finished) return text;
     const auto& [outcome, code, error] = finished->result;
+    if (code == kInterruptedCode) return text + ", which was interrupted";
     text +=
         code < 0 ? fmt::format(" with signal {}", -code) : fmt::format(" with exit code {}", code);
     return error.empty() ? text : text + ": " + error.substr(0, error.find_last_not_of('\n') + 1);
@@ -386,6 +395,11 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
                                        message.second.seq, (now - run.since) / 1s)};
   }
   if (!failing.empty()) return {State::kFailing, describe(failing.begin()->second)};
+  if (last_interrupted && now < last_interrupted->second + kWarnOfInterruptionFor) {
+    const auto& [source, id] = last_interrupted->first;
+    return {State::kFailing,
+            fmt::format("the order {}:{} was interrupted, and is not run again", source, id.seq)};
+  }
   if (failures_in_a_row < kFailuresInARow) return {State::kWell, ""};
   return {State::kFailing, fmt::format("after {} failures in a row, {}", failures_in_a_row - 1,
                                        describe(last_finished))};

@@ -72,6 +72,8 @@ class ResultStore final : public RecordStore {
   // After the daemon's start, the appliers have this long to connect again.
   static constexpr Duration kReconnectWithin = 5s;
   static constexpr size_t kFailuresInARow = 5;
+  // Long enough for monitoring to see it. The warning then ends without an operator.
+  static constexpr Duration kWarnOfInterruptionFor = 10min;
 
   struct Greeting {
     uint64_t run = 0;        // differs between two processes
@@ -152,6 +154,7 @@ class ResultStore final : public RecordStore {
     Duration stuck_after{};
     std::map<MessageId, Running> running;
     MessageId last_finished;
+    std::optional<std::pair<MessageId, Time>> last_interrupted;
     size_t failures_in_a_row = 0;
     uint64_t succeeded = 0;
     uint64_t failed = 0;

@@ -344,11 +344,11 @@ class Orders(ApplyTest):
         self.assertEqual(self.apply("--count", "2").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 k", "0:2 k", "0:2 k", "0:3 k"])
 
-    def test_a_crash_repeats_the_message_and_a_clean_stop_does_not(self):
+    def test_a_crash_repeats_the_message_if_that_is_asked_for_and_a_clean_stop_does_not(self):
         go, pid = self.dir / "go", self.dir / "handler"
         slow = f"echo $$ >{pid}; until test -e {go}; do sleep 0.05; done".encode()
         self.nodes[0].publish_lines(map(message_line, [b":", slow, b":"]))
-        crashing = self.start_apply()
+        crashing = self.start_apply("--repeat-interrupted")
         handler = int(wait_until(lambda: pid.exists() and pid.read_text(), "it is at work"))
         self.assert_fails(self.apply(), "give each its own cursor")
         crashing.kill()

@@ -60,8 +60,9 @@ class Signals(OrdersTest):
         self.wait_for("long")
         os.write(keyboard, b"\3")
         self.assertEqual(apply.wait(PATIENCE_S), -signal.SIGINT)
-        self.go.touch()
-        self.assertEqual((self.apply("--count", "1").returncode, self.handed()), (0, ["long", "long"]))
+        self.assertIn(b"failed with signal 2", self.nodes[0].try_command("applied", 1).stdout)
+        self.send(job("next"))
+        self.assertEqual((self.apply("--count", "1").returncode, self.handed()), (0, ["long", "next"]))
 
 
 class GivingUp(OrdersTest):

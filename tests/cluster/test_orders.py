@@ -202,7 +202,7 @@ class Jobs(OrdersTest):
 
     def test_a_crash_repeats_only_the_jobs_that_had_not_finished(self):
         self.send(job("done"), job("long", until_there_is(self.go)), job("done too"), job("long"), job("last"))
-        apply = self.start_apply()
+        apply = self.start_apply("--repeat-interrupted")
         ahead = [{"source": 0, "seq": 5, "unfinished": [2, 4]}]
         wait_until(lambda: self.cursor.exists() and json.loads(self.cursor.read_text())["ahead"] == ahead, "it saves")
         apply.kill()
@@ -242,10 +242,11 @@ class Jobs(OrdersTest):
         self.go.touch()
         self.assertEqual((apply.wait(PATIENCE_S), self.handed()), (0, ["long", "next", "long"]))
 
-    def test_a_job_that_a_stop_has_killed_comes_again(self):
+    def test_a_job_that_a_stop_has_killed_comes_again_if_that_is_asked_for(self):
         pid = self.dir / "pid"
         self.send(job("long", f"echo $$ >{pid}; ".encode() + until_there_is(self.go)))
-        with subprocess.Popen([BIN / "toruscast", "apply", "--socket", self.node.socket, *self.arguments()],
+        with subprocess.Popen([BIN / "toruscast", "apply", "--socket", self.node.socket,
+                               *self.arguments("--repeat-interrupted")],
                               start_new_session=True, stderr=subprocess.DEVNULL) as apply:
             program = int(wait_until(lambda: pid.exists() and pid.read_text(), "the job runs"))
             for group in (apply.pid, os.getpgid(program)):  # as a service manager signals all of a unit's processes
@@ -325,7 +326,7 @@ class NewCursors(OrdersTest):
         neighbours = [self.nodes[id] for id in (2, 5, 6, 7)]
         send_signal(neighbours, signal.SIGSTOP)
         self.node.start()
-        apply = self.start_apply("--from-now")
+        apply = self.start_apply("--from-now", "--repeat-interrupted")
         wait_until(lambda: "waiting until" in self.said.read_text(), "it waits")
         send_signal(neighbours, signal.SIGCONT)
         wait_until(lambda: "orders up to seq 1 are not run" in self.said.read_text(), "it has begun")

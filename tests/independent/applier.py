@@ -33,7 +33,7 @@ def wait_for_jobs(folder, node):
 def run(stop, folder, node, node_socket, seed):
     recorder, rng = record.Recorder(folder, f"applier-{node}"), random.Random(f"{seed}/apply/{node}")
     lines = pathlib.Path(folder, f"handler-{node}.{socket.gethostname()}.{time.time_ns()}.jsonl")
-    command = ["toruscast", "apply", "--socket", node_socket, "--topic", "jobs",
+    command = ["toruscast", "apply", "--socket", node_socket, "--topic", "jobs", "--repeat-interrupted",
                "--cursor", pathlib.Path(node_socket).with_name("cursor"), "--", "sh", "-c", HANDLER, "sh", str(node), lines]
     crashed, last = True, False  # An earlier run may have lost its power.
     while not last:

@@ -200,6 +200,21 @@ TEST_F(Store, AFailedJobLeavesItsApplierWellButARunOfThemDoesNot) {
   EXPECT_EQ(status().state, State::kFailing);
 }
 
+TEST_F(Store, AnInterruptedOrderIsWarnedOfForATimeAndUndoesNoSuccess) {
+  const NodeResult interrupted{kFailed, INT16_MIN};
+  connect(kFirst);
+  report(kFirst, 1, {kSucceeded});
+  report(kFirst, 1, interrupted);
+  EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
+  EXPECT_EQ(status().state, State::kWell);
+  report(kFirst, 2, interrupted);
+  report(kFirst, 3, {kSucceeded});
+  EXPECT_EQ(result(kFirst, 2), interrupted);
+  EXPECT_THAT(status().detail, HasSubstr("0:2 was interrupted"));
+  store->keep_alive(kFirst, now += ResultStore::kWarnOfInterruptionFor);
+  EXPECT_EQ(status().state, State::kWell);
+}
+
 TEST_F(Store, AnApplierIsStuckIfItIsSilentOrItsCommandTakesTooLong) {
   connect(kFirst);
   report(kFirst, 1, {kRunning});
