@@ -26,6 +26,7 @@ An order starts only when no key of its source is owed from a lower seq. A turn 
 - **A value that fails** has had its turn, as an order that fails has. Otherwise one bad table would also block the order that was sent to repair it. `--stop-on-failure` already meant that later orders must not run without the earlier ones, so it holds them until the value succeeds. A key that two controllers both publish counts as a failure.
 - **Held orders hold nothing else.** The queue used to chain each serial run to the one before, which would have put the value's turn behind the order that waits for it. One pass over the queue replaces that chain.
 - **A topic that has just become state** holds no orders until its own last orders have run, since its values wait for those.
+- **With `--count`, an order that has failed before** is not held, since that run is how an operator gives it up, and no value may use up the count.
 - **A value on trial** is no message of that key, and holds no order. The rollout's final value does.
 
 ## What it costs

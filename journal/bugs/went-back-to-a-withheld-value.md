@@ -16,7 +16,7 @@ The first fix only looked the value up after the fence. It missed a dropped topi
 The value on trial may be the very cause of that, so going back must not wait. To go back to no value instead would take a good table from every canary that a trial has cut off.
 
 No rule can do better. In one history the trial has cut the node off, or has stopped its daemon. In the other the same has happened, and the earlier value has also been revoked. `apply` has the same files and gets the same silence in both, and the first demands that it goes back.
-That covers a daemon that is down as well as a node that is cut off. The daemon's disk may know of the revocation, but `apply` runs as another user and cannot read it, and a daemon that was stopped a moment earlier would not know either.
+That covers a daemon that is down as well as a node that is cut off. The daemon's disk may know of the revocation, but `apply` runs as another user and cannot read it, and a daemon that was stopped a moment earlier would not know either. So for that case it is a limit of the design, which keeps `apply` out of the daemon's files, and not of what the host could know.
 The harm is bounded: a revocation or a drop takes no value away from any program, so the canary ends with the value that every node outside the trial still has installed.
 
 **Cost.** An extension of the reply to DescribeTopics. After a drop, the canary's program is left with no value, while the others keep theirs.
