@@ -36,7 +36,7 @@ None of these was timed, since they differ in what they answer.
 | The seq is a new field of the offer. | That takes level 3, and leaves the fault in a cluster at level 2. |
 | **The seq's low half is in the ticket.** | Chosen. Release 0.3.0 only compares tickets, and its own never have the highest bit. |
 
-Our first version had no such memory, and also wanted the neighbours' word for a settled answer. Under load on disks of 64 MiB, with 18 restarts in 110 s, it answered *unknown* to the retries of 5 of 20 acknowledged orders. Three restarted neighbours were enough.
+Our first version had no such memory, and also wanted the neighbours' word for a settled answer. Under load on disks of 64 MiB, with 18 restarts in 110 s, it answered *unknown* to the retries of 5 of 20 acknowledged orders. Three restarted neighbours were enough. With both changes, the same load had no *unknown* among 4,440 answers, in one run.
 
 ## Costs and limits
 
