@@ -230,7 +230,7 @@ class Metrics(ClusterTest):
         node = self.nodes[0]
 
         def counts():
-            return re.findall(r'apply_(\w+)_total{topic="launch"} (\d+)', node.command("metrics").decode())
+            return re.findall(r'apply_(succeeded|failed)_total{topic="launch"} (\d+)', node.command("metrics").decode())
 
         with toruscast.Subscriber(node.socket) as subscriber:
             node.publish_lines([message_line(b"")] * 3)
