@@ -6,7 +6,6 @@ import json
 import random
 import shutil
 import signal
-import tempfile
 import unittest
 from pathlib import Path
 
@@ -26,7 +25,7 @@ def level_of(node):
 
 class SampleTest(ClusterTest):
     def open(self, sample):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         shutil.unpack_archive(Path(__file__).parent / f"samples/{sample}.tar.xz", self.dir)
         self.site = Site(self.dir / "site")
         self.nodes, self.controller = self.site.nodes, self.site.nodes[STANDBY]

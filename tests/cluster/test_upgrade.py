@@ -5,7 +5,6 @@ import json
 import random
 import shutil
 import sys
-import tempfile
 import tomllib
 import unittest
 from pathlib import Path
@@ -27,7 +26,7 @@ class UpgradeTest(ClusterTest):
     HOSTS = 9
 
     def setUp(self):
-        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.dir = self.make_folder()
         shutil.unpack_archive(Path(__file__).parent / f"samples/{self.SAMPLE}.tar.xz", self.dir)
         self.site = self.dir / "site"
         self.record = json.loads((self.site / "record.json").read_text())
