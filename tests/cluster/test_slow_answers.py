@@ -18,7 +18,8 @@ class SlowAnswers(OrdersTest):
         self.nodes[0].publish(first, topic="routes", key="first")
         self.wait_for("first")
         self.relay.held_types = (request,)
-        self.nodes[0].publish(b":", topic="routes", key="slow")
+        # It is another controller's, since an order does wait for the earlier values of its own.
+        self.nodes[4].publish(b":", topic="routes", key="slow")
         self.assertTrue(self.relay.is_holding.wait(PATIENCE_S))
         return apply
 
