@@ -24,6 +24,8 @@ A result can reach the daemon a moment before it reaches the cursor. So the daem
 
 ## What it costs
 
-A crash between the save and the start of the program reports an order as interrupted although it never ran.
+A crash between the save and the start of the program reports an order as interrupted although it never ran. A publisher of 0.3.0 shows an interruption as a failure with signal 32768, with the words "apply was interrupted".
+
+`bench/apply backlog` ran 49, 95 and 106 orders a second with 0.3.0, and 59, 93 and 77 with this rule. Those are three alternating runs on a busy, shared disk, whose noise hides any difference of less than about a third. The wait of a lone order was not measured.
 
 **Test.** `tests/cluster/test_interrupted_orders.py`.
