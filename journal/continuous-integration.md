@@ -1,6 +1,8 @@
-# More checks in CI, in no more time
+# More checks in CI, in less time
 
-CI took 21 minutes on 32 cores, one stage after another. It had no ThreadSanitizer, although the daemon hands its event loop
+The first three sections are about adding checks. [The rest](#from-42-minutes) is about the time that they came to take.
+
+CI first took 21 minutes on 32 cores, one stage after another. It had no ThreadSanitizer, although the daemon hands its event loop
 between threads, and it linted only `src/`. No command ran just the quick tests.
 
 ## Planted bugs that survive a move
@@ -34,24 +36,51 @@ reported. The unchanged daemon gave no report. No daemon sent fast enough to sta
 
 The four tests took 36 and 44 s on four cores, and 62 s on two.
 
-## Winning the time back
+## From 42 minutes
 
-These are sums of the objects' compile times in one ordinary build. They are no timings of CI, and the sanitizers' own cost is not in them.
+With those checks and many more tests, CI took 42 minutes on 32 cores, and about one run in four failed by chance. One run of `ctest -j 32` took 18 minutes,
+but used only 173 core-minutes. Every cluster test reserved four cores, though a small cluster idles on a fiftieth of one. Six tests ran last, one after the other, for 261 s.
+An estimate put the work outside the clusters at 51,000 core-seconds, which is 27 minutes. So packing alone could not be enough.
 
-| change | minutes of compiling |
-|---|--:|
-| ThreadSanitizer's 220 objects | +24.5 |
-| Only the unit tests under AddressSanitizer: 374 objects of 437 | −10.2 |
-| The planted bugs' copy takes its 317 objects from ccache | −44.2 |
+### Less work
 
-The copy used to miss the cache through its temporary folder and `-w`. A run of two bugs now had 318 hits and 7 misses.
+These figures are from a busy machine.
 
-The three builds run side by side, so that none waits for another's last file. The planted bugs use simulated time and compile one file at a time, so
-they run beside the sanitized tests, at a lower priority, and lint and the fuzzers' build fill what is left. The fuzzers and `make test` still run alone.
-What the overlap gains by itself was not measured. `.ci/run` prints each stage's time.
+| change | what it gains by itself |
+|---|---|
+| Unity batches | Nine of the daemon's files compiled in 24 s in place of 128, and eight of the simulator's tests in 34 s in place of 144. |
+| Lint reads the same batches | The 15 sources of `src/state` took 21 s of CPU, and one of them alone took 6 s. An error that we planted in an included source was still reported, in `src/` and in `tests/`. |
+| Planted bugs start from the ordinary build | The sample of nine took 735 s of CPU, and 215 s on four cores, with every seed searched for. The former runner was estimated at 3,600 s. |
+| Their seeds are recorded | The nine seeds are all below 500, so this saves only about 550 runs of the simulator. The sweep with no bug planted repeated `sim_seeds`, and now only the catching seed is played without the bug. |
+| The package takes the ordinary build's programs | It saves one compilation of `src/`. `make soak` still compiles the package from source. |
+| Sanitized repeats move to `make soak` | See below. |
 
-## The slowest shard
+The planted bugs used to share one copy of the source, which took its objects from ccache. That is serial, and a bug now recompiles a whole batch. A copy for each bug would have to preprocess every batch again.
+So the runner asks Ninja for the ordinary build's commands, and repeats only those that a changed file reaches.
 
-Under the sanitizers the simulator's cases take 12,850 s in all, and the longest takes 556 s. Of 24 shards, one had two of the longest and took 1,206 s, so the stage waited for it.
-By those cases' times, the slowest of 44 shards takes 700 s. A new case moves the others to other shards, so the balance does not last.
-`sim_full_size` needs eight free cores, and so used to start last and run alone for four minutes. It now starts first.
+### The sanitized cases
+
+The sanitizers slow the simulator ninefold. Its cases took 12,850 s under them, and the longest took 556 s. With shards the stage waited for the unluckiest: 1,206 s of 24 shards, and 700 s of 44.
+Now each case runs by itself, the longest first. `tests/sanitize/choose` counts the lines and branches of the product that each slow case reaches, and keeps a cheap set that reaches them all.
+
+The list names the repeats, and not the cases to keep, so a new case is sanitized until somebody has measured it. A run that fails counts as reaching nothing.
+The counting is Clang's, since its report takes under a second for each case. It slows the simulator about 2.7 times, which we had not expected: a first try on four shared cores had to be given up.
+Eight quick cases of `state_test`, about the removal of rows, fail in that build, though they pass with GCC. The cause was not found.
+
+### Packing
+
+- **Reservations.** `tests/costs/meter` adopts a test's daemons and counts their CPU. A cluster test reserves twice its average, from one core to four. The lab's loaded runs keep four.
+- **Order.** CTest starts the dearest test that fits, so narrow tests can take every core that comes free while a wide one waits. A test's cost therefore counts its width as well as its length.
+- **The sweeps** take eight cores each beside the others. The two independent checks still run with no other test, and first, when no test has to be waited for.
+- **Batch work** runs from the start on the cores that the tests leave idle. `chrt --idle` alone is not enough: with `sched_autogroup` the kernel shares the cores out by session, and each of the lab's daemons is a session. So each such stage is a session of the lowest weight too.
+- **What has a deadline in real time** cannot run on idle cores. The fuzzers, ThreadSanitizer's tests and the sanitized cases that use the real clock run last, side by side.
+
+What each of these gains by itself was not measured. `.ci/run` prints each stage's time.
+
+## Failures by chance
+
+The repository had no record of which tests had failed, because the harness deleted their folders. It now keeps them. No test is retried.
+
+- The fuzzers ran for 20 s from a fresh seed, so a change could be refused for an old bug. Each now has a fixed seed, and the count of inputs that it tried in about that time. Those that make keys or TLS sessions still draw random bytes of their own.
+- A test of a known issue fails when its bug does not show. We read those on real daemons that no fix was about to replace, and each waits for the event that brings its bug about. One passed on any failure, and now names its symptom.
+- The package's source was copied with `tar`, which fails if another stage makes its build folder meanwhile. It is now copied with `cp`.

@@ -450,5 +450,5 @@ All but the last of these played `all.py --small --seed 367662`.
 - **55af1fc4,** stopped after eight runs, broke B5 twice. They are [a slow start after a power cut](bugs/slow-start-after-a-power-cut.md) and [a restart among rival locks](bugs/restart-among-rival-locks.md). On starved cores a flood of frames once failed to overdraw its sender's account, and the cause was not shown.
 - **1726a31b,** on 32 cores with a load average of up to 245, was stopped after 15 runs. Five broke B5's bound of 30 s. In the three whose records we read, the first late node was `ready` within 40 s, and in one an `apply` was still handing over keys when the run ended.
   Four of the five held at a6d817a1 with a load average of about 50. The fifth is `service-long`.
-- **a6d817a1** is on [the page of promises](../docs/development/promises.md).
+- **a6d817a1** is on [the page of promises](../docs/development/promises.md). Its three flags came from the manifest that the rogue had left in a node's folder. A revocation followed by `missing_state` showed all three in one run, and none once the check removed that file.
 - **daf4b940.** An independent test with a checker of its own judged a longer list of 127 promises, on four cores, with 202 faults and 21,400 writes. 125 held, about 15 of them only in part. R5 broke by [a known issue](bugs/log-passes-retain-bytes.md), and one was not exercised. One run of it at 2b3299b9 flagged nothing. That checker is not in this repository.
