@@ -193,6 +193,7 @@ void Machine::check_readiness() {
 
 // A node that its operator has told to do without a quorum promises nothing.
 void Machine::check_quorum() {
+  ledger_.quorum_audit().note_state(settings_, process_->log, keeper());
   const quorum::QuorumService& quorum = process_->assembly->quorum();
   if (quorum.was_ever_forced()) return;
   std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,

@@ -91,11 +91,12 @@ void Machine::step() {
   }
   if (publisher_) publisher_->offer_to(*process.assembly);
   next = std::min(next, begin_seal());
+  ledger_.quorum_audit().note_state(settings_, process.log, keeper());
   next = std::min(next, process.assembly->step(now));
   process.urgency = process.node().take_urgency();
   if (publisher_) {
     if (publisher_->offer_to(*process.assembly)) wake();
-    publisher_->collect_answers(*process.assembly);
+    publisher_->collect_answers(*process.assembly, now);
   }
   if (ever_damaged_) check_readiness();
   check_quorum();

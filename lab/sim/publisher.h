@@ -21,7 +21,7 @@ class Publisher {
   // Whether every message would have had its early answer.
   bool is_committed() const {
     return waiting_.empty() && std::ranges::all_of(admitted_, [this](const Admitted& each) {
-             return each.seq <= committed_;
+             return each.pending.seq <= committed_;
            });
   }
 
@@ -37,20 +37,32 @@ class Publisher {
         ledger_.violate("source {} refused a valid message: {}", source_, seq.error().reason);
       }
       if (!seq) break;
-      const bool must_settle =
-          !message.wants_early_answer || assembly.is_own_state_topic(message.view().topic);
-      if (must_settle && *seq > assembly.quorum().settled_seq(source_)) node.mark_awaited();
-      admitted_.push_back({waiting_.front(), *seq, must_settle});
+      publish::PublishTracker& tracker = *assembly.publishes();
+      const std::string_view topic = message.view().topic;
+      const publish::Pending pending = tracker.pending(
+          *seq, topic, assembly.is_own_state_topic(topic), message.wants_early_answer);
+      tracker.note_admitted(pending);
+      admitted_.push_back({waiting_.front(), pending});
     }
     return waiting_.size() != before;
   }
 
-  void collect_answers(const Assembly& assembly) {
-    committed_ = assembly.acknowledgeable(/*must_settle=*/false);
+  // It outwaits an outage of the quorum, as a client does that retries. It gives up only on a
+  // message that the stream has settled past.
+  void collect_answers(const Assembly& assembly, Time now) {
+    committed_ = assembly.node().acknowledgeable();
     for (; !admitted_.empty(); admitted_.pop_front()) {
-      const auto [id, seq, must_settle] = admitted_.front();
-      if (seq > assembly.acknowledgeable(must_settle)) break;
-      ledger_.acknowledged(source_, id, seq);
+      const auto [id, pending] = admitted_.front();
+      const Seq seq = pending.seq;
+      const publish::Answer answer =
+          assembly.publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, now);
+      if (answer.kind == publish::Answer::kAcknowledged) {
+        ledger_.acknowledged(source_, id, seq);
+        audit(assembly, pending);
+      } else if (answer.kind == publish::Answer::kWait ||
+                 seq > assembly.quorum().settled_seq(source_)) {
+        break;
+      }
     }
   }
 
@@ -64,9 +76,16 @@ class Publisher {
  private:
   struct Admitted {
     MessageId id;
-    Seq seq;
-    bool must_settle;
+    publish::Pending pending;
   };
+
+  // A node that its operator has told to do without a quorum promises nothing.
+  void audit(const Assembly& assembly, publish::Pending pending) {
+    if (!pending.must_settle || assembly.quorum().was_ever_forced()) return;
+    const std::string broken = ledger_.quorum_audit().check_acknowledged(
+        assembly.settings(), source_, pending.seq, pending.is_state, ledger_.rogues());
+    if (!broken.empty()) ledger_.violate("{}", broken);
+  }
 
   const Source source_;
   SimLedger& ledger_;

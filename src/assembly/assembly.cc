@@ -147,6 +147,10 @@ void Assembly::start(Store& store, Links& links, Time now) {
   mark_queued_revocations();
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
+  quorum_options_.lacks_state = [this](Source source) {
+    return !has_whole_state(*settings_.controller(source)).value_or(true) ||
+           !keeper_->is_fetched_state_durable(source);
+  };
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
                                                     quorum_options_, now);
   node_->set_quorum(*quorum_);
@@ -221,6 +225,8 @@ void Assembly::equip_controller() {
     };
   }
   standby_ = std::make_unique<standby::StandbyService>(parts);
+  publishes_ = std::make_unique<publish::PublishTracker>(
+      publish::Parts{settings_, *own, *node_, *log_, *quorum_, unsettled_trims_}, *standby_);
 }
 
 // Each part comes after those that it reads.
@@ -244,11 +250,13 @@ void Assembly::adopt(Settings next, Time now) {
   quorum_->adopt(now);
   node_->adopt(settings_, now);
   if (steps_down) {
+    publishes_.reset();
     standby_.reset();
     settle_window_.reset();
     notary_.reset();
   }
   if (standby_) standby_->adopt();
+  if (publishes_) publishes_->adopt();
   clerk_->adopt();
   clerk_->set_history_bytes(log_->least_history_bytes());
   result_service_->adopt();
@@ -313,11 +321,23 @@ Time Assembly::step(Time now) {
   if (large_values_) wake = std::min(wake, large_values_->step(now));
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
+  if (publishes_) publishes_->step(now);
   if (chore_ == Chore::kNone && !log_->is_making_room()) {
     for (const results::ResultFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));
   }
   return std::min(wake, keeper_->step(now, log_->waits_for_state()));
+}
+
+// Nothing if that cannot be known. A successor whose good seq has failed repeats the revoked stamp,
+// which may be false. All that state is withheld, and must not keep every node unready, and every
+// sentinel from counting, until the operator withdraws the seq.
+std::optional<bool> Assembly::has_whole_state(const Controller& controller) const {
+  const state::Table& table = keeper_->table(controller.source);
+  if (table.is_proven()) return keeper_->lacking(controller.source).empty();
+  if (table.at() > controller.fence() && state::has_unchecked_stamp(controller, table))
+    return std::nullopt;
+  return false;
 }
 
 // An operator replaces the next node once this one is ready, so it must have its state by then. The
@@ -326,15 +346,8 @@ Status Assembly::status(Time now) const {
   Status status = node_->status(now);
   std::vector<Readiness::KeptState> kept;
   for (const Controller& controller : settings_.controllers) {
-    const Source source = controller.source;
-    const state::Table& table = keeper_->table(source);
-    // A successor whose good seq has failed repeats the revoked stamp, which may be false. All that
-    // state is withheld, and must not keep every node unready until the operator withdraws the seq.
-    if (!table.is_proven() && table.at() > controller.fence() &&
-        state::has_unchecked_stamp(controller, table)) {
-      continue;
-    }
-    kept.push_back({source, table.is_proven() && keeper_->lacking(source).empty()});
+    if (const std::optional<bool> is_whole = has_whole_state(controller))
+      kept.push_back({controller.source, *is_whole});
   }
   Readiness::judge_state(status, kept);
   if (large_values_) large_values_->add_to(status, now);
@@ -349,12 +362,6 @@ void Assembly::note_suspension(Duration length) {
 
 bool Assembly::is_own_state_topic(std::string_view topic) const {
   return notary_ && notary_->keeps(topic);
-}
-
-Seq Assembly::acknowledgeable(bool must_settle) const {
-  const Seq early = node_->acknowledgeable();
-  const std::optional<Source> own = node_->own_source();
-  return must_settle && own ? std::min(early, quorum_->settled_seq(*own)) : early;
 }
 
 void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {

@@ -7,9 +7,9 @@
 #include "assembly/lost_disk_mark.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
-#include "assembly/unsettled_trims.h"
 #include "assembly/version_marks.h"
 #include "node/router.h"
+#include "publish/publish_tracker.h"
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_service.h"
 #include "results/file.h"
@@ -59,9 +59,6 @@ class Assembly {
   void note_suspension(Duration length);
   // Whether this node's own controller keeps the topic as state, or is about to.
   bool is_own_state_topic(std::string_view topic) const;
-  // On a controller: the last seq that it may acknowledge. Without `must_settle` that is the early
-  // answer, which needs only the disks of the controller and a majority of its neighbours.
-  Seq acknowledgeable(bool must_settle) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
   // The manifest's, the log's, a small file's, the state's or a probe of an idle disk,
@@ -80,7 +77,8 @@ class Assembly {
   state::Keeper& keeper() const { return *keeper_; }
   LargeValues& large_values() const { return *large_values_; }
   standby::Owners& owners() const { return *owners_; }
-  // Null unless this node is a controller.
+  // These two are null unless this node is a controller.
+  publish::PublishTracker* publishes() const { return publishes_.get(); }
   standby::StandbyService* standby() const { return standby_.get(); }
   results::ResultStore& result_store() { return result_store_; }
   const results::ResultStore& result_store() const { return result_store_; }
@@ -88,7 +86,6 @@ class Assembly {
   results::Collector* result_collector() const { return result_service_->collector(); }
   results::CursorService& cursor_service() const { return cursors_->service(); }
   const VersionMarks& version_marks() const { return version_marks_; }
-  UnsettledTrims& unsettled_trims() { return unsettled_trims_; }
   Pacer& pacer() { return pacer_; }
 
  private:
@@ -98,6 +95,7 @@ class Assembly {
   }
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
+  std::optional<bool> has_whole_state(const Controller& controller) const;
   Result<> own_up_to(const TailDamage& damage, LostDiskMark::Loss marked);
   bool mark_queued_revocations();
   void own_up_to_lost_pledges(ManifestVersion known);
@@ -112,7 +110,7 @@ class Assembly {
   std::unique_ptr<Log> log_;
   VersionMarks version_marks_;
   std::unique_ptr<results::ResultFile> version_marks_file_;
-  UnsettledTrims unsettled_trims_;
+  publish::UnsettledTrims unsettled_trims_;
   std::unique_ptr<results::ResultFile> unsettled_trims_file_;
   bool has_lost_disk_ = false;  // until its mark is removed
   Lsn owned_up_at_;
@@ -128,7 +126,8 @@ class Assembly {
   std::unique_ptr<state::Courier> courier_;
   std::unique_ptr<LargeValues> large_values_;  // may be null
   std::unique_ptr<standby::Owners> owners_;
-  std::unique_ptr<standby::StandbyService> standby_;  // on a controller
+  std::unique_ptr<standby::StandbyService> standby_;    // on a controller
+  std::unique_ptr<publish::PublishTracker> publishes_;  // on a controller
   results::ResultStore result_store_;
   std::unique_ptr<results::ResultFile> result_file_;
   std::unique_ptr<results::LoggedResults> logged_results_;

@@ -294,7 +294,8 @@ Time Proposer::step(Time now) {
   }
   commit();
   check_.follow(closing_, batch_.header.index - 1);
-  if (resume_stamper() || (owes_entry_ && has_room_for(0))) close_batch();
+  const bool owes_note = notes_ && notes_->needs_entry(batch_.header) && !obstacle();
+  if (resume_stamper() || ((owes_entry_ || owes_note) && has_room_for(0))) close_batch();
   replicator_->step();
   return can_begin_seal() ? now : Time::max();
 }

@@ -180,9 +180,7 @@ Time Core::step(Time now) {
   notice_suspension();
   while (auto next = updater_.step(settings_, manifests_, now)) adopt(*std::move(next), now);
   const Time layer = layer_ ? layer_->step(now) : Time::max();
-  const Time wake = std::min(layer, assembly_.step(now));
-  settle_watch_.step(now);
-  return wake;
+  return std::min(layer, assembly_.step(now));
 }
 
 void Core::adopt(Settings next, Time now) {

@@ -6,7 +6,6 @@
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
 #include "daemon/settings_updater.h"
-#include "daemon/settle_watch.h"
 #include "daemon/target_resolver.h"
 #include "daemon/trace.h"
 #include "rollcall/delivery_latency.h"
@@ -57,7 +56,6 @@ class Core {
   state::Keeper& keeper() const { return assembly_.keeper(); }
   LargeValues& large_values() const { return assembly_.large_values(); }
   BlobWorkers& blob_workers() { return blob_workers_; }
-  SettleWatch& settle_watch() { return settle_watch_; }
   TargetResolver& targets() { return targets_; }
   CursorRegistry& cursors() { return cursors_; }
 
@@ -97,7 +95,6 @@ class Core {
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
 
-  SettleWatch settle_watch_{assembly_};
   TargetResolver targets_{manifest()};
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   DeliveryTimes delivery_times_;

@@ -78,27 +78,16 @@ class Session {
   ClientSocket& socket() { return socket_; }
 
  private:
-  // A publish that has been admitted.
-  struct Unanswered {
-    uint64_t seq : 48;
-    bool is_state : 1;
-    uint64_t ticket : 15;  // from the StandbyService
-  };
+  using Unanswered = publish::Pending;
   // A large order whose message has gone out before a quorum of the sentinels had its value.
-  struct SpreadingValue {
-    Seq seq;
-    Time sent_at;
-    std::shared_ptr<const blobs::Outgoing> outgoing;
-  };
+  using SpreadingValue = publish::SpreadingValue;
 
   bool has_room_for_publish(size_t held_bytes) const;
   void note_admitted(Seq seq, const MessageView& message, Time now);
-  bool must_settle(Unanswered publish) const { return publish.is_state || !answers_early_; }
-  const blobs::Outgoing* spreading_value(Unanswered publish) const;
+  const SpreadingValue* spreading_value(Unanswered publish) const;
   void forget_value(Unanswered publish);
-  std::optional<std::string_view> why_not_to_wait(Unanswered publish, Time now) const;
   Unanswered to_unanswered(Seq seq, std::string_view topic) const;
-  standby::Verdict is_done(Unanswered publish, Time now) const;
+  publish::Answer ask_tracker(Unanswered publish, Time now) const;
   std::optional<Reply> answer_to(Unanswered publish, Time now) const;
   bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
   // The answers to earlier publishes come first.

@@ -12,12 +12,13 @@ constexpr Duration kOnTheBeat = 20ms;
 
 Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
                Gossip& gossip, uint64_t era, bool has_lost_disk, const std::set<Source>& intact,
-               Time now)
+               LacksState lacks_state, Time now)
     : self_(self),
       store_(store),
       quorum_(quorum),
       gossip_(gossip),
       settings_(settings),
+      lacks_state_(std::move(lacks_state)),
       started_(now),
       secrets_(settings, "heartbeats"),
       version_{.era = era} {
@@ -35,8 +36,33 @@ void Issuer::add_streams(bool has_lost_disk, const std::set<Source>& intact) {
                           .in_doubt = (has_lost_disk && !intact.contains(source)) || has_lost_end};
     // All of a stream is durable before this run appends to it, and a later step may find newer
     // entries that are not.
-    if (const EntryPtr newest = store_.newest(source)) positions_[source].last = newest->id();
+    if (const EntryPtr newest = store_.newest(source)) {
+      positions_[source].last = newest->id();
+      runs_[source] = {newest->header().first_seq, newest->index() + 1};
+      run_start(source);
+    }
   }
+}
+
+// A short log may turn over between two statements, so the run is followed entry by entry.
+void Issuer::note_logged(const Entry& entry) {
+  if (entry.index() + 1 < store_.next(entry.source())) return;  // It fills a hole.
+  Run& run = runs_[entry.source()];
+  // planted: a-run-spans-a-skip
+  if (entry.index() != run.next) run.start = entry.header().first_seq;
+  run.next = entry.index() + 1;
+}
+
+// The last unbroken range on disk extends the run backwards, as after a start or once a hole is
+// filled. A hole inside the run, which only damage can make, cuts the run back to that range.
+Seq Issuer::run_start(Source source) {
+  Run& run = runs_[source];
+  const SeqRange range = store_.held_around(source, Seq(UINT64_MAX));
+  if (range.count > 0 && range.last + 1 >= run.start) {
+    const Seq first = range.last - range.count + 1;
+    run.start = store_.holes(source).empty() ? std::min(run.start, first) : first;
+  }
+  return run.start;
 }
 
 // Until one of its doubts has ended, it may have known these streams before it lost its disk.
@@ -77,6 +103,7 @@ bool Issuer::refresh(Position& position, Time now) {
   if ((last ? last->index() : Index()) < position.last.index) {
     position = {.source = source, .in_doubt = true};  // damage has taken the end of the stream
     last_loss_ = now;
+    runs_[source] = {};
     must_speak_ = true;  // A loss concerns all nodes.
   }
   if (last && last->index() > durable) {
@@ -94,6 +121,11 @@ bool Issuer::refresh(Position& position, Time now) {
   }
   const Index gone = store_.floor(source) - 1;
   if (gone > quorum_.settled(source) || gone < position.trimmed) position.trimmed = gone;
+  if (settings_.level >= kThirdLevel && position.last.index > Index()) {
+    position.run_start = run_start(source);
+    // planted: a-sentinel-vouches-for-state-that-it-lacks
+    position.lacks_state = lacks_state_ && lacks_state_(source);
+  }
   return position != before;
 }
 

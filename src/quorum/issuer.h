@@ -10,6 +10,9 @@
 
 namespace toruscast::quorum {
 
+// Whether this node's disk lacks some of the state that the source's logged entries leave.
+using LacksState = std::function<bool(Source)>;
+
 // Once in each heartbeat interval it signs a statement if its disk has more than the last one said,
 // and otherwise reveals the next link of that statement's hash chain.
 class Issuer {
@@ -17,12 +20,14 @@ class Issuer {
   // `era` should differ from start to start, and rise.
   Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
          Gossip& gossip, uint64_t era, bool has_lost_disk, const std::set<Source>& intact,
-         Time now);
+         LacksState lacks_state, Time now);
 
   // The settings have changed. It takes up their new streams, and speaks at once.
   void adopt();
   // Returns whether that differs from the last, in which case it speaks at once.
   bool set_ballot(const Ballot& ballot);
+  // Show it each entry that is appended to the log, or restored.
+  void note_logged(const Entry& entry);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
   // Unless it `concerns_all` nodes, an interim statement will do.
   void hurry(Source source, Index index, bool concerns_all) {
@@ -54,6 +59,13 @@ class Issuer {
   uint64_t time_us(Time now) const { return (now - started_) / 1us; }
 
  private:
+  // The newest entries of a stream that this node has logged one after another.
+  struct Run {
+    Seq start;  // zero while there is none
+    Index next;
+  };
+
+  Seq run_start(Source source);
   void add_streams(bool has_lost_disk, const std::set<Source>& intact = {});
   bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
@@ -71,11 +83,13 @@ class Issuer {
   const Quorum& quorum_;
   Gossip& gossip_;
   const Settings& settings_;
+  const LacksState lacks_state_;
   const Time started_;
   Time last_loss_ = started_;
   SecretSequence secrets_;
 
   std::map<Source, Position> positions_;
+  std::map<Source, Run> runs_;
   Ballot ballot_;
   ManifestVersion manifest_ = settings_.manifest;  // whose successor the ballot is about
   std::map<Source, Index> awaited_;

@@ -13,6 +13,11 @@ Seq QuorumService::settled_seq(Source source) const {
   return stream ? (*stream)->tracker.settled_seq() : Seq();
 }
 
+QuorumHolds QuorumService::holds(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  return stream ? (*stream)->tracker.holds() : QuorumHolds();
+}
+
 std::optional<Time> QuorumService::quorum_time(const SentinelTimes& times) const {
   const Time time = reached_by(quorum(), times);
   return time == Time::min() ? std::nullopt : std::optional(time - suspended_);

@@ -53,7 +53,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   if (self_) {
     is_loss_partial_ = options.is_loss_partial;
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
-                    options.intact, now);
+                    options.intact, std::move(options.lacks_state), now);
   }
 }
 
@@ -132,6 +132,7 @@ void QuorumService::note_logged(const Entry& entry) {
   std::optional<Stream>* found = streams_.find(entry.source());
   if (!found) return;
   Stream& stream = **found;
+  if (issuer_) issuer_->note_logged(entry);
   if (stream.tracker.waits_for(entry.index())) {
     to_update_.insert(entry.source());
     has_work_ = true;

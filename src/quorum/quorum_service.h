@@ -39,6 +39,7 @@ struct QuorumOptions {
   bool has_lost_disk = false;
   std::set<Source> intact{};     // The streams that are known to have lost no end even so.
   bool is_loss_partial = false;  // The loss was damage, which has left some of the log's entries.
+  LacksState lacks_state{};      // Without it the node keeps no state.
 };
 
 // What a sentinel's newest statement says about the version after this node's.
@@ -93,6 +94,8 @@ class QuorumService final : public Service, public Quorum {
   void challenge() override;
   // The same, but it spares the sentinels whose newest word is known to have stood at this time.
   void challenge_older_than(Time time);
+
+  QuorumHolds holds(Source source) const;
 
   // Brings it up to date with the newest statements. The settings have all its streams.
   void advance(Uncontested& progress, Time now);

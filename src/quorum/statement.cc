@@ -8,10 +8,14 @@ void version_fields(auto&& io, Version& version) {
   io(Varint{version.era}, version.run, Varint{version.number});
 }
 
-void head_fields(auto&& io, Statement& statement) {
+// The head ends with these flags. Level 2 knows only the first.
+constexpr uint8_t kHasCaughtUp = 1;
+constexpr uint8_t kHasRuns = 2;
+
+void head_fields(auto&& io, Statement& statement, uint8_t& flags) {
   version_fields(io, statement.version);
   io(Varint{statement.time_us}, statement.manifest.version, statement.manifest.digest,
-     statement.anchor, statement.has_caught_up);
+     statement.anchor, flags);
 }
 
 void write_ballot(Writer out, const Ballot& ballot) {
@@ -37,12 +41,17 @@ ManifestId id_of(const Settings& settings, ManifestVersion version) {
   return id;
 }
 
-void position_fields(auto&& io, Position& position) {
+void position_fields(auto&& io, Position& position, uint8_t flags) {
   uint64_t packed = position.trimmed.value << 1 | position.in_doubt;
   io(position.source, Varint{position.last.index.value}, position.last.digest,
      Varint{position.held.value}, Varint{packed});
   position.trimmed = Index(packed >> 1);
   position.in_doubt = packed & 1;
+  if ((flags & kHasRuns) == 0) return;
+  packed = position.run_start.value << 1 | position.lacks_state;
+  io(Varint{packed});
+  position.run_start = Seq(packed >> 1);
+  position.lacks_state = packed & 1;
 }
 
 Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId sentinel) {
@@ -56,36 +65,47 @@ Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId 
 size_t most_statement_bytes(size_t positions) {
   constexpr Index kMost{UINT64_MAX};
   constexpr Version kLast{UINT64_MAX, 0, UINT64_MAX};
+  const Position longest{{}, {kMost}, kMost, true, kMost, Seq(UINT64_MAX)};
   static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
   static const size_t kPositionBytes =
-      encode_statement({kLast, UINT64_MAX, {}, {}, {{{}, {kMost}, kMost, true, kMost}}}).size() -
-      kHeadBytes;
+      encode_statement({kLast, UINT64_MAX, {}, {}, {longest}}).size() - kHeadBytes;
   constexpr size_t kVoteBytes = sizeof(Digest) + sizeof(uint32_t) + kMaxCountersignatureBytes;
   return kHeadBytes + kVoteBytes + positions * kPositionBytes;
 }
 
 Bytes encode_statement(Statement statement) {
   Bytes bytes;
-  head_fields(Writer(bytes), statement);
+  uint8_t flags = statement.has_caught_up ? kHasCaughtUp : 0;
+  for (const Position& position : statement.positions) {
+    if (position.run_start > Seq()) flags |= kHasRuns;
+  }
+  head_fields(Writer(bytes), statement, flags);
   write_ballot(Writer(bytes), statement.ballot);
-  for (Position& position : statement.positions) position_fields(Writer(bytes), position);
+  for (Position& position : statement.positions) position_fields(Writer(bytes), position, flags);
   return bytes;
 }
 
 std::optional<Statement> decode_statement(ByteSpan bytes) {
   Statement statement;
   Reader in(bytes);
-  head_fields(in, statement);
+  uint8_t flags = 0;
+  head_fields(in, statement, flags);
+  if (flags > (kHasCaughtUp | kHasRuns)) return std::nullopt;
+  statement.has_caught_up = (flags & kHasCaughtUp) != 0;
   statement.ballot = read_ballot(in);
   while (in.ok() && !in.done()) {
     Position position;
-    position_fields(in, position);
+    position_fields(in, position, flags);
     const bool rises =
         statement.positions.empty() || statement.positions.back().source < position.source;
     if (!rises || position.held > position.last.index) return std::nullopt;
     statement.positions.push_back(position);
   }
   if (!in.ok() || statement.version.number == 0) return std::nullopt;
+  // A statement has one encoding.
+  const auto has_run = [](const Position& position) { return position.run_start > Seq(); };
+  if ((flags & kHasRuns) != 0 && std::ranges::none_of(statement.positions, has_run))
+    return std::nullopt;
   return statement;
 }
 

@@ -23,6 +23,11 @@ struct Position {
   bool in_doubt = false;
   // The last entry that it stopped keeping before it knew that entry to be settled, or 0.
   Index trimmed{};
+  // These two are stated from level 3 on. It has logged every message from `run_start` up to
+  // `held`, though it may have trimmed some since. Zero promises nothing, not even of its state.
+  Seq run_start{};
+  // It has missed entries, and does not yet have on disk all the state that they leave.
+  bool lacks_state = false;
   bool operator==(const Position&) const = default;
 };
 

@@ -80,7 +80,7 @@ bool StreamTracker::compare_all(Store& store) {
 }
 
 bool StreamTracker::update(Store& store, size_t quorum, SentinelSet current) {
-  const bool is_complete = compare_all(store);
+  bool is_complete = compare_all(store);
   std::array<Mark, kMaxSentinels> held{};
   std::array<Index, kMaxSentinels> claims{};
   for (size_t sentinel = 0; sentinel < tracks_.size(); ++sentinel) {
@@ -92,9 +92,38 @@ bool StreamTracker::update(Store& store, size_t quorum, SentinelSet current) {
   claimed_ = std::max(claimed_, reached_by(quorum, claims));
   // planted: ten-sentinels-settle
   const Mark reached = reached_by(quorum, held);
-  if (reached <= settled_) return is_complete;
-  settled_ = reached;
-  return compare_all(store);  // more positions now need no digest
+  if (reached > settled_) {
+    settled_ = reached;
+    is_complete = compare_all(store);  // more positions now need no digest
+  }
+  count_runs(quorum, current);
+  return is_complete;
+}
+
+void StreamTracker::count_runs(size_t quorum, SentinelSet current) {
+  constexpr Seq kNoRun{UINT64_MAX};
+  std::array<Seq, kMaxSentinels> stated{};
+  std::array<Seq, kMaxSentinels> counted{};
+  std::array<Seq, kMaxSentinels> states{};
+  for (size_t sentinel = 0; sentinel < tracks_.size(); ++sentinel) {
+    const Track& track = tracks_[sentinel];
+    stated[sentinel] = track.newest.run_start;
+    counted[sentinel] = kNoRun;
+    if (!current[sentinel] || track.newest.run_start == Seq()) continue;
+    // A track's mark is kept up only while it is unsettled, but those that come later count too.
+    const bool holds_settled =
+        track.held >= settled_ || (confirmed_[sentinel] && track.newest.held >= settled_.index);
+    if (holds_settled) counted[sentinel] = track.newest.run_start;
+    if (!track.newest.lacks_state) states[sentinel] = holds_settled ? settled_.seq : track.held.seq;
+  }
+  // The lowest start that a quorum reach is the highest that all but a quorum, and one more, do.
+  const size_t blocking = tracks_.size() - quorum + 1;
+  if (const Seq first = reached_by(blocking, counted); first != kNoRun) {
+    holds_.first = first;
+    holds_.last = settled_.seq;
+  }
+  holds_.missed_before = reached_by(blocking, stated);
+  holds_.state = std::max(holds_.state, reached_by(quorum, states));
 }
 
 // Damage can take the end of the log, and with it what has been confirmed.

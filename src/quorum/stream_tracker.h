@@ -22,6 +22,19 @@ T reached_by(size_t count, std::array<T, kMaxSentinels> values) {
   return *place;
 }
 
+// What a quorum of the sentinels have stated to be whole on their disks. A stream can settle past a
+// message that few ever had, since a position also covers what its sentinel has skipped.
+struct QuorumHolds {
+  // The runs of a quorum contain every message from `first` to `last`, which is settled. The range
+  // is empty if `first` is the higher.
+  Seq first{1};
+  Seq last{};
+  // So many runs begin after each message before this one that no quorum can have it.
+  Seq missed_before{};
+  // A quorum have had all the state as of this seq, or of a later one. It never falls.
+  Seq state{};
+};
+
 // A position is confirmed once the log has its last entry. Only confirmed positions count, so a
 // sentinel on another chain, or one that names an entry which never comes, is just one voice less.
 class StreamTracker {
@@ -47,6 +60,7 @@ class StreamTracker {
   Source source() const { return source_; }
   Index settled() const { return settled_.index; }
   Seq settled_seq() const { return settled_.seq; }
+  const QuorumHolds& holds() const { return holds_; }
   // The most that a quorum have claimed to hold at one time, whether or not this log has it.
   Index claimed() const { return claimed_; }
   const Position& newest(SentinelId sentinel) const { return tracks_[sentinel].newest; }
@@ -76,6 +90,7 @@ class StreamTracker {
 
   Verdict compare(Store& store, Track& track, const Position& position);
   bool compare_all(Store& store);
+  void count_runs(size_t quorum, SentinelSet current);
 
   Source source_;
   SentinelSet confirmed_;  // those whose newest position is
@@ -84,6 +99,7 @@ class StreamTracker {
   Index highest_confirmed_;
   Index first_unconfirmed_{UINT64_MAX};
   Mark settled_;
+  QuorumHolds holds_;
   Index claimed_;
   SentinelTimes earlier_as_of_ = no_times();  // of confirmed positions that have been replaced
   std::vector<Track> tracks_;                 // by sentinel

@@ -226,6 +226,10 @@ void Keeper::take_file(File file) {
 Time Keeper::step(Time now, bool is_log_waiting) {
   if (tables_.empty()) return Time::max();
   if (!std::exchange(has_recorded_limit_, true)) shelf_.record_limit(max_keys_);
+  std::erase_if(fetched_, [this](const auto& each) {
+    return shelf_.is_all_saved() && shelf_.is_checkpoint_saved(each.first) &&
+           each.second <= log_->durable();
+  });
   const Time search_at = search_for_deletions() ? now + kReadWait : Time::max();
   const Time round_at = run_round(now, is_log_waiting ? kHurriedRound : kRound);
   remove_superseded();
@@ -411,7 +415,10 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
       if (row.is_removal == is_removal) tables_.at(source).put(slot, row, track);
     }
   }
-  if (!news->empty()) shelf_.set_checkpoint(source, shown_[source].first_seq);
+  if (!news->empty()) {
+    shelf_.set_checkpoint(source, shown_[source].first_seq);
+    fetched_[source] = log_->written();
+  }
   if (tables_.contains(source)) note_if_whole(source);
   return true;
 }
@@ -427,6 +434,7 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
   }
   shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});
   agendas_[source].lacking.erase(row->first);
+  fetched_[source] = log_->written();
   tables_.at(source).note_key(row->first, value->message.key);
   return true;
 }

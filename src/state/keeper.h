@@ -36,6 +36,7 @@ class Keeper {
   // for values to be copied, they are not given their second.
   Time step(Time now, bool is_log_waiting = false);
   Shelf& shelf() { return shelf_; }
+  const Shelf& shelf() const { return shelf_; }
 
   // For each source. It never falls, so the keys that an earlier limit has allowed stay.
   size_t max_keys() const { return max_keys_; }
@@ -59,6 +60,9 @@ class Keeper {
   bool lacks_value(Source source, const Row& row) const;
   // The slots of all such rows.
   const std::set<Slot>& lacking(Source source) const;
+  // Whether all that it has fetched in place of missed entries is on disk, and would count after a
+  // crash.
+  bool is_fetched_state_durable(Source source) const { return !fetched_.contains(source); }
   // Those of the rows that are new, if they would give the table its controller's fingerprint.
   std::optional<Rows> proving_rows(Source source, const Rows& rows) const;
   // Takes them, if so. That does not show that any entry held them: see Witnesses.
@@ -138,6 +142,9 @@ class Keeper {
   std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;
   std::map<Source, Shown> shown_;
+  // The sources of which it has fetched rows or values that are not yet durable. Those count once
+  // they are saved, and the log is durable up to the entries that they were fetched for.
+  std::map<Source, Lsn> fetched_;
   uint64_t gaps_ = 0;
   bool expects_trimming_ = false;
   bool has_recorded_limit_;

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import begin_again, configure, copy_folder, start, stop, wipe
-from harness import ClusterTest, Node, json_lines, known_issue, message_line, run, wait_until
-from manifests import setting
+from harness import ClusterTest, Node, json_lines, message_line, run, wait_until
+from manifests import controller_setting, setting
 from test_retired_sources import RetiredSourceTest
 
 SHORT_LOG = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
@@ -23,11 +23,12 @@ def may_hold(nodes: list[Node], seq: int) -> bool:
 class ShortLogsTest(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
+    LEVEL = 3
 
     def setUp(self):
         super().setUp()
         # The logs are small, so that they turn over soon.
-        begin_again(self, skip_gaps=True, log=SHORT_LOG)
+        begin_again(self, setting(level=self.LEVEL), log=SHORT_LOG)
         self.controller = self.nodes[0]
 
     def trim_an_order_without_a_quorum(self, meanwhile=lambda: None, seq=1):
@@ -40,6 +41,11 @@ class ShortLogsTest(ClusterTest):
         meanwhile()
         start(far)
         self.await_settling()
+
+    def assert_retry_is_unknown_after_a_start(self) -> None:
+        self.controller.start()
+        self.await_settling()
+        self.assert_retry_is_unknown()
 
     def reimage_the_controller(self) -> None:
         self.controller.stop()
@@ -88,14 +94,12 @@ class TrimmedUnsettled(ShortLogsTest):
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
 
-class AtTheFirstLevel(ShortLogsTest):
-    def test_the_retry_is_unknown_after_a_reimage_during_the_outage(self) -> None:
-        begin_again(self, setting(level=1))
-        self.trim_an_order_without_a_quorum(meanwhile=self.reimage_the_controller)
-        self.assert_retry_is_unknown()
+class TrimmedUnsettledAtLevel2(TrimmedUnsettled):
+    LEVEL = 2
 
+
+class Settled(ShortLogsTest):
     def test_a_restart_doubts_no_settled_order_and_a_reimage_none_that_the_logs_hold(self) -> None:
-        begin_again(self, setting(level=1))
         first = self.controller.publish(b"", "--id", "first")
         while may_hold(self.nodes, first["seq"]):
             lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
@@ -116,17 +120,12 @@ class AtTheFirstLevel(ShortLogsTest):
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
 
+class SettledAtLevel2(Settled):
+    LEVEL = 2
+
+
 class WithoutItsFile(ShortLogsTest):
-    """At level 1 only a file on the controller's disk says which orders were trimmed before they settled."""
-
-    def setUp(self) -> None:
-        super().setUp()
-        begin_again(self, setting(level=1))
-
-    def assert_retry_is_unknown_after_a_start(self) -> None:
-        self.controller.start()
-        self.await_settling()
-        self.assert_retry_is_unknown()
+    """The stream itself says which orders were trimmed before they settled."""
 
     def test_the_retry_is_unknown_after_damage_to_it(self) -> None:
         self.trim_an_order_without_a_quorum()
@@ -147,7 +146,6 @@ class WithoutItsFile(ShortLogsTest):
         copy_folder(backup, self.controller.data)
         self.assert_retry_is_unknown_after_a_start()
 
-    @known_issue("acknowledged an order that no quorum has had")
     def test_the_retry_is_unknown_after_a_seeding(self) -> None:
         self.trim_an_order_without_a_quorum()
         donor, seed = self.nodes[4], self.dir / "seed"
@@ -160,11 +158,34 @@ class WithoutItsFile(ShortLogsTest):
         self.assert_retry_is_unknown_after_a_start()
 
 
+class WithoutItsFileAtLevel2(WithoutItsFile):
+    LEVEL = 2
+
+
+class StateAtLevel2(ShortLogsTest):
+    """No sentinel says at that level whether it has fetched the state that it has skipped."""
+
+    LEVEL = 2
+
+    def test_a_value_that_the_sentinels_have_skipped_is_not_acknowledged(self) -> None:
+        begin_again(self, controller_setting(0, topics=["launch", "routes"], state_topics=["routes"]))
+        value = ("publish", "--topic", "routes", "--key", "k", "--id", "first")
+        stop(self.nodes[9:])
+        self.assert_fails(self.controller.try_command(*value), "is not settled")
+        while may_hold(self.nodes[1:9], 1):
+            lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
+            self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
+        start(self.nodes[9:])
+        self.await_settling()
+        self.assert_fails(self.controller.try_command(*value), "trimmed it before a quorum")
+
+
 class AbsentController(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
     # The limit on age trims the logs without the controller.
     LOG = {"segment_bytes": 1 << 20, "retain_bytes": 64 << 20, "retain_age_s": 4}
+    LEVEL = 3
 
     def assert_retry_is_unknown_after(self, leave: Callable[[], None], come_back: Callable[[], None]) -> None:
         """The controller leaves before it can notice the outage, and is back only once that is over."""
@@ -183,28 +204,33 @@ class AbsentController(ClusterTest):
         self.assert_fails(done, "trimmed it before a quorum")
 
     def test_it_does_not_acknowledge_what_was_trimmed_during_its_pause(self) -> None:
-        begin_again(self, skip_gaps=True, log=self.LOG)
+        begin_again(self, setting(level=self.LEVEL), log=self.LOG)
         controller = self.nodes[0]
         self.addCleanup(controller.send_signal, signal.SIGCONT)
         self.assert_retry_is_unknown_after(lambda: controller.send_signal(signal.SIGSTOP),
                                            lambda: controller.send_signal(signal.SIGCONT))
 
-    def test_nor_what_was_trimmed_while_it_was_down_at_level_1(self) -> None:
+    def test_nor_what_was_trimmed_while_it_was_down(self) -> None:
         def restart() -> None:
             self.nodes[0].start()
             self.nodes[0].wait_ready()
 
-        begin_again(self, setting(level=1), skip_gaps=True, log=self.LOG)
+        begin_again(self, setting(level=self.LEVEL), log=self.LOG)
         self.assert_retry_is_unknown_after(self.nodes[0].stop, restart)
+
+
+class AbsentControllerAtLevel2(AbsentController):
+    LEVEL = 2
 
 
 class ShortOutage(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
+    LEVEL = 3
 
     def retry_after_the_outage(self, controllers_log_bytes):
         """The quorum is away only for as long as the short logs take to turn over."""
-        begin_again(self, skip_gaps=True, log=SHORT_LOG)
+        begin_again(self, setting(level=self.LEVEL), log=SHORT_LOG)
         controller, near = self.nodes[0], [*self.nodes[1:10], self.nodes[18]]
         far = [node for node in self.nodes[1:] if node not in near]
         controller.stop()
@@ -229,22 +255,22 @@ class ShortOutage(ClusterTest):
         self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
         self.assert_fails(done, "trimmed it before a quorum")
 
-    @unittest.expectedFailure
-    def test_known_issue_nor_is_it_if_the_controllers_log_has_24_mib(self) -> None:
+    def test_nor_is_it_if_the_controllers_log_has_24_mib(self) -> None:
         done = self.retry_after_the_outage(24 << 20)
-        if b"trimmed it before a quorum" in done.stderr:
-            self.skipTest("the outage may have been long enough for the controller to notice it")
         self.assertEqual(done.returncode, 1, "it has acknowledged an order that no quorum has had")
+        self.assert_fails(done, "trimmed it before a quorum")
+
+
+class ShortOutageAtLevel2(ShortOutage):
+    LEVEL = 2
 
 
 class Renumbered(RetiredSourceTest):
-    INVENTORY = ("level = 1\nskip_gaps = true\n" + RetiredSourceTest.INVENTORY +
-                 "[log]\nsegment_bytes = 131072\nretain_bytes = 1048576\n")
+    INVENTORY = RetiredSourceTest.INVENTORY + "[log]\nsegment_bytes = 131072\nretain_bytes = 1048576\n"
 
-    def test_the_retry_is_still_unknown_at_level_1(self) -> None:
+    def test_the_retry_is_still_unknown(self) -> None:
         controller, far = self.nodes[0], self.nodes[9:]
         order = ("publish", "--topic", "launch", "--key", "k")
-        self.assertEqual(controller.status()["manifest"]["level"], 1)
         stop(far)
         self.assert_fails(controller.try_command(*order, "--id", "first"), "is not settled")
         while may_hold(self.nodes[1:9], 1):

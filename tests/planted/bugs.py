@@ -178,6 +178,10 @@ BUGS = {
     "a-sentinel-states-what-is-not-on-disk": [
         ("store_.durable_next(source)", "store_.next(source)"),
     ],
+    "a-run-spans-a-skip": [("entry.index() != run.next", "run.start == Seq()")],
+    "a-sentinel-vouches-for-state-that-it-lacks": [(WHOLE, "")],
+    "a-settled-message-is-acknowledged": [(WHOLE, "if (seq > parts_.quorum.settled_seq(parts_.own)) return false;")],
+    "a-restart-forgets-what-has-settled": [(WHOLE, "")],
     "a-leap-settles-its-hole": [
         (WHOLE, ""),
     ],
@@ -556,6 +560,10 @@ SCRIPTED = {
     "positions-count-without-their-digests": ("quorum_test", "Settling.*"),
     "a-sentinel-in-doubt-makes-nodes-fresh": ("quorum_test", "Settling.*"),
     "a-sentinel-states-what-is-not-on-disk": ("quorum_test", "Settling.*"),
+    "a-run-spans-a-skip": ("sim_test", "WholeOnAQuorum.AnOrder*"),
+    "a-sentinel-vouches-for-state-that-it-lacks": ("sim_test", "WholeOnAQuorum.State*"),
+    "a-settled-message-is-acknowledged": ("sim_test", "WholeOnAQuorum.State*"),
+    "a-restart-forgets-what-has-settled": ("sim_test", "WholeOnAQuorum.ARetry*"),
     "a-leap-settles-its-hole": ("quorum_test", "Settling.*"),
     "doubters-end-each-others-doubts": ("quorum_test", "Settling.*"),
     "an-old-manifest-is-fresh": ("reconfig_test", "Spreading.*"),

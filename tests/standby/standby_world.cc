@@ -92,8 +92,10 @@ bool StandbyWorld::admit(Source source, const MessageView& message,
     return false;
   const auto seq = assembly->node().publish(message);
   if (!seq) return false;
-  assembly->node().mark_awaited();
-  admitted_[source].push_back({version, *seq, assembly->standby()->ticket_for(kShared)});
+  const publish::Pending pending = assembly->publishes()->pending(*seq, kShared, /*is_state=*/true,
+                                                                  /*wants_early_answer=*/false);
+  assembly->publishes()->note_admitted(pending);
+  admitted_[source].push_back({version, pending});
   return true;
 }
 
@@ -101,13 +103,14 @@ bool StandbyWorld::write(Source source) {
   Assembly* assembly = serving(host(source));
   const std::deque<Admitted>& earlier = admitted_[source];
   if (!assembly || earlier.size() >= 64) return false;
-  Admitted parent{0};
+  Admitted parent{0, {}};
   if (!earlier.empty() && earlier.back().version) {
     parent = earlier.back();
   } else if (const auto head = assembly->keeper().read(source, state::slot_of(kShared, "head"))) {
     Bytes scratch;
     const state::Value value = *state::decode_value(*head);
-    parent = {std::stoul(std::string(as_text(decompress(value.message.data, scratch)))), value.seq};
+    parent = {std::stoul(std::string(as_text(decompress(value.message.data, scratch)))),
+              {value.seq}};
   }
   const VersionAudit::Version version = audit.next();
   const std::string data = std::to_string(version);
@@ -115,7 +118,8 @@ bool StandbyWorld::write(Source source) {
       {{true, VersionAudit::deleted_key(version)},
        {false, VersionAudit::put_key(version), as_bytes(data)},
        {false, "head", as_bytes(data)}},
-      {{"head", parent.seq}}}.encode();
+      {{"head",
+        parent.pending.seq}}}.encode();
   if (!admit(source, {.topic = kShared, .transaction = transaction}, version)) return false;
   audit.add(*parent.version);
   return true;
@@ -137,15 +141,13 @@ void StandbyWorld::collect_answers(Source source) {
   Assembly* assembly = waiting.empty() ? nullptr : serving(host(source));
   if (assembly && !assembly->standby()) waiting.clear();
   for (; assembly && !waiting.empty(); waiting.pop_front()) {
-    const auto& [version, seq, ticket] = waiting.front();
-    const standby::Verdict verdict =
-        assembly->standby()->may_acknowledge(ticket, seq, clock().now());
-    unknown_answers += !verdict;
-    if (!verdict) continue;
-    if (!*verdict || seq > assembly->node().acknowledgeable() ||
-        seq > assembly->quorum().settled_seq(source)) {
-      return;
-    }
+    const auto& [version, pending] = waiting.front();
+    const publish::Answer answer =
+        assembly->publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, clock().now());
+    // Its clients outwait an outage of the quorum.
+    if (answer.kind == publish::Answer::kWait || answer.kind == publish::Answer::kUnsettled) return;
+    unknown_answers += answer.kind == publish::Answer::kUnknown;
+    if (answer.kind == publish::Answer::kUnknown) continue;
     const std::string broken = version ? audit.acknowledged(*version, clock().now()) : "";
     if (!broken.empty()) ledger().violate("source {}: {}", source, broken);
   }

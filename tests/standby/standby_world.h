@@ -59,8 +59,7 @@ class StandbyWorld : public ChangingWorld {
  private:
   struct Admitted {
     std::optional<VersionAudit::Version> version;
-    Seq seq;
-    standby::StandbyService::Ticket ticket;
+    publish::Pending pending;
   };
   struct Reading {
     standby::LoggedRecord owner;

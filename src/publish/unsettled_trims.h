@@ -1,5 +1,5 @@
-// Which of its own messages a controller has seen trimmed before they settled. The sentinels skip
-// those, so the stream settles past messages that no quorum has had.
+// What a controller knows of which of its own messages a quorum has had. The sentinels skip what
+// the logs have trimmed, so a stream can settle past messages that no quorum has had.
 #pragma once
 
 #include <algorithm>
@@ -10,12 +10,12 @@
 #include "wire/codec.h"
 #include "wire/entry.h"
 
-namespace toruscast {
+namespace toruscast::publish {
 
 class UnsettledTrims final : public results::RecordStore {
  public:
-  // While the stream is in an outage, the seq that had settled before. This is saved at the start
-  // of the outage, long before any trim, because a restart forgets what has settled.
+  // At level 2, while the stream is in an outage, the seq that had settled before. This is saved at
+  // the start of the outage, long before any trim, because a restart forgets what has settled.
   std::optional<Seq> outage_after(Source source) const {
     const auto found = streams_.find(source);
     if (found == streams_.end() || !found->second.is_in_outage) return std::nullopt;
@@ -29,7 +29,7 @@ class UnsettledTrims final : public results::RecordStore {
     ++version_;
   }
 
-  // Each message up to this seq has been seen to settle, or is among the ranges. An old file gives
+  // Each message up to this seq has been on a quorum, or is among the ranges. An old file gives
   // a lower seq, which only adds doubt. Nothing if only release 0.2.0 has run the stream here.
   std::optional<Seq> accounted(Source source) const {
     const auto found = streams_.find(source);
@@ -45,13 +45,31 @@ class UnsettledTrims final : public results::RecordStore {
 
   void add(Source source, Seq first, Seq last) {
     auto& ranges = streams_[source].ranges;
-    if (!ranges.empty() && last <= ranges.back().second) return;
-    if (ranges.empty() || first > ranges.back().second + 1) ranges.emplace_back(first, last);
-    ranges.back().second = last;
+    const auto touches = [&](const auto& range) {
+      return range.first <= last + 1 && first <= range.second + 1;
+    };
+    for (const auto& range : ranges) {
+      if (range.first <= first && last <= range.second) return;
+      if (!touches(range)) continue;
+      first = std::min(first, range.first);
+      last = std::max(last, range.second);
+    }
+    std::erase_if(ranges, touches);
+    ranges.emplace(std::ranges::upper_bound(ranges, std::pair(first, last)), first, last);
     if (ranges.size() > kMaxRanges) {
       ranges[1].first = ranges[0].first;
       ranges.erase(ranges.begin());
     }
+    ++version_;
+  }
+
+  // A quorum has turned out to have the messages from `first` to `last`. A range that goes on past
+  // them stays whole.
+  void remove(Source source, Seq first, Seq last) {
+    auto& ranges = streams_[source].ranges;
+    if (ranges.empty() || ranges.back().second < first || ranges.back().second > last) return;
+    std::erase_if(ranges, [first](const auto& range) { return range.first >= first; });
+    if (!ranges.empty()) ranges.back().second = std::min(ranges.back().second, first - 1);
     ++version_;
   }
 
@@ -101,4 +119,4 @@ class UnsettledTrims final : public results::RecordStore {
   uint64_t version_ = 0;
 };
 
-}  // namespace toruscast
+}  // namespace toruscast::publish

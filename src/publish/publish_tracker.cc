@@ -1,0 +1,95 @@
+#include "publish/publish_tracker.h"
+
+namespace toruscast::publish {
+namespace {
+
+// Answers come in order, so a publish that cannot settle must not hold up those behind it for ever.
+// This is long enough for the sentinels to come back from a restart.
+constexpr Duration kQuorumPatience = 10s;
+
+constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
+constexpr std::string_view kStillSpreading =
+    "the message is sent, but is not settled, because its value is still on its way to the "
+    "sentinels, and later publishes cannot wait for that";
+constexpr std::string_view kTrimmed =
+    "the message was sent, but the logs may have trimmed it before a quorum of the sentinels had "
+    "it";
+constexpr std::string_view kStateIsFetched =
+    "the message is sent, but is not settled, because too many sentinels have missed some of this "
+    "controller's state, and have yet to fetch it; see `toruscast torus`";
+
+}  // namespace
+
+PublishTracker::PublishTracker(const Parts& parts, standby::StandbyService& standby)
+    : parts_(parts), standby_(standby) {
+  adopt();
+}
+
+void PublishTracker::step(Time now) {
+  watch_.step(now);
+  record_.step(now);
+}
+
+Pending PublishTracker::pending(Seq seq, std::string_view topic, bool is_state,
+                                bool wants_early_answer) const {
+  return {seq, is_state, is_state || !wants_early_answer, standby_.ticket_for(topic)};
+}
+
+void PublishTracker::note_admitted(Pending publish) {
+  const Seq seq = publish.seq;
+  watch_.note_admitted(seq);
+  if (publish.must_settle && seq > parts_.quorum.settled_seq(parts_.own))
+    parts_.node.mark_awaited();
+}
+
+Answer PublishTracker::answer(Pending publish, const SpreadingValue* value, bool is_in_the_way,
+                              Time now) {
+  const standby::Verdict safe = is_safe(publish, value, now);
+  if (safe.value_or(false)) return {Answer::kAcknowledged};
+  // A retry of state that a standby has overtaken learns more than this answer tells.
+  if (!safe && publish.is_state) return {Answer::kUnknown, safe.error()};
+  if (parts_.node.is_forked_controller()) return {Answer::kUnknown, kForked};
+  if (publish.seq > parts_.node.acknowledgeable()) return {};
+  const std::optional<std::string_view> obstacle =
+      safe ? why_not_to_wait(publish, value, is_in_the_way, now) : safe.error();
+  return obstacle ? Answer{Answer::kUnsettled, *obstacle} : Answer();
+}
+
+// False means not yet, and an error that it will not be.
+standby::Verdict PublishTracker::is_safe(Pending publish, const SpreadingValue* value, Time now) {
+  const Seq seq = publish.seq;
+  // An entry says nothing of the bytes that it names.
+  if (value) {
+    const Result<bool> is_whole = value->outgoing->is_on_a_quorum(now);
+    if (!is_whole) return tl::unexpected(std::string_view(value->outgoing->error));
+    if (!*is_whole) return false;
+  }
+  if (publish.must_settle) {
+    const standby::Verdict is_final = standby_.may_acknowledge(publish.ticket, seq, now);
+    if (!is_final.value_or(false)) return is_final;
+    const Holding holding = publish.is_state ? record_.of_state(seq) : record_.of_order(seq);
+    if (holding == Holding::kMissed) return tl::unexpected(kTrimmed);
+    // planted: a-settled-message-is-acknowledged
+    if (holding != Holding::kOnAQuorum) return false;
+  }
+  return seq <= parts_.node.acknowledgeable();
+}
+
+std::optional<std::string_view> PublishTracker::why_not_to_wait(Pending publish,
+                                                                const SpreadingValue* value,
+                                                                bool is_in_the_way,
+                                                                Time now) const {
+  if (is_in_the_way && value && !value->outgoing->is_on_a_quorum(now).value_or(false) &&
+      now > value->sent_at + kFreshFor)
+    return kStillSpreading;
+  const Duration patience = is_in_the_way ? kFreshFor : kQuorumPatience;
+  // The sentinels that could yet make up a quorum may be dead, or unable to fetch what they lack.
+  const Seq seq = publish.seq;
+  if (publish.must_settle && seq <= watch_.settled_before(now - patience)) {
+    if (publish.is_state && record_.of_state(seq) != Holding::kOnAQuorum) return kStateIsFetched;
+    if (!publish.is_state && record_.of_order(seq) != Holding::kOnAQuorum) return kTrimmed;
+  }
+  return watch_.obstacle(patience, now);
+}
+
+}  // namespace toruscast::publish

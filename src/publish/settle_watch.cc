@@ -1,0 +1,54 @@
+#include "publish/settle_watch.h"
+
+namespace toruscast::publish {
+namespace {
+
+// A running node takes a step at least once in each heartbeat.
+constexpr Duration kAwayAfter = 2 * kHeartbeatInterval;
+// Sentinels that catch up after an outage may settle old messages for any length of time.
+constexpr Duration kLongestLag = 13s;
+
+constexpr std::string_view kNoQuorum =
+    "the message is sent, but is not settled, because this controller hears no quorum of the "
+    "sentinels; see its status";
+constexpr std::string_view kFarBehind =
+    "the message is sent, but is not settled, because it does not reach a quorum of the sentinels "
+    "in time, which are far behind; see `toruscast torus`";
+constexpr std::string_view kStalled =
+    "the message is sent, but is not settled, because it does not reach a quorum of the sentinels; "
+    "see `toruscast torus`";
+
+}  // namespace
+
+void SettleWatch::step(Time now) {
+  if (now > std::exchange(stepped_at_, now) + kAwayAfter) away_at_ = now;
+  const Seq before = std::exchange(committed_, parts_.node.acknowledgeable());
+  if (committed_ > before || committed_ >= admitted_) committed_at_ = now;
+  if (now > committed_at_ + kAwayAfter) away_at_ = now;
+
+  if (recent_.empty() || now >= recent_.back().at + 1s)
+    recent_.push_back({now, committed_, parts_.quorum.settled_seq(parts_.own)});
+  for (; now >= recent_.front().at + kLongestLag; recent_.pop_front()) overdue_ = recent_.front();
+}
+
+Seq SettleWatch::settled_before(Time time) const {
+  Seq settled = overdue_.settled;
+  for (const Sample& sample : recent_) {
+    if (sample.at <= time) settled = sample.settled;
+  }
+  return settled;
+}
+
+std::optional<std::string_view> SettleWatch::obstacle(Duration patience, Time now) const {
+  if (now < away_at_ + patience || now > stepped_at_ + kAwayAfter) return std::nullopt;
+  const quorum::QuorumService& quorum = parts_.quorum;
+  const Time heard = quorum.last_heard();
+  if (heard < now - patience) return kNoQuorum;
+  // If the sentinels have fallen silent, the rule above applies soon, and names the right cause.
+  if (heard < now - kFreshFor) return std::nullopt;
+  if (quorum.has_stopped_settling(parts_.own)) return kStalled;
+  if (quorum.settled_seq(parts_.own) < overdue_.committed) return kFarBehind;
+  return std::nullopt;
+}
+
+}  // namespace toruscast::publish
