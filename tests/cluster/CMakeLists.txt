@@ -78,7 +78,8 @@ set_target_properties(sync_snapshots PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE
 
 # These files take too long for one test, so each of their groups is one.
 foreach(group Restart PowerCutBesideTwoDeadNeighbours RestartedNeighbour RestoredRack RestoredBlock
-              RestoredPastRetentionOnASmallTorus RestoredPastRetention ReplacedController DeadController)
+              RestoredPastRetentionOnASmallTorus RestoredPastRetention RestoredPastRetentionAndSkipping
+              ReplacedController DeadController)
   toruscast_python_test(consensus/${group} ${group})
 endforeach()
 foreach(group Orders TopicChanges Retirements)

@@ -11,7 +11,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, begin_again, configure, copy_folder, links_up, read_config, send_signal, start, stop,
                     stream, wait_status, wipe)
-from harness import BIN, PATIENCE_S, Node, json_lines, succeed, wait_until
+from harness import BIN, PATIENCE_S, Node, json_lines, message_line, succeed, wait_until
 from manifests import change_manifest, give_manifest, setting
 
 
@@ -345,6 +345,7 @@ class PastRetention(FaultTest):
     """The block around the controller comes back while the rest is up, but has trimmed what follows the backup."""
 
     CONTROLLERS = (0,)
+    SKIP_GAPS = False  # so that the block stays behind
 
     def setUp(self):
         super().setUp()
@@ -356,6 +357,7 @@ class PastRetention(FaultTest):
         stop(self.nodes)
         for node in self.block:
             copy_folder(node.data, node.folder / "backup")
+            configure(node, skip_gaps=self.SKIP_GAPS)
         for node in self.nodes:
             configure(node, log=read_config(node)["log"] | {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
         start(self.nodes)
@@ -409,6 +411,18 @@ class RestoredPastRetention(PastRetention):
         self.publish(1)
         for node in self.nodes:
             wait_status(node, self.has_everything, "it has the next message")
+
+
+class RestoredPastRetentionAndSkipping(PastRetention):
+    SHAPE, BLOCK = RestoredPastRetention.SHAPE, RestoredPastRetention.BLOCK
+    SKIP_GAPS = True
+
+    def test_if_it_takes_an_order_that_has_the_next_unused_seq(self):
+        answer = json.loads(self.controller.try_command("publish", "--jsonl", input=message_line(b"new")).stdout)
+        self.assertTrue(answer.get("seq") == 42 or answer.get("outcome") == "refused", answer)
+        for node in self.block[1:]:
+            node.wait_delivered(0, 41)
+            self.assertEqual(stream(node.status())["alarm"], "")
 
 
 class ReplacedController(Rack):
