@@ -29,6 +29,14 @@ An order starts only when no key of its source is owed from a lower seq. A turn 
 - **With `--count`, an order that has failed before** is not held, since that run is how an operator gives it up, and no value may use up the count.
 - **A value on trial** is no message of that key, and holds no order. The rollout's final value does.
 
+## What the first version got wrong
+
+An independent test broke it in three ways within ten minutes.
+
+- **A take-over** dropped the earlier owner's debts, so its job ran on the table before. Debts are kept by key, so the new owner's turn for that key now pays them.
+- **A restart of the daemon** held every order until a listing, which takes a quorum. But on the same stream the subscription names every change, so only a start, a gap or another stream leaves a source unaccounted.
+- **A value's turn waited behind an order that waited for a job.** The job that was sent to cancel that one waited for the value, and nothing moved. A turn now waits only for what is running, and for orders that can start.
+
 ## What it costs
 
 - An order that follows a value waits for that value to settle, and to be installed. An `apply` without state topics pays nothing.

@@ -27,6 +27,8 @@ void Reconciler::start_over() {
 
 void Reconciler::start_over(Source source) {
   forget(source);
+  owed_.erase(source);
+  accounted_.erase(source);
   knows_every_source_ = false;
 }
 
@@ -35,11 +37,8 @@ void Reconciler::refresh(std::optional<Source> only) {
     if (!plan_.knows(source)) forget(source);
   }
   unready_.clear();
-  std::erase_if(owed_, [this](const auto& each) {
-    const TopicOwner* owner = plan_.owner(topic_);
-    if (!plan_.knows(each.first) || (owner && !owner->obstacle.empty())) return false;
-    return !plan_.takes_state(plan_.stream(each.first), topic_);
-  });
+  std::erase_if(owed_, [this](const auto& each) { return !has_values(each.first); });
+  std::erase_if(accounted_, [this](Source source) { return !has_values(source); });
   if (awaits_owner()) return;
   bool all_listed = true;
   for (const StreamDescription& stream : plan_.streams()) {
@@ -144,17 +143,29 @@ void Reconciler::note_order(Source source, std::string_view key) {
 
 void Reconciler::note_message(Source source, Seq seq, std::string_view key) {
   owed_[source].add(state::slot_of(topic_, key), seq);
+  drop_paid_debts();  // A new subscription repeats messages that were listed long ago.
+}
+
+bool Reconciler::has_values(Source source) const {
+  if (!plan_.knows(source)) return false;
+  const StreamDescription& stream = plan_.stream(source);
+  if (plan_.takes_state(stream, topic_)) return true;
+  const TopicOwner* owner = plan_.owner(topic_);
+  if (!owner) return false;
+  if (!owner->obstacle.empty()) return plan_.role(stream, topic_).kind == TopicRole::kState;
+  return plan_.knows(owner->source) && plan_.takes_state(plan_.stream(owner->source), topic_) &&
+         std::ranges::count(owner->inherits_after, source, &std::pair<Source, Seq>::first) > 0;
 }
 
 void Reconciler::note_gap(Source source) {
   if (listed_.contains(source)) listed_.at(source).reset();
+  accounted_.erase(source);
 }
 
 Seq Reconciler::holds_orders_after(Source source) const {
   // The topic's state then waits for orders itself.
   if (!plan_.knows(source) || plan_.has_last_orders(topic_)) return OwedValues::kNone;
-  const bool is_listed = listed_.contains(source) && listed_.at(source);
-  if (!is_listed && plan_.takes_state(plan_.stream(source), topic_)) return {};
+  if (!accounted_.contains(source) && has_values(source)) return {};
   return owed_.contains(source) ? owed_.at(source).first() : OwedValues::kNone;
 }
 
@@ -171,7 +182,13 @@ void Reconciler::drop_paid_debts() {
 void Reconciler::list_changes(Source source) try {
   std::optional<Seq>& listed = listed_[source];
   const bool is_first_listing = !listed;
-  const Seq newest_message = owed_[source].newest();  // more may be read during the listing
+  // The listing answers for the topic's earlier owners too, and for no message that is read
+  // meanwhile.
+  std::map<Source, Seq> covered{{source, owed_[source].newest()}};
+  for (const StreamDescription& stream : plan_.streams()) {
+    if (plan_.owner(topic_) && has_values(stream.source))
+      covered[stream.source] = owed_[stream.source].newest();
+  }
   const Time asked_at = Trials::now();
   auto listing = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
   const bool has_missed_deletions =
@@ -187,13 +204,19 @@ void Reconciler::list_changes(Source source) try {
     Seq& newest = keys_[slot].newest[source];
     if (seq <= newest) continue;
     // The subscription has not told of every change, and the listing names only the last.
-    if (is_first_listing) owed_[source].add(slot, newest);
+    for (const auto& [each, until] : covered) {
+      if (is_first_listing) owed_[each].add(slot, each == source ? newest : Seq());
+    }
     newest = seq;
     if (heard_ && seq > (*heard_)[source]) keys_[slot].with_news.insert(source);
     note_change(slot);
     if (trials_.awaits_record(slot)) records.push_back(slot);
   }
-  owed_[source].note_listed(std::max(newest_message, *listed));
+  owed_[source].note_listed(*listed);
+  for (const auto& [each, until] : covered) {
+    owed_[each].note_listed(until);
+    accounted_.insert(each);
+  }
   drop_paid_debts();
   // A lease must be renewed while the program is busy, so these do not wait for their turn.
   for (const Digest& slot : records) {
@@ -294,7 +317,6 @@ void Reconciler::forget(Source source) {
   unanswered_.erase(source);
   owes_report_.erase(source);
   listed_.erase(source);
-  owed_.erase(source);
   for (auto& [slot, key] : keys_) {
     if (key.newest.erase(source) > 0) note_change(slot);
   }

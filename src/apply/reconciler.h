@@ -111,6 +111,8 @@ class Reconciler {
   std::optional<client::Delivery> begin_turn(const Digest& slot);
   void end_turn(bool is_still_owed);
   void drop_paid_debts();
+  // Whether the source's values reach the program: through its own table, or its successor's.
+  bool has_values(Source source) const;
   void note_change(const Digest& slot);
   void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
@@ -134,7 +136,8 @@ class Reconciler {
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
   std::map<Source, OwedValues> owed_;
-  std::optional<Digest> turn_;                      // the key that is being fetched or run
+  std::set<Source> accounted_;  // `owed_` has every change of theirs that the program has not had
+  std::optional<Digest> turn_;  // the key that is being fetched or run
   std::map<Source, std::set<Digest>> overwritten_;  // slots, by the source of the order
   // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
   // until the node has answered for that source on this connection.

@@ -81,7 +81,10 @@ RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders
     if (held.takes(*run)) return false;
     const bool has_slot =
         run->is_serial ? std::exchange(is_serial_slot_free, false) : jobs < job_slots_;
-    return has_slot && (run->is_order() || !only_orders) && run->same_key_before.expired();
+    // An order that waits for a job must not keep a value from the job that is sent to end that
+    // one.
+    if (!run->is_order()) return !only_orders && jobs == running_.size();
+    return has_slot && run->same_key_before.expired();
   });
   if (next == waiting_.end()) return nullptr;
   waiting_bytes_ -= cost_of((*next)->delivery.message);

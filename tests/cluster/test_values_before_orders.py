@@ -3,8 +3,9 @@
 import os
 import unittest
 
-from faults import configure, start, stop
+from faults import begin_again, configure, start, stop, wait_status
 from harness import message_line, wait_until
+from manifests import controller_setting
 from test_orders import OrdersTest, job, order, until_there_is
 
 
@@ -12,7 +13,7 @@ def value(key, script=b":"):
     return message_line(script, topic="routes", key=key)
 
 
-class ValuesBeforeOrders(OrdersTest):
+class ValuesTest(OrdersTest):
     def arguments(self, *options):
         return ["--topic", "routes", *super().arguments(*options)]
 
@@ -25,6 +26,8 @@ class ValuesBeforeOrders(OrdersTest):
     def send_from_another_controller(self, line):
         self.nodes[4].publish_lines([line])
 
+
+class ValuesBeforeOrders(ValuesTest):
     def test_values_and_orders_that_come_together_run_in_their_order(self):
         self.begin("--serial")
         keys = [f"{kind} {turn}" for turn in range(10) for kind in ("table", "order")]
@@ -108,6 +111,58 @@ class ValuesBeforeOrders(OrdersTest):
         self.send(order("after the gap"))
         self.assert_fails(self.apply(), "--accept-gaps")
         self.assertEqual(self.handed(), ["first", "table", "before the gap"])
+
+    def test_a_job_that_cancels_another_does_not_wait_for_an_order_that_waits_for_that_one(self):
+        self.begin()
+        self.send(job("long", until_there_is(self.go)))
+        self.wait_for("long")
+        self.send(order("long"), value("table"), job("cancel", f"touch {self.go}".encode()))
+        wait_until(lambda: self.handed().count("long") == 2, "the order has run after the job")
+        self.assertEqual(self.handed(), ["first", "long", "table", "cancel", "long"])
+
+    def test_a_job_waits_for_its_table_after_a_standby_has_taken_that_over(self):
+        begin_again(self, controller_setting(0, topics=["launch", "routes"], state_topics=["routes"]),
+                    controller_setting(4, topics=["launch"], state_topics=[], standby_topics=["routes"]))
+        apply = self.begin()
+        apply.terminate()
+        apply.wait()
+        self.send(value("table", until_there_is(self.go) + b'; echo installed >>"$1"'), job("mine"))
+        self.nodes[4].command("take-over", "routes")
+        wait_status(self.node, lambda status: status["owners"][0]["source"] == 4, "it knows the new owner")
+        self.start_apply()
+        self.wait_for("table")
+        self.assertNotIn("mine", self.handed())
+        self.go.touch()
+        self.wait_for("mine")
+        self.assertEqual(self.handed(), ["first", "table", "installed", "mine"])
+
+
+class WithoutAQuorum(ValuesTest):
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.begin()
+        self.send(value("old table"), order("second"))
+        self.wait_for("second")
+        self.away = self.nodes[32:]
+        stop(self.away)
+        wait_status(self.node, lambda status: status["quorum"]["heard"] < 11, "the quorum has gone")
+
+    def test_orders_go_on_across_a_restart_of_the_daemon_if_no_value_is_owed(self):
+        self.node.stop()
+        self.node.start()
+        self.nodes[0].publish(b":", "--wait", "early", key="third")
+        self.wait_for("third")
+
+    def test_an_order_waits_for_a_value_that_has_not_settled(self):
+        self.nodes[0].try_command("publish", "--topic", "routes", "--key", "table", "--timeout", "1s", input=b":")
+        self.node.wait_delivered(0, self.nodes[0].publish(b":", "--wait", "early", key="third")["seq"])
+        wait_until(lambda: "routes waits" in self.said.read_text(), "it has asked for the table in vain")
+        start(self.away)
+        self.wait_for("third")
+        self.assertEqual(self.handed()[-2:], ["table", "third"])
 
 
 if __name__ == "__main__":
