@@ -122,7 +122,11 @@ foreach(group RevokedOwner RevokedOwnerWithALaterGoodSeq RevokedStandby
   toruscast_python_test(deletions_after_a_fence/${group} ${group})
 endforeach()
 
-foreach(group TrimmedUnsettled AtTheFirstLevel WithoutItsFile AbsentController ShortOutage Renumbered)
+foreach(group TrimmedUnsettled Settled WithoutItsFile AbsentController ShortOutage)
+  toruscast_python_test(trimmed_unsettled/${group} ${group})
+  toruscast_python_test(trimmed_unsettled/${group}AtLevel2 ${group}AtLevel2)
+endforeach()
+foreach(group StateAtLevel2 Renumbered)
   toruscast_python_test(trimmed_unsettled/${group} ${group})
 endforeach()
 
