@@ -30,6 +30,8 @@ That costs a controller at level 1 one small write a second while its stream mov
 
 **What is left.** A review showed that a log without the file need not be one of 0.2.0. So a file that is damaged or is another node's now vouches for nothing, and a log without one only for what it had at the start, which covers a backup from before the upgrade.
 But a controller that is seeded from a node without such a file, or has lost just that file, still trusts its log. To doubt every such log was tried, as told above.
-The log's recovery knows when it was written by another node, but does not pass that on. That remains known issue 40, and the seeding in `WithoutItsFile` is expected to fail.
+The log's recovery knows when it was written by another node, but does not pass that on. That was known issue 40.
+
+**Closed** when [level 1 stopped running](../dropping-level-1.md): every controller now writes notes, so a seeded one reads them in its log. At level 3 it also [asks the sentinels](../what-a-sentinel-vouches-for.md), which is the first option that was rejected above.
 
 **Test.** `tests/cluster/test_trimmed_unsettled.py`, at both levels, and `Validator.TakesANoteOnlyFromTheVersionThatRaisesTheLevel`.

@@ -11,8 +11,10 @@
 That is left out if its own log is too short for the [settle window](../../docs/design/quorum.md#retention), below 26 MiB. Such logs turn over during any burst, while every sentinel gets it all, and a statement does not tell that from a skip.
 With controllers' logs of 1 and 8 MiB beside neighbours with 1 MiB, the controller was held back for longer than 2.5 s, and so noticed the outage.
 
-**Still open,** as issue 131. A later independent test showed the bug with controllers' logs of 16 and 24 MiB. Looking for trims there too would close it, but would answer *unknown* in bursts without any fault. That has not been tried.
+A later independent test showed the bug with controllers' logs of 16 and 24 MiB.
+
+**Closed** by [counting only what a sentinel has whole](../what-a-sentinel-vouches-for.md). At level 3 a statement tells a skip from a trim. At level 2 the controller now looks for trims whatever the size of its log, and may answer *unknown* in a burst.
 
 **Cost.** If three sentinels keep so much less than the controller that they trim an order before it settles, its answer is *unknown*, even where a quorum did get it.
 
-**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`. Its case of 24 MiB is expected to fail. It is skipped if the answer is *unknown*, since a slow machine makes the outage long enough to be noticed. So a fix will not turn it red.
+**Test.** `ShortOutage` in `tests/cluster/test_trimmed_unsettled.py`. It runs at both levels, with controllers' logs of 24 MiB and 1 GiB.
