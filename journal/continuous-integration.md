@@ -82,5 +82,6 @@ What each of these gains by itself was not measured. `.ci/run` prints each stage
 The repository had no record of which tests had failed, because the harness deleted their folders. It now keeps them. No test is retried.
 
 - The fuzzers ran for 20 s from a fresh seed, so a change could be refused for an old bug. Each now has a fixed seed, and the count of inputs that it tried in about that time. Those that make keys or TLS sessions still draw random bytes of their own.
-- A test of a known issue fails when its bug does not show. We read those on real daemons that no fix was about to replace, and each waits for the event that brings its bug about. One passed on any failure, and now names its symptom.
+- A test of a known issue fails when its bug does not show. We read those on real daemons that no fix was about to replace, and judged that each waits for its event. One passed on any failure, and now names its symptom.
+- That judgement was wrong for `cluster/full_successor`, which failed in 2 of 18 runs on busy cores. Its command's `--timeout` of 5 s raced the 5 s for which the daemon holds a publish. It now waits for the daemon's refusal, and passed 18 of 18.
 - The package's source was copied with `tar`, which fails if another stage makes its build folder meanwhile. It is now copied with `cp`.
