@@ -6,6 +6,8 @@ namespace {
 // Answers come in order, so a publish that cannot settle must not hold up those behind it for ever.
 // This is long enough for the sentinels to come back from a restart.
 constexpr Duration kQuorumPatience = 10s;
+// Each running sentinel that has a settled order says so within a heartbeat.
+constexpr Duration kLastWordPatience = 5 * kHeartbeatInterval / 4;
 
 constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
 constexpr std::string_view kStillSpreading =
@@ -85,9 +87,13 @@ std::optional<std::string_view> PublishTracker::why_not_to_wait(Pending publish,
   const Duration patience = is_in_the_way ? kFreshFor : kQuorumPatience;
   // The sentinels that could yet make up a quorum may be dead, or unable to fetch what they lack.
   const Seq seq = publish.seq;
-  if (publish.must_settle && seq <= watch_.settled_before(now - patience)) {
-    if (publish.is_state && record_.of_state(seq) != Holding::kOnAQuorum) return kStateIsFetched;
-    if (!publish.is_state && record_.of_order(seq) != Holding::kOnAQuorum) return kTrimmed;
+  if (publish.is_state) {
+    if (seq <= watch_.settled_before(now - patience) &&
+        record_.of_state(seq) != Holding::kOnAQuorum)
+      return kStateIsFetched;
+  } else if (publish.must_settle && seq <= watch_.settled_before(now - kLastWordPatience) &&
+             record_.of_order(seq) != Holding::kOnAQuorum) {
+    return kTrimmed;
   }
   return watch_.obstacle(patience, now);
 }
