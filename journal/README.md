@@ -9,6 +9,14 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being right**
 
+- [what-a-sentinel-vouches-for.md](what-a-sentinel-vouches-for.md): A sentinel vouches only for what it has whole
+- [values-before-orders.md](values-before-orders.md): An order waits for its controller's earlier values
+- [resuming-transfers.md](resuming-transfers.md): A restart keeps the pieces of a large value
+- [orders-run-at-most-once.md](orders-run-at-most-once.md): An order runs at most once
+- [orders-passed-over.md](orders-passed-over.md): Orders that `apply` passes over
+- [one-name-for-a-cursor.md](one-name-for-a-cursor.md): One name for a cursor
+- [forced-starts.md](forced-starts.md): A forced start leaves out seqs
+- [confirming-large-values.md](confirming-large-values.md): When a large value counts as on a quorum
 - [checking-every-promise.md](checking-every-promise.md): One check for every promise
 - [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain
@@ -60,6 +68,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being fast**
 
+- [lateness-causes-no-work.md](lateness-causes-no-work.md): Lateness causes no work elsewhere
 - [waiting-for-a-core.md](waiting-for-a-core.md): How a node knows that it lacks a core
 - [holding-the-peak.md](holding-the-peak.md): Holding the peak on 4,096 nodes
 - [cost-of-a-delivery.md](cost-of-a-delivery.md): What a subscriber costs its node
@@ -110,6 +119,10 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being used**
 
+- [skipping-by-default.md](skipping-by-default.md): A node skips by itself
+- [shared-clients.md](shared-clients.md): Clients that threads or processes share
+- [routes-that-vanish.md](routes-that-vanish.md): Routes that vanish
+- [dropping-level-1.md](dropping-level-1.md): Dropping level 1
 - [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
 - [torus-metrics.md](torus-metrics.md): Metrics for the whole torus
 - [slurm-example.md](slurm-example.md): The Slurm example
@@ -148,46 +161,39 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 **Open, wholly or in part**
 
 - [apply-orders-beside-state.md](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [containers-doubt-each-other.md](bugs/containers-doubt-each-other.md): Two containers with one cursor path put each other in doubt (open)
-- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [dead-controllers-offer.md](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
 - [default-rates.md](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
-- [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation (partly open)
 - [false-stamp-blocks-the-successor.md](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder.md](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
 - [full-successor-cannot-renew.md](bugs/full-successor-cannot-renew.md): A successor whose table is full takes no change of a topic with standbys (open)
 - [good-seq-after-a-takeover-passed.md](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [large-values-passed-their-limit.md](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
-- [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id is delivered twice
 - [lock-beside-a-reimaged-neighbour.md](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes.md](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads.md](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
-- [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
-- [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order can run again after a crash, or after a restore that nobody can see (open)
-- [own-offer-stops-a-low-controller.md](bugs/own-offer-stops-a-low-controller.md): A controller's own large value stops it on a small disk
 - [passed-descriptors.md](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry.md](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready (open)
 - [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
-- [receipts-outlived-their-offer.md](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
 - [restart-among-rival-locks.md](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
-- [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
 - [rival-queued-revocations.md](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
-- [second-restore-ran-orders-again.md](bugs/second-restore-ran-orders-again.md): A second restore ran orders again (partly open)
 - [slow-links-half-used.md](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one.md](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
 - [state-holds-trim-disk-fills.md](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
 - [statements-starved-slow-links.md](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
 - [stranded-on-three-sentinels.md](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [too-many-closing-entries.md](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
-- [trimmed-order-acknowledged-after-a-short-outage.md](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
-- [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [waiting-orders-held-evicted-values.md](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room (open)
-- [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
 - [younger-keeper-refuses-absence.md](bugs/younger-keeper-refuses-absence.md): A younger keeper of a shared topic refuses a bare `KEY=0` (open)
+
+**Fixed as far as a rule can, and now [limits](../docs/limits.md#what-no-node-can-know)**
+
+- [deletion-missed-after-a-fence.md](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation
+- [late-retry-of-a-plain-id.md](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
+- [node-among-faults-falls-past-retention.md](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
+- [orders-repeated-after-a-restore.md](bugs/orders-repeated-after-a-restore.md): An order ran again after a crash, or after a restore that nobody can see
+- [went-back-to-a-withheld-value.md](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
 
 **Fixed**
 
@@ -198,9 +204,11 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [alarm-outlasts-a-revocation.md](bugs/alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
 - [another-first-manifest.md](bugs/another-first-manifest.md): Daemons started on another version 1, which undid a pushed revocation
 - [answer-of-a-dead-peer.md](bugs/answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
+- [answers-lost-on-a-nonblocking-pipe.md](bugs/answers-lost-on-a-nonblocking-pipe.md): A late reader of a non-blocking pipe lost output
 - [applied-failed-without-a-quorum.md](bugs/applied-failed-without-a-quorum.md): `--wait applied` failed although the order had run on all its targets
 - [applied-key-answered-for-its-transaction.md](bugs/applied-key-answered-for-its-transaction.md): `applied --key` gave another key's failure
 - [apply-arguments.md](bugs/apply-arguments.md): `apply` ran its program with other arguments than it was given
+- [apply-counter-fell.md](bugs/apply-counter-fell.md): A counter of commands fell when a program left
 - [apply-cursor-rot.md](bugs/apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
 - [apply-expired.md](bugs/apply-expired.md): `apply` handed over an order that had expired while its node was paused
 - [apply-forgot-withheld-keys.md](bugs/apply-forgot-withheld-keys.md): `apply` forgot the keys that its node had withheld for a while
@@ -240,6 +248,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [commands-counted-a-removed-controller.md](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
 - [conditions-waited-for-a-heartbeat.md](bugs/conditions-waited-for-a-heartbeat.md): A condition on a shared topic waited for up to a second
 - [config-goes-back.md](bugs/config-goes-back.md): A node whose config had gone back denied keys that were in its own log
+- [containers-doubt-each-other.md](bugs/containers-doubt-each-other.md): Two containers with one cursor path put each other in doubt
 - [controller-among-new-hosts.md](bugs/controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
 - [controller-leaps-over-its-tail.md](bugs/controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
 - [cornered-and-unheard.md](bugs/cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
@@ -248,6 +257,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [count-limit-evicted-anothers-order.md](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [crowd-starves-a-subscriber.md](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [crowds-of-clients.md](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
+- [cursor-copied-out-of-sight.md](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [cut-short-rise-blocks-changes.md](bugs/cut-short-rise-blocks-changes.md): A rise of the level whose push was cut short blocked every other change
 - [damaged-large-values-were-confirmed.md](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
 - [damaged-manifest-gave-up-entries.md](bugs/damaged-manifest-gave-up-entries.md): A damaged entry was given up if the version that added its controller was damaged too
@@ -267,6 +277,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [entry-signed-again.md](bugs/entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [evicted-history.md](bugs/evicted-history.md): History that had left the page cache was served at one entry in many seconds
 - [evicted-retry-refused.md](bugs/evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
+- [expiry-in-seconds-from-a-library.md](bugs/expiry-in-seconds-from-a-library.md): A library's expiry in seconds made an order that ran nowhere
 - [failed-rollout-deleted-a-working-value.md](bugs/failed-rollout-deleted-a-working-value.md): A failed rollout deleted the canary's working value
 - [false-certificates.md](bugs/false-certificates.md): False certificates took a whole core of each of a controller's neighbours
 - [false-receipt.md](bugs/false-receipt.md): A compromised controller got two contents for one seq across a renumbering
@@ -279,6 +290,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [folders-draft-cannot-be-cosigned.md](bugs/folders-draft-cannot-be-cosigned.md): The folder's copy of a change could be neither pushed nor cosigned
 - [force-recovery-of-every-source.md](bugs/force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
 - [force-recovery-refused.md](bugs/force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
+- [forced-block-reuses-settled-seqs.md](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
 - [forced-quorum-of-one.md](bugs/forced-quorum-of-one.md): A forced quorum of one
 - [foreign-topic-acknowledged.md](bugs/foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
 - [forgotten-deletion-stayed-failed.md](bugs/forgotten-deletion-stayed-failed.md): A deletion stayed failed after it had run
@@ -309,6 +321,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [history-denied-a-withheld-key.md](bugs/history-denied-a-withheld-key.md): `history` said that a withheld key had no value
 - [hole-everywhere.md](bugs/hole-everywhere.md): Old entries that no node had never became a gap
 - [host-named-like-a-range.md](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
+- [hostlist-named-another-node.md](bugs/hostlist-named-another-node.md): An order went to a node that its hostlist did not name
 - [hosts-with-many-dots.md](bugs/hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [id-ages-during-an-upload.md](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
 - [id-from-a-recovering-controller.md](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
@@ -398,6 +411,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [one-pipe-for-two-keys.md](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
 - [orphans-stayed-zombies.md](bugs/orphans-stayed-zombies.md): A run's orphans stayed zombies, so a program that waited for one never ended
 - [overload-loses-messages.md](bugs/overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
+- [own-offer-stops-a-low-controller.md](bugs/own-offer-stops-a-low-controller.md): A controller's own large value stops it on a small disk
 - [part-of-a-changing-file.md](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
 - [paused-in-mid-turn.md](bugs/paused-in-mid-turn.md): A controller that was paused in the middle of a turn admitted a publish under an old version
 - [paused-node-never-caught-up-on-large-orders.md](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
@@ -406,6 +420,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [plane-waited-for-an-evicted-large-value.md](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
 - [polls-in-step.md](bugs/polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
 - [postinst-with-existing-group.md](bugs/postinst-with-existing-group.md): The package did not install where its group existed
+- [program-inherited-ignored-signals.md](bugs/program-inherited-ignored-signals.md): A program could hang only under systemd
 - [promise-outlasts-a-stolen-key.md](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key had planted kept that neighbour from staging, under its new key too
 - [promise-outlives-its-epoch.md](bugs/promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
 - [publish-returns-anothers-answer.md](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
@@ -426,6 +441,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [ready-without-an-acknowledged-message.md](bugs/ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
 - [ready-without-large-state.md](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
 - [ready-without-state.md](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
+- [receipts-outlived-their-offer.md](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
 - [reimaged-controller-got-large-state-evicted.md](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [reimaged-neighbour-passes-copies.md](bugs/reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [reimaged-owner-met-a-stale-condition.md](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
@@ -450,6 +466,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [restart-evicted-the-newest-large-order.md](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
 - [restart-forgot-accept-risk.md](bugs/restart-forgot-accept-risk.md): A standby that restarted during `take-over --accept-risk` left the topic without an owner
 - [restart-takes-back-age.md](bugs/restart-takes-back-age.md): Each restart of a quiet node took back most of its messages' age
+- [restarted-container-took-anothers-name.md](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
 - [restarted-controller-outran-a-slow-node.md](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
 - [restarts-move-the-checkpoint.md](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
 - [restored-block.md](bugs/restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
@@ -489,6 +506,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [saved-up-site-rate-passed-retention.md](bugs/saved-up-site-rate-passed-retention.md): A saved-up second of the declared rate was more than the logs kept
 - [second-attacker-stayed-free.md](bugs/second-attacker-stayed-free.md): While a fence waited, a second compromised controller could not be stopped
 - [second-container-went-unheard.md](bugs/second-container-went-unheard.md): `--wait applied` missed a failure in a second container
+- [second-restore-ran-orders-again.md](bugs/second-restore-ran-orders-again.md): A second restore ran orders again
 - [second-revoke-only-rotates.md](bugs/second-revoke-only-rotates.md): A second `--revoke` signed only a rotation of the keys
 - [segments-in-a-tight-loop.md](bugs/segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [seqs-used-again-after-a-revocation.md](bugs/seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
@@ -552,7 +570,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [transaction-over-a-lowered-limit.md](bugs/transaction-over-a-lowered-limit.md): A transaction crashed the controller after `max_state_keys` was lowered
 - [transaction-retried-in-another-order.md](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
 - [trimmed-order-acknowledged-after-a-pause.md](bugs/trimmed-order-acknowledged-after-a-pause.md): A paused controller acknowledged an order that most nodes had skipped
+- [trimmed-order-acknowledged-after-a-reimage.md](bugs/trimmed-order-acknowledged-after-a-reimage.md): A reimaged controller acknowledged an order that most nodes had skipped
+- [trimmed-order-acknowledged-after-a-short-outage.md](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
 - [twelfth-state-topic.md](bugs/twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
+- [twelfth-topic-had-no-claim-slot.md](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [twin-beside-old-neighbours.md](bugs/twin-beside-old-neighbours.md): Beside neighbours that run 0.2.0, neither copy of a controller said `forked`
 - [twin-that-cannot-recover.md](bugs/twin-that-cannot-recover.md): A controller ran twice, and neither copy said `forked`
 - [two-copies-of-the-state.md](bugs/two-copies-of-the-state.md): A returning node filled its disk with two copies of the state

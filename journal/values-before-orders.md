@@ -31,10 +31,11 @@ An order starts only when no key of its source is owed from a lower seq. A turn 
 
 ## What the first version got wrong
 
-An independent test broke it in three ways within ten minutes.
+An independent test broke it in four ways within twenty minutes.
 
 - **A take-over** dropped the earlier owner's debts, so its job ran on the table before. Debts are kept by key, so the new owner's turn for that key now pays them.
 - **A restart of the daemon** held every order until a listing, which takes a quorum. But on the same stream the subscription names every change, so only a start, a gap or another stream leaves a source unaccounted.
+- **A topic that had become state** was taken to have last orders up to the present, so a long backlog was not held at all. Its first value in the log now ends them.
 - **A value's turn waited behind an order that waited for a job.** The job that was sent to cancel that one waited for the value, and nothing moved. A turn now waits only for what is running, and for orders that can start.
 
 ## What it costs

@@ -155,6 +155,14 @@ void ApplyPlan::catch_up(const StreamDescription& stream) {
   for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 
+void ApplyPlan::note_value(Source source, const std::string& topic, Seq seq) {
+  const auto end = ends_.find({source, topic});
+  if (end == ends_.end() || !knows(source)) return;
+  const TopicRole& its = role(stream(source), topic);
+  if (its.kind == kState && seq > its.state_until)
+    end->second.seq = std::min(end->second.seq, seq - 1);
+}
+
 // The others' orders that were waiting when the chosen controller made the topic state are due.
 void ApplyPlan::update_exclusive(const std::string& topic) {
   const auto is_over = [&](const StreamDescription& each) {

@@ -30,6 +30,8 @@ class ApplyPlan {
   // For a stream that is known to be the cursor's: records which orders are over, and moves the
   // cursor to the end if no order can lie before that.
   void catch_up(const StreamDescription& stream);
+  // The log has a value of the topic at this seq, so the source's last orders on it lie before.
+  void note_value(Source source, const std::string& topic, Seq seq);
   // For a stream that may not be the cursor's: whether to pass over it could lose an order.
   bool follows_orders(const StreamDescription& stream) const;
 

@@ -142,6 +142,7 @@ void Reconciler::note_order(Source source, std::string_view key) {
 }
 
 void Reconciler::note_message(Source source, Seq seq, std::string_view key) {
+  plan_.note_value(source, topic_, seq);
   owed_[source].add(state::slot_of(topic_, key), seq);
   drop_paid_debts();  // A new subscription repeats messages that were listed long ago.
 }

@@ -20,7 +20,7 @@ namespace toruscast::cli {
 // every key again.
 class Reconciler {
  public:
-  Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
+  Reconciler(const ApplyOptions& options, ApplyPlan& plan, client::Reporter& reporter,
              Trials& trials, HeldKeys& held, CursorFile& cursor, std::string topic)
       : options_(options),
         plan_(plan),
@@ -127,7 +127,7 @@ class Reconciler {
   Fetched fetch(const Digest& slot);
 
   const ApplyOptions& options_;
-  const ApplyPlan& plan_;
+  ApplyPlan& plan_;
   client::Reporter& reporter_;
   Trials& trials_;
   HeldKeys& held_;

@@ -5,7 +5,7 @@ import unittest
 
 from faults import begin_again, configure, start, stop, wait_status
 from harness import message_line, wait_until
-from manifests import controller_setting
+from manifests import change_manifest, controller_setting
 from test_orders import OrdersTest, job, order, until_there_is
 
 
@@ -135,6 +135,18 @@ class ValuesBeforeOrders(ValuesTest):
         self.go.touch()
         self.wait_for("mine")
         self.assertEqual(self.handed(), ["first", "table", "installed", "mine"])
+
+    def test_a_job_waits_for_the_table_of_a_topic_that_has_become_state_before_a_long_backlog(self):
+        begin_again(self, controller_setting(0, topics=["launch", "routes"], state_topics=[]),
+                    controller_setting(4, topics=["launch"], state_topics=[]))
+        apply = self.begin()
+        apply.terminate()
+        apply.wait()
+        change_manifest(self, controller_setting(0, state_topics=["routes"]))
+        self.send(value("table"), job("mine"), *[job("", b"exit\n" + b"x" * 60_000)] * 200)
+        self.start_apply()
+        self.wait_for("mine")
+        self.assertEqual(self.handed()[:2], ["first", "table"])
 
 
 class WithoutAQuorum(ValuesTest):
