@@ -25,6 +25,20 @@ These figures are arithmetic. The roll call's short reports have only the low 32
 - The publish ids stay, so a retry still gets its first seq.
 - Subscribers are told of the gap. `apply` warns and goes on, as it does after a revocation. To stop there would need an operator on every node after each forced start, although most lose nothing. A block that did lose something says `forked` once it meets the rest.
 
+## What the jump broke at first
+
+We had checked only the roll call's short reports for seqs of 32 bits. A test of retries across a forced start found three faults, and a search of the source for narrowed, subtracted and iterated seqs found the rest.
+
+| place | fault | now |
+|---|---|---|
+| The ticket of a large value | Its low 32 bits were read as a seq after the jump, so a retry was *unknown*. | They are read as an age in messages, which a jump leaves alone. The whole seq would have left only 11 bits to tell offers apart. |
+| The roll call's full report | Its count stopped at 2^32, so a wait for an earlier order counted no node. It also claimed the last 2^32 seqs of the jump, which no message has. | It names only messages on one side of a jump. The log's own ranges still span jumps, because their start says what has been trimmed. |
+| Back-pressure | A node before the jump seemed to lack a trillion messages, and lost its backstop. One that retention had passed was not noticed. | Earlier seqs are moved past the jump. |
+| The counts of `apply`, of skipped messages and of orders in doubt | They took in the jump. | They leave it out. |
+| `log dump` | It called the jump trimmed or damaged. | It names the forced start. |
+
+A delivery's `gap` still counts the jump. A zero would tell a reader that nothing can have been lost.
+
 ## What is left
 
 - The block still forks, and must be seeded.
@@ -34,4 +48,4 @@ These figures are arithmetic. The roll call's short reports have only the low 32
 
 ## Tests
 
-`RestoredBlock`, `Restart` and `PowerCutBesideTwoDeadNeighbours` in tests/cluster/test_consensus.py, `Block` in tests/restart, and `Entry.LeavesOutSeqsOnlyInAMarkedJumpOfAValidLength`.
+tests/cluster/test_forced_jump.py, `RestoredBlock`, `Restart` and `PowerCutBesideTwoDeadNeighbours` in tests/cluster/test_consensus.py, `Block` in tests/restart, and `Entry.LeavesOutSeqsOnlyInAMarkedJumpOfAValidLength`.

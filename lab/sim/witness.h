@@ -43,6 +43,9 @@ class Witness final : public Store, public Links {
   SeqRange held_around(Source source, Seq seq) const override {
     return store_.held_around(source, seq);
   }
+  std::optional<Seq> first_message_from(Source source, Seq seq) const override {
+    return store_.first_message_from(source, seq);
+  }
   uint64_t damage_events() const override { return store_.damage_events(); }
   const std::vector<Hole>& holes(Source source) const override { return store_.holes(source); }
   Index floor(Source source) const override { return store_.floor(source); }

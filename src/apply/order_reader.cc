@@ -311,7 +311,7 @@ std::string OrderReader::describe_doubt(Source source, Seq first) const {
     const Seq known_end =
         stream.earlier_epoch_end < Seq(INT64_MAX) ? stream.earlier_epoch_end : Seq();
     const Seq last = std::min(place.in_doubt_until, std::max(stream.delivered, known_end));
-    if (plan_.follows_orders(stream) && last > after) count += last - after;
+    if (plan_.follows_orders(stream) && last > after) count += without_jumps(last - after);
   }
   return fmt::format(
       "up to {} orders are in doubt, from {}:{} on. If {} is from a backup they may have run "

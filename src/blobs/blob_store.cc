@@ -2,6 +2,7 @@
 
 #include "blobs/eviction_queue.h"
 #include "blobs/ticket.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::blobs {
 namespace {
@@ -128,7 +129,8 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
 
 void BlobStore::note_entry(Source source, Seq first, Seq end) {
   Stream& stream = streams_[source];
-  if (first > stream.newest + 1) note_missed(source, first - 1);
+  if (first > stream.newest && without_jumps(first - stream.newest - 1) > 0)
+    note_missed(source, first - 1);
   stream.newest = std::max(stream.newest, end - 1);
 }
 
@@ -143,11 +145,14 @@ Seq BlobStore::newest(Source source) const {
 }
 
 bool BlobStore::can_vouch(Source source, const Blob& blob) const {
-  const std::optional<Seq> seq = seq_in_ticket(blob.ticket, newest(source));
-  if (!seq) return true;
-  if (*seq == Seq()) return false;
-  return (blob.first_seq <= *seq && *seq <= blob.last_seq) ||
-         *seq > streams_.at(source).last_missed;
+  const Seq now_at = newest(source);
+  const std::optional<uint64_t> age = age_in_ticket(blob.ticket, now_at);
+  if (!age) return true;
+  if (*age >= now_at.value) return false;
+  const auto age_of = [&](Seq seq) { return without_jumps(now_at - std::min(now_at, seq)); };
+  const bool is_kept_for_it = blob.last_seq > Seq() && blob.first_seq <= now_at &&
+                              age_of(blob.last_seq) <= *age && *age <= age_of(blob.first_seq);
+  return is_kept_for_it || *age < age_of(streams_.at(source).last_missed);
 }
 
 void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key,

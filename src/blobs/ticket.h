@@ -21,11 +21,12 @@ constexpr uint64_t make_ticket(uint64_t serial, Seq seq) {
   return kFollowsMessageBit | serial << 32 | static_cast<uint32_t>(seq.value);
 }
 
-// The message that the offer follows, given the source's newest seq. Nothing if it goes ahead.
-constexpr std::optional<Seq> seq_in_ticket(uint64_t ticket, Seq newest) {
+// How many messages the source has sent since the one that the offer follows, given its newest seq.
+// Nothing if the offer goes ahead. The seq itself cannot be told, since a forced start may have
+// left out any multiple of 2^32 seqs in between.
+constexpr std::optional<uint64_t> age_in_ticket(uint64_t ticket, Seq newest) {
   if ((ticket & kFollowsMessageBit) == 0) return std::nullopt;
-  const uint64_t age = static_cast<uint32_t>(newest.value - ticket);
-  return Seq(newest.value - std::min(newest.value, age));
+  return static_cast<uint32_t>(newest.value - ticket);
 }
 
 }  // namespace toruscast::blobs

@@ -5,6 +5,7 @@
 #include "command/output.h"
 #include "config/hostlist.h"
 #include "log/log.h"
+#include "wire/forced_jump.h"
 #include "wire/targets.h"
 
 namespace toruscast::cli {
@@ -54,7 +55,9 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
   while (const EntryPtr entry = log.read_next(cursors)) {
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
     const Seq first = entry->header().first_seq;
-    if (first > cursor.next) {
+    if (first > cursor.next && has_forced_jump(first - cursor.next)) {
+      warn(describe_forced_jump(cursor.source.value, cursor.next.value, first.value - 1));
+    } else if (first > cursor.next) {
       warn(fmt::format("source {}: seq {} to {} were trimmed, skipped or damaged", cursor.source,
                        cursor.next, first - 1));
     }

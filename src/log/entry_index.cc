@@ -142,6 +142,15 @@ std::optional<Index> EntryIndex::find(Seq seq) const {
   return run->first + (slot - run->slots.begin());
 }
 
+std::optional<Seq> EntryIndex::first_message_from(Seq from) const {
+  const auto run = run_for(from);
+  std::optional<PlacedRun> first = paged_.first_from(from);
+  if (run != runs_.end() && run->messages > 0 && (!first || run->first < first->first))
+    first = *run;
+  if (!first) return {};
+  return std::max(from, first->first_seq);
+}
+
 std::optional<Index> EntryIndex::first_held(Index from) const {
   const auto run = first_run_from(from);
   if (!run) return {};

@@ -41,6 +41,8 @@ class EntryIndex {
   std::optional<Location> find(Index index) const;
   // The entry that has message `seq`, or else the first with a later message.
   std::optional<Index> find(Seq seq) const;
+  // The lowest seq from this one on that a held message has. It needs no page.
+  std::optional<Seq> first_message_from(Seq from) const;
   // The lowest index from this one on that is held; that is not held.
   std::optional<Index> first_held(Index from) const;
   Index first_missing(Index from) const;

@@ -88,6 +88,9 @@ class SegmentedLog final : public Log {
     return find_next(cursors, /*may_wait=*/false);
   }
   SeqRange held_around(Source source, Seq seq) const override;
+  std::optional<Seq> first_message_from(Source source, Seq seq) const override {
+    return stream(source).held().first_message_from(seq);
+  }
   NextEntry try_read_from(Source source, Index index) override;
   bool lacks_all_from(Cursor cursor) const override;
   const std::vector<std::string>& findings() const override { return findings_; }

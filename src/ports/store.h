@@ -81,7 +81,10 @@ class Store {
   // The last seq before next() that is on disk: what subscribers may see.
   virtual Seq delivered(Source) const = 0;
   // Of the unbroken ranges of messages that are on disk, the one with `seq`, or else the last.
+  // A range goes on over the seqs that its controller has left out.
   virtual SeqRange held_around(Source, Seq) const = 0;
+  // The lowest seq from this one on that a held message has, if any does.
+  virtual std::optional<Seq> first_message_from(Source, Seq) const = 0;
 
   // Adds the decided entry at next(). Drops the staged entry at that index, and all staged entries
   // if that one was a different entry.

@@ -7,6 +7,8 @@
 
 #include "wire/result_requests.h"
 
+#include "wire/forced_jump.h"
+
 namespace toruscast::results {
 namespace {
 
@@ -190,7 +192,7 @@ void ResultStore::note_skipped(const ApplierName& name, Source source, SkippedSe
   std::optional<SkippedSeqs>& latest = applier.histories[source].skipped;
   // A program sends a report again if it has not heard that it was saved.
   if (latest && latest->contains(seqs.first) && latest->contains(seqs.last)) return;
-  counts_by_topic_[name.topic].skipped += seqs.last + 1 - seqs.first;
+  counts_by_topic_[name.topic].skipped += without_jumps(seqs.last + 1 - seqs.first);
   if (latest && latest->last + 1 == seqs.first) seqs.first = latest->first;
   latest = seqs;
   note_applier(name);  // The new version has those who wait for a result look again.

@@ -5,6 +5,8 @@
 
 #include "base/limits.h"
 
+#include "wire/forced_jump.h"
+
 namespace toruscast::rollcall {
 namespace {
 
@@ -297,7 +299,7 @@ void BackPressure::begin_round(Time now, Seq trimmed) {
     last_round_ended_ = now;
   }
   if (rounds_.size() == kRoundsKept) rounds_.pop_front();
-  rounds_.push_back({now, admitted_.end(), committed_, saved_by_compression_, trimmed});
+  rounds_.push_back({now, admitted_.end(), committed_, saved_by_compression_, past_jumps(trimmed)});
   ++last_round_;
 }
 
@@ -341,6 +343,12 @@ uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
             node.rate() * seconds(std::min(now, round->begun + report_lifetime()) - round->begun);
   }
   return node.position + std::min(uint64_t(lead), most_lead());
+}
+
+// A report has only the low bits of a seq, so it may be read as lying on either side of a forced
+// start's jump. Every earlier seq is therefore moved up to the messages of this run.
+Seq BackPressure::past_jumps(Seq seq) const {
+  return seq < first_admitted_ ? first_admitted_ - without_jumps(first_admitted_ - seq) : seq;
 }
 
 uint64_t BackPressure::earlier_messages_lacking(Seq decided) const {
@@ -521,6 +529,7 @@ void BackPressure::leave_out_late_nodes() {
 bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
   const Round* round = find_round(round_number);
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
+  decided = past_jumps(decided);
   // What it lacks from before this controller's start it may go on lacking, but no more. The sizes
   // of those messages are not known, so they count for all that the earlier run may have allowed.
   if (const uint64_t count = earlier_messages_lacking(decided); node.round == 0 && count > 0) {

@@ -180,6 +180,7 @@ class BackPressure final : public AdmissionControl {
   bool may_bind_cluster(const Follower& node) const;
   uint64_t limit_of(const Follower& node, Time now) const;
   float earlier_bytes_lacking(const Follower& node) const;
+  Seq past_jumps(Seq seq) const;
   uint64_t earlier_messages_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
   bool is_near_backstop(const Follower& node) const;

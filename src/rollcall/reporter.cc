@@ -1,15 +1,29 @@
 #include "rollcall/reporter.h"
 
 #include "rollcall/delivery_latency.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::rollcall {
+
+// The part of the range that has `seq`, or else its last part. A report could not count as far as a
+// jump, and must not claim the seqs in one, which a lost history may have used.
+SeqRange NodeReporter::between_jumps(Source source, SeqRange range, Seq seq) const {
+  if (!has_forced_jump(range.count)) return range;
+  const Seq before = range.last - range.count;
+  const auto is_message = [&](Seq each) { return store_.first_message_from(source, each) == each; };
+  Seq last = range.last;
+  if (before < seq && seq < last && (has_forced_jump(last - seq) || !is_message(last))) last = seq;
+  if (!is_message(last)) return {last, 0};
+  const Seq from = last + 1 - std::min<uint64_t>(last - before, UINT32_MAX);
+  return {last, last + 1 - *store_.first_message_from(source, from)};
+}
 
 Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
   Status status = node_.status(now);
   add_to_status_(status, now);
   Report report = report_health(status, self_, caller.node);
   report.troubles |= troubles_(now);
-  const SeqRange range = held_around_(caller.source, seq);
+  const SeqRange range = between_jumps(caller.source, held_around_(caller.source, seq), seq);
   report.delivered = range.last;
   report.held = std::min<uint64_t>(range.count, UINT32_MAX);
   // A round that names no seq is a survey's, and no publisher depends on it.

@@ -32,6 +32,8 @@ class NodeReporter final : public Reporter {
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 
  private:
+  SeqRange between_jumps(Source source, SeqRange range, Seq seq) const;
+
   NodeId self_;
   const Node& node_;
   Store& store_;

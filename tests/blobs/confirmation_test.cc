@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/blobs/torus.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::blobs {
 namespace {
@@ -94,6 +95,34 @@ TEST_F(Confirmation, HoldsForARetryThatItsControllerHasSeenSettle) {
   evict_everywhere(Seq(1));
   restart_the_others();
   EXPECT_EQ(verdict(*torus[0].outbox->confirm(id.ref, Seq(1), true, nullptr, torus.now)), true);
+}
+
+TEST_F(Confirmation, HoldsAcrossJumpsForAValueThatRestartedNodesKeep) {
+  ASSERT_EQ(torus.publish(0, value), "");
+  torus.jump(id.source, kLeastJumpSeqs);
+  ASSERT_EQ(torus.publish(0, Value{MiB, 2}), "");
+  torus.jump(id.source, kMostJumpSeqs);
+  torus.run(1s);
+  restart_the_others();
+  EXPECT_EQ(verdict(*torus[0].outbox->confirm(id.ref, Seq(1), true, nullptr, torus.now)), true);
+}
+
+TEST_F(Confirmation, HoldsAcrossAJumpForAValueThatTheNodesKeptForItsTime) {
+  ASSERT_EQ(torus.publish(0, value), "");
+  evict_everywhere(Seq(1));
+  torus.jump(id.source, kLeastJumpSeqs);
+  EXPECT_EQ(verdict(*retry(Seq(1), /*must_settle=*/true)), true);
+}
+
+TEST_F(Confirmation, FailsAcrossAJumpEvenIfALaterMessageHasTheSameBytes) {
+  const Seq seq = lose_on_the_others();
+  torus.jump(id.source, kLeastJumpSeqs);
+  ASSERT_EQ(torus.publish(0, value), "");
+  const auto lost = torus[0].outbox->confirm(id.ref, seq, true, nullptr, torus.now);
+  const auto later =
+      torus[0].outbox->confirm(id.ref, seq + kLeastJumpSeqs + 1, true, nullptr, torus.now);
+  EXPECT_FALSE(verdict(*lost).has_value());
+  EXPECT_EQ(verdict(*later), true);
 }
 
 }  // namespace

@@ -123,6 +123,14 @@ class Torus {
     return seqs_[id.source];
   }
 
+  // Logs the empty entry of a forced start.
+  void jump(Source source, uint64_t seqs) {
+    seqs_[source] = seqs_[source] + seqs;
+    entries_.emplace_back([=, first = seqs_[source] + 1](Member& member) {
+      member.store->note_entry(source, first, first);
+    });
+  }
+
   // Runs a publish until its value has been uploaded, or it has failed.
   std::shared_ptr<Outgoing> upload(uint32_t controller, const Value& value,
                                    std::optional<uint8_t> key = {}) {

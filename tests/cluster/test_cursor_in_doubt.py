@@ -6,10 +6,11 @@ import unittest
 
 from faults import copy_folder, start, stop, wipe
 from harness import wait_until
+from test_forced_jump import force_a_start
 from test_orders import OrdersTest, order
 
 
-class Doubt(OrdersTest):
+class DoubtTest(OrdersTest):
     def run_until_witnessed(self):
         self.send(order("before"))
         apply = self.start_apply()
@@ -20,11 +21,25 @@ class Doubt(OrdersTest):
 
     def forget_while_it_is_off(self):
         stop(self.nodes)
-        for node in self.nodes[:8]:
+        for node in self.nodes[:8] + self.nodes[9:]:
             (node.data / "cursor-versions").unlink(missing_ok=True)
         start(self.nodes)
         self.nodes[0].wait_ready()
 
+
+class DoubtAfterAForcedStart(DoubtTest):
+    SHAPE = "3x3x3"
+
+    def test_it_does_not_count_the_jump_of_a_forced_start(self):
+        self.run_until_witnessed()
+        self.send(order("a"))
+        force_a_start(self)
+        self.send(order("b"))
+        self.forget_while_it_is_off()
+        self.assert_fails(self.apply(), "up to 2 orders are in doubt, from 0:2 on")
+
+
+class Doubt(DoubtTest):
     def test_it_stops_if_nobody_remembers_and_names_both_ways_on(self):
         self.run_until_witnessed()
         self.forget_while_it_is_off()

@@ -4,6 +4,7 @@
 #include "lab/disk/sim_disk.h"
 #include "results/file.h"
 #include "results/store.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::results::store_test {
 namespace {
@@ -52,6 +53,12 @@ class Store : public testing::Test {
   std::optional<ResultStore> store;
   std::optional<ResultFile> file;
 };
+
+TEST_F(Store, DoesNotCountAForcedStartsJumpAmongTheSkippedMessages) {
+  connect(kFirst);
+  store->note_skipped(kFirst, Source(), {Seq(1), Seq(12 + kLeastJumpSeqs)});
+  EXPECT_EQ(status().of_topic.skipped, 12);
+}
 
 TEST_F(Store, AnswersForDeletionsWhoseSeqsTheNodeHasForgotten) {
   const auto cover = [&](KeyHash key, uint64_t up_to, const NodeResult& outcome) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "pressure_rig.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::rollcall {
 namespace {
@@ -25,6 +26,29 @@ TEST_F(Backstop, HoldsIfTheMessagesAreLargerAfterTheControllersRestart) {
   run_for(15s);
   const double later = double(admitted_) - earlier;
   EXPECT_LT(lag_bytes(kSlow) + 5 * kMessageBytes * later, 1.2 * kShare);
+}
+
+TEST_F(Backstop, HoldsForANodeThatIsStillBeforeAForcedStartsJump) {
+  set(kSlow, 1, kCapacity / 20);
+  start_with_most_window(kShare);
+  run_for(5s);
+  jump_after_ = admitted_;
+  jump_seqs_ = kLeastJumpSeqs;
+  start_with_most_window(kShare);
+  EXPECT_GT(run_for(15s), kCapacity / 25);
+  EXPECT_LT(lag_bytes(kSlow), 1.2 * kShare);
+}
+
+TEST_F(Backstop, ANodeIsPastRetentionThoughTheLogStillBeginsBeforeAJump) {
+  admitted_ = jump_after_ = 1'000'000;
+  for (Node& node : nodes_) node.decided = double(admitted_);
+  nodes_[kSlow] = {.bytes_per_s = 0, .decided = 1};
+  retain_bytes_ = 500'000 * kMessageBytes;
+  jump_seqs_ = kLeastJumpSeqs;
+  reads_reports_past_jump_ = true;
+  run_for(20s);
+  EXPECT_EQ(pressure_->take_given_up()[BackPressure::GivenUp::kPastRetention],
+            std::vector{NodeId(kSlow)});
 }
 
 TEST_F(Backstop, HoldsHoweverOftenASlowNodeLosesTheEndOfItsLog) {

@@ -72,15 +72,22 @@ class PressureRig : public testing::Test {
   size_t compression_ = 1;      // a message is so many times its stored size
   double retain_bytes_ = 1e15;  // of the controller's log
   uint64_t admitted_ = 0;       // messages
+  uint64_t jump_after_ = 0;     // So many messages come before a forced start,
+  uint64_t jump_seqs_ = 0;      // which leaves out so many seqs.
+  bool reads_reports_past_jump_ = false;
 
  private:
+  Seq seq_of(uint64_t number) const {
+    return Seq(number + (number > jump_after_ ? jump_seqs_ : 0));
+  }
+
   void tick() {
     waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
     if (const auto others = size_t(other_streams_bytes_per_s_ * (kTick / 1.0s)))
       pressure_->note_other_stream(others, others / compression_);
-    pressure_->step(now_, Seq(admitted_));
+    pressure_->step(now_, seq_of(admitted_));
     for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
-      pressure_->note_admitted(Seq(++admitted_), admitted_bytes_, admitted_bytes_ / compression_,
+      pressure_->note_admitted(seq_of(++admitted_), admitted_bytes_, admitted_bytes_ / compression_,
                                /*opens_entry=*/false);
     }
     on_the_way_.push_back(admitted_);
@@ -100,10 +107,11 @@ class PressureRig : public testing::Test {
 
   void call() {
     const double trimmed = std::max(0.0, double(admitted_) - retain_bytes_ / kMessageBytes);
-    pressure_->begin_round(now_, Seq(uint64_t(trimmed)));
+    pressure_->begin_round(now_, seq_of(uint64_t(trimmed)));
     round_ends_ = now_ + round_time_;
     for (size_t id = 0; id < kNodes; ++id) {
-      const Seq decided(uint64_t(nodes_[id].decided));
+      const auto number = uint64_t(nodes_[id].decided);
+      const Seq decided = reads_reports_past_jump_ ? Seq(number + jump_seqs_) : seq_of(number);
       const Seq a_round_ago = std::exchange(last_answers_[id], decided);
       if (!nodes_[id].is_silent) {
         positions_[id] = nodes_[id].is_late ? Position{1, a_round_ago} : Position{0, decided};

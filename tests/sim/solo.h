@@ -247,6 +247,9 @@ class Solo final : private Store, private Links {
   SeqRange held_around(Source source, Seq seq) const override {
     return log->held_around(source, seq);
   }
+  std::optional<Seq> first_message_from(Source source, Seq seq) const override {
+    return log->first_message_from(source, seq);
+  }
   void append(EntryPtr entry) override { log->append(std::move(entry)); }
   void skip_to(Source source, Index index) override { log->skip_to(source, index); }
   AcceptorState acceptor_state(Source source) const override { return log->acceptor_state(source); }
