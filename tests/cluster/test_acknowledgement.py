@@ -111,8 +111,11 @@ class WithoutAQuorum(ClusterTest):
     def test_the_slurm_example_starts_a_job_whose_order_is_sent(self):
         hook = (Path(__file__).parents[2] / "examples/slurm/hooks/publish-order").read_text()
         job = {f"SLURM_JOB_{name}": "1" for name in ("ID", "NODELIST", "RESTART_COUNT", "UID", "PARTITION")}
+        (self.dir / "sinfo").write_text("#!/bin/sh\necho allocated\n")  # the hook asks whether its nodes are up
+        (self.dir / "sinfo").chmod(0o755)
+        hook = hook.replace("PATH=", f"PATH={self.dir}:{BIN}:")
         for node, status in ((self.controller, 0), (self.neighbour, 1)):
-            done = subprocess.run(["/bin/sh", "-c", hook.replace("PATH=", f"PATH={BIN}:")], capture_output=True,
+            done = subprocess.run(["/bin/sh", "-c", hook], capture_output=True,
                                   env=job | {"TORUSCAST_SOCKET": node.socket}, timeout=PATIENCE_S)
             self.assertEqual(done.returncode, status, done)
 

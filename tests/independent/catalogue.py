@@ -30,7 +30,7 @@ CATALOGUE = {
     "D4": ("Damage to old history holds up no live delivery", "old_rot_stops_nothing"),
     "D5": ("A damaged entry is fetched again or becomes a gap, and is never served",
            "damage_is_repaired_in_place scrub_finds_rot damaged_pages_cost_no_entry"),
-    "D6": ("Behind retention a node with `skip_gaps = false` stops, says so, and skips only when told", "stops_behind_retention"),
+    "D6": ("With `skip_gaps = false`, a node behind retention stops until it is told", "stops_behind_retention"),
     "D7": ("A skip gives up nothing that a majority of the trees has", "gaps_are_narrow"),
     "D8": ("Compressed messages come out as they were sent", "text_comes_out_exact"),
     "C1": ("A retry gets its first seq or *unknown*, and is not delivered twice",
