@@ -27,6 +27,7 @@ None was built. Each breaks a promise in plain use or under an ordinary fault, t
 
 What could be fixed is a backup of any age that passed for current [because the cursor had moved](moved-cursor-vouched-for-its-backup.md), or [had been copied](cursor-copied-out-of-sight.md).
 Nor did the argument cover an order that was still running when its host died, of which word could have left for as long as it ran. The version now rises before the run.
+Nor did it cover a job that began while `apply` waited for an answer about state. Only the main loop reported the version, so the 0.1 s grew to the length of that wait. Every wait for the daemon now reports it (`tests/cluster/test_slow_answers.py`).
 What is left is a [limit](../../docs/design/fault-model.md#a-cursors-memory).
 
-**Test.** `tests/cluster/test_unwitnessed_restore.py`, which shows that limit and is expected to fail. `tests/cluster/test_interrupted_orders.py` has the rest.
+**Test.** `tests/cluster/test_unwitnessed_restore.py`, which checks that only the orders begun since the backup run again. `tests/cluster/test_interrupted_orders.py` has the rest.

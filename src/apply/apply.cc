@@ -99,7 +99,7 @@ class Applier {
     const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
     give_up_at_ = Time::max();
     const client::WhileWaiting chore([this] { mind_runs(); });
-    if (reader_ && steady_clock::now() >= restore_check_.report_due_at()) restore_check_.report();
+    report_version_if_due();
     if (is_stopping_) return;
     if (steady_clock::now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
     if (may_read()) stop_reading_at(reader_->read());
@@ -124,6 +124,14 @@ class Applier {
     if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
     if (now >= give_up_at_)
       throw client::Error("the daemon does not answer, and `apply` is stopping");
+    report_version_if_due();
+  }
+
+  // Until the witnesses have the version, a restored cursor would run the latest orders again.
+  void report_version_if_due() {
+    if (!reader_ || steady_clock::now() < restore_check_.report_due_at()) return;
+    const client::WhileWaiting chore([this] { mind_runs(); });
+    restore_check_.report();
   }
 
   // An answer about state can wait for the sentinels for seconds, and orders do not need those.
@@ -138,6 +146,7 @@ class Applier {
         if (may_read()) stop_reading_at(reader_->read_orders());
         reader_->expect_same_daemon();
         start_waiting_runs(/*only_orders=*/true);
+        report_version_if_due();
       } catch (const client::Error&) {
         failure = std::current_exception();
       }

@@ -164,8 +164,16 @@ bool RestoreCheck::confirm(const Findings& known) {
   return false;
 }
 
-void RestoreCheck::report(bool is_last) {
-  if (!is_done_) return;
+void RestoreCheck::report(bool is_last) try {
+  is_reporting_ = true;
+  if (is_done_) send_report(is_last);
+  is_reporting_ = false;
+} catch (const client::Error&) {
+  is_reporting_ = false;
+  throw;
+}
+
+void RestoreCheck::send_report(bool is_last) {
   request::RegisterCursor request = cursor_.registration();
   request.is_trusted = true;
   request.is_last = is_last;
@@ -191,7 +199,7 @@ void RestoreCheck::report(bool is_last) {
 }
 
 Time RestoreCheck::report_due_at() const {
-  const bool is_due = is_done_ && cursor_.saved_version() != reported_version_;
+  const bool is_due = is_done_ && !is_reporting_ && cursor_.saved_version() != reported_version_;
   return is_due ? reported_at_ + kReportEvery : Time::max();
 }
 

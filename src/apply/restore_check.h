@@ -34,7 +34,8 @@ class RestoreCheck {
 
   // Tells the node of the version that is on disk, if the check is done.
   void report(bool is_last = false);
-  // When to call that for a version that the node lacks, or Time::max().
+  // When to call that for a version that the node lacks, or Time::max(). Nothing is due while
+  // a report waits for its answer, so a chore of that wait may ask too.
   Time report_due_at() const;
 
  private:
@@ -44,6 +45,7 @@ class RestoreCheck {
   };
 
   Findings ask() const;
+  void send_report(bool is_last);
   // Whether a cursor that replaced this one would get another name, because this one has moved.
   bool has_moved() const;
   // Returns whether the cursor is current, and otherwise changes its places.
@@ -56,6 +58,7 @@ class RestoreCheck {
   bool is_overdue_ = false;
   bool is_confirmed_ = false;  // the witnesses that spoke in time found the cursor current
   bool has_guessed_generation_ = false;
+  bool is_reporting_ = false;
   uint64_t reported_version_ = 0;
   Time reported_at_;
 };

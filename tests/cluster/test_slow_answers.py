@@ -5,7 +5,7 @@ import subprocess
 import unittest
 
 from harness import PATIENCE_S, wait_until
-from relay import FOLLOW, GET_SLOT, LIST_KEYS, OPEN_VALUE, Relay
+from relay import FOLLOW, GET_SLOT, LIST_KEYS, OPEN_VALUE, REGISTER_CURSOR, Relay
 from test_orders import OrdersTest, job, order, until_there_is
 
 
@@ -58,6 +58,21 @@ class SlowAnswers(OrdersTest):
         self.assertTrue(self.relay.is_holding.wait(PATIENCE_S))
         self.go.touch()
         wait_until(lambda: "exited with 3" in self.said.read_text(), "it has finished the job")
+
+    def test_a_job_that_began_during_such_a_wait_does_not_run_again_after_a_restore(self):
+        apply = self.hold_up(LIST_KEYS)
+        backup = self.cursor.read_bytes()
+        self.send(job("job"))
+        self.wait_for("job")
+        wait_until(lambda: REGISTER_CURSOR in self.relay.ended_types, "it has reported its version")
+        self.assertNotIn("no answer", self.said.read_text(), "it reported only when the request had timed out")
+        apply.kill()
+        apply.wait()
+        self.cursor.write_bytes(backup)
+        self.start_apply("--topic", "routes")
+        wait_until(lambda: "is an old copy" in self.said.read_text() or self.handed().count("job") > 1,
+                   "it has judged the cursor")
+        self.assertEqual(self.handed().count("job"), 1)
 
     def test_a_publish_while_a_rollback_searches_the_log_wins(self):
         controller = self.nodes[0]
