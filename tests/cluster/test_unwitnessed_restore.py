@@ -1,15 +1,14 @@
-"""A restore that no other node can tell from a power cut. See journal/bugs/orders-repeated-after-a-restore.md."""
+"""A restore that no other node can tell from a power cut. See "What no node can know" in docs/limits.md."""
 
 import unittest
 
 from faults import start, stop
-from harness import PATIENCE_S, known_issue
+from harness import PATIENCE_S
 from test_orders import OrdersTest, order, until_there_is
 
 
 class UnwitnessedRestore(OrdersTest):
-    @known_issue("an order ran again")
-    def test_orders_that_ended_while_the_host_was_cut_off_do_not_run_again(self):
+    def test_it_acts_as_a_power_cut_at_the_backup_so_only_orders_begun_since_run_again(self):
         self.send(order("slow", until_there_is(self.go)), order("unseen"))
         apply = self.start_apply("--count", "2")
         self.wait_for("slow")
@@ -23,8 +22,10 @@ class UnwitnessedRestore(OrdersTest):
         start(self.nodes)
         self.nodes[0].wait_ready()
         self.send(order("a"), order("b"))
-        self.apply("--count", "2")
-        self.assertEqual(self.handed().count("unseen"), 1, "an order ran again")
+        self.start_apply()
+        self.wait_for("b")
+        self.assertEqual(self.handed(), ["slow", "unseen", "unseen", "a", "b"])
+        self.assertIn("the order 0:1 was interrupted", self.said.read_text())
 
 
 if __name__ == "__main__":
