@@ -303,6 +303,7 @@ void Assembly::give_up_retired_holes() {
 }
 
 void Assembly::begin_turn(Time now, WallTime wall_time) {
+  result_store_.set_clock(now, wall_time);
   pacer_.set_slow_links(node_->has_slow_links());
   pacer_.begin_turn(now, wall_time, router_->frames_received());
   node_->set_busy(pacer_.next() > now);

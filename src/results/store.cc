@@ -18,6 +18,9 @@ using State = ApplierStatus::State;
 constexpr uint8_t kApplierRecord = 1;
 constexpr uint8_t kResultRecord = 2;
 constexpr uint8_t kDeletionsRecord = 3;  // a result whose report `covers_deletions`
+// These come last in their batch. Release 0.3.0 ends a batch at a kind that it does not know, and
+// goes on with the next, so it loses nothing else.
+constexpr uint8_t kIncidentsRecord = 4;
 
 // The exit code that the libraries call kInterrupted.
 constexpr int16_t kInterruptedCode = INT16_MIN;
@@ -62,7 +65,8 @@ std::string_view to_string(State state) {
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
-         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + sources * kMapNodeBytes);
+         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + sources * kMapNodeBytes +
+                         4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
 void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
@@ -75,6 +79,7 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
         ++version_;
       }
       if (history.joined_after > last || history.forgotten > last) ++version_;
+      if (applier.incidents.drop_after(source, last)) ++version_;
       history.joined_after = std::min(history.joined_after, last);
       history.forgotten = std::min(history.forgotten, last);
     }
@@ -158,7 +163,8 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   if (report.result.exit_code == kInterruptedCode && !report.will_retry) {
     // The program may have died after it had reported a success, and before it had saved that.
     if (!was_running && earlier && earlier->result.outcome == Outcome::kSucceeded) return;
-    applier.last_interrupted = {message, now};
+    applier.incidents.interruption = {report.source, report.seq, wall_time_at(now)};
+    applier.has_unsaved_incidents = true;
   }
   // A program sends a result again if it has not heard that it was saved.
   const bool is_repeat = !was_running && earlier && earlier->result.outcome == outcome;
@@ -189,12 +195,15 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
 void ResultStore::note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs) {
   Applier& applier = appliers_.at(name);
   if (applier.histories.size() >= kMaxHistories && !applier.histories.contains(source)) return;
-  std::optional<SkippedSeqs>& latest = applier.histories[source].skipped;
+  applier.histories.try_emplace(source);
   // A program sends a report again if it has not heard that it was saved.
-  if (latest && latest->contains(seqs.first) && latest->contains(seqs.last)) return;
+  if (applier.incidents.covers(source, seqs)) return;
   counts_by_topic_[name.topic].skipped += without_jumps(seqs.last + 1 - seqs.first);
-  if (latest && latest->last + 1 == seqs.first) seqs.first = latest->first;
-  latest = seqs;
+  if (const auto oldest = applier.incidents.add({source, seqs})) {
+    Seq& forgotten = applier.histories[oldest->source].forgotten;
+    forgotten = std::max(forgotten, oldest->seqs.last);
+  }
+  applier.has_unsaved_incidents = true;
   note_applier(name);  // The new version has those who wait for a result look again.
 }
 
@@ -327,7 +336,7 @@ std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) co
   if (const auto found = histories.find(order.source); found != histories.end()) {
     const History& history = found->second;
     if (order.seq <= history.forgotten) return NodeResult{Outcome::kForgotten};
-    if (!order.is_state && history.skipped && history.skipped->contains(order.seq))
+    if (!order.is_state && incidents.covers(order.source, {order.seq, order.seq}))
       return NodeResult{Outcome::kFailed, EX_DATAERR, "it was passed over in a gap"};
     if (auto implied = order.is_state ? history.implied_result(order) : std::nullopt)
       return implied;
@@ -369,7 +378,7 @@ NodeResult ResultStore::result_of_message(const Order& order) const {
   return worst.value_or(of_latecomers.value_or(NodeResult{Outcome::kNoApply}));
 }
 
-std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
+std::pair<State, std::string> ResultStore::Applier::health(Time now, WallTime wall_time) const {
   const auto describe = [this](MessageId message) {
     std::string text = fmt::format("it failed on {}:{}", message.first, message.second.seq);
     const Finished* finished = find(message);
@@ -397,10 +406,11 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
                                        message.second.seq, (now - run.since) / 1s)};
   }
   if (!failing.empty()) return {State::kFailing, describe(failing.begin()->second)};
-  if (last_interrupted && now < last_interrupted->second + kWarnOfInterruptionFor) {
-    const auto& [source, id] = last_interrupted->first;
-    return {State::kFailing,
-            fmt::format("the order {}:{} was interrupted, and is not run again", source, id.seq)};
+  // A clock that has been set far back must not prolong the warning.
+  if (const auto& order = incidents.interruption;
+      order && std::chrono::abs(wall_time - order->at) < kWarnOfInterruptionFor) {
+    return {State::kFailing, fmt::format("the order {}:{} was interrupted, and is not run again",
+                                         order->source, order->seq)};
   }
   if (failures_in_a_row < kFailuresInARow) return {State::kWell, ""};
   return {State::kFailing, fmt::format("after {} failures in a row, {}", failures_in_a_row - 1,
@@ -411,7 +421,7 @@ std::vector<ApplierStatus> ResultStore::status(Time now) const {
   std::vector<ApplierStatus> all;
   for (const auto& [name, applier] : appliers_) {
     if (applier.has_left) continue;
-    auto [state, detail] = applier.health(now);
+    auto [state, detail] = applier.health(now, wall_time_at(now));
     all.push_back({name, state, std::move(detail), applier.running.size(), applier.succeeded,
                    applier.failed});
     if (const auto counts = counts_by_topic_.find(name.topic); counts != counts_by_topic_.end())
@@ -453,6 +463,28 @@ ResultStore::Applier* ResultStore::replay_applier(Reader& in) {
   return in.ok() ? &applier : nullptr;
 }
 
+void ResultStore::write_incidents(Bytes& out, const ApplierName& name,
+                                  const Applier& applier) const {
+  const auto counts = counts_by_topic_.find(name.topic);
+  const uint64_t skipped = counts == counts_by_topic_.end() ? 0 : counts->second.skipped;
+  if (skipped == 0 && applier.incidents.is_empty()) return;
+  Writer write(out);
+  write(kIncidentsRecord, std::string_view(name.topic), std::string_view(name.name), skipped);
+  applier.incidents.write(write);
+}
+
+bool ResultStore::replay_incidents(Reader& in) {
+  ApplierName name;
+  uint64_t skipped = 0;
+  in(name.topic, name.name, skipped);
+  std::optional<Incidents> incidents = Incidents::read(in);
+  const auto applier = appliers_.find(name);
+  if (!incidents || applier == appliers_.end()) return false;
+  applier->second.incidents = std::move(*incidents);
+  counts_by_topic_[name.topic].skipped = skipped;
+  return true;
+}
+
 void ResultStore::note_applier(const ApplierName& name) {
   Bytes record;
   last_written_ = &appliers_.at(name);
@@ -468,6 +500,10 @@ void ResultStore::note_record(const Bytes& record) {
 
 std::optional<Bytes> ResultStore::take_records() {
   last_written_ = nullptr;
+  for (auto& [name, applier] : appliers_) {
+    if (std::exchange(applier.has_unsaved_incidents, false) && records_)
+      write_incidents(*records_, name, applier);
+  }
   return std::exchange(records_, Bytes());
 }
 
@@ -488,6 +524,7 @@ Bytes ResultStore::snapshot() const {
       }
     }
   }
+  for (const auto& [name, applier] : appliers_) write_incidents(out, name, applier);
   return out;
 }
 
@@ -496,6 +533,7 @@ void ResultStore::replay(ByteSpan records) {
   for (Reader in(records); !in.rest().empty();) {
     uint8_t kind = 0;
     in(kind);
+    if (kind == kIncidentsRecord && replay_incidents(in)) continue;
     if (kind == kApplierRecord && (applier = replay_applier(in))) continue;
     std::optional<Report> report = read_result(kind, in);
     if (!report || !applier) return;

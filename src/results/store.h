@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/time.h"
+#include "results/incidents.h"
 #include "results/order.h"
 #include "results/record_store.h"
 #include "wire/codec.h"
@@ -39,7 +40,7 @@ constexpr KeyHash kOtherKeys{UINT64_MAX};
 struct RunCounts {
   uint64_t succeeded = 0;
   uint64_t failed = 0;
-  uint64_t skipped = 0;  // messages in gaps, of which any may have been an order
+  uint64_t skipped = 0;  // messages in gaps, of which any may have been an order. It is saved.
 };
 
 struct ApplierStatus {
@@ -89,6 +90,9 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
+  // Call it at each turn of the event loop. An interruption is dated by the wall clock.
+  void set_clock(Time now, WallTime wall_time) { clock_zero_ = wall_time - (now - Time()); }
+
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
   // These four are for an applier that is connected.
@@ -135,8 +139,6 @@ class ResultStore final : public RecordStore {
     Seq forgotten;  // results up to this seq have been dropped for room
     std::map<ResultId, Finished> results;
     uint64_t arrivals = 0;
-    // The latest gap. It is not saved, so an order in it shows as not begun after a restart.
-    std::optional<SkippedSeqs> skipped;
 
     std::optional<NodeResult> implied_result(const Order& order) const;
   };
@@ -146,6 +148,7 @@ class ResultStore final : public RecordStore {
     std::map<Source, History> histories;
     std::map<KeyHash, MessageId> failing;  // and to be tried again
     size_t result_bytes = 0;
+    Incidents incidents;
 
     // The rest does not outlast the daemon.
     bool is_connected = false;
@@ -154,19 +157,22 @@ class ResultStore final : public RecordStore {
     Duration stuck_after{};
     std::map<MessageId, Running> running;
     MessageId last_finished;
-    std::optional<std::pair<MessageId, Time>> last_interrupted;
+    bool has_unsaved_incidents = false;
     size_t failures_in_a_row = 0;
     uint64_t succeeded = 0;
     uint64_t failed = 0;
 
     const Finished* find(MessageId message) const;
     std::optional<NodeResult> result_of(const Order& order) const;
-    std::pair<ApplierStatus::State, std::string> health(Time now) const;
+    std::pair<ApplierStatus::State, std::string> health(Time now, WallTime wall_time) const;
   };
 
   static MessageId id_of(const Report& report);
   static void write_applier(Bytes& out, const ApplierName& name, const Applier& applier);
   Applier* replay_applier(Reader& in);
+  void write_incidents(Bytes& out, const ApplierName& name, const Applier& applier) const;
+  bool replay_incidents(Reader& in);
+  WallTime wall_time_at(Time now) const { return clock_zero_ + (now - Time()); }
   void note_applier(const ApplierName& name);
   void note_record(const Bytes& record);
   void note_running(Applier& applier, const Report& report, Time now) const;
@@ -179,6 +185,7 @@ class ResultStore final : public RecordStore {
 
   std::map<ApplierName, Applier> appliers_;
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
+  WallTime clock_zero_;                               // when the steady clock began
   uint64_t version_ = 0;
   std::optional<Bytes> records_ = Bytes();
   const Applier* last_written_ = nullptr;  // whose record is the last of its kind in `records_`

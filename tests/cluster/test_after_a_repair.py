@@ -94,6 +94,12 @@ class Orders(OrdersTest):
         result = self.result(missed)
         self.assertEqual((result["outcome"], result["error"]), ("failed", "it was passed over in a gap"))
         self.assertEqual(self.result(last)["outcome"], "succeeded")
+        self.node.stop(signal.SIGTERM)
+        self.node.start()
+        self.node.wait_ready()
+        wait_until(lambda: self.node.try_command("check").returncode == 0, "apply has connected again")
+        self.assertIn(b"has passed over", self.node.command("check"))
+        self.assertEqual(self.result(missed)["error"], "it was passed over in a gap")
 
 
 class Runs(OrdersTest):

@@ -46,6 +46,19 @@ class Interrupted(ReportsTest):
         self.assertEqual(check.returncode, 1)
         self.assertIn(b"the order 0:1 was interrupted", check.stdout)
 
+    def test_the_warning_outlasts_a_restart_of_the_daemon(self):
+        self.crash(self.start_long_order())
+        self.go.touch()
+        self.start_apply()
+        self.wait_result(1, "interrupted, and may or may not")
+        wait_until(lambda: b"interrupted" not in self.cursor.read_bytes(), "the daemon has saved the result")
+        stop([self.node], signal.SIGTERM)
+        start([self.node])
+        self.node.wait_ready()
+        self.send(order("last"))
+        self.wait_result(3, "succeeded on 1")
+        self.assertIn(b"the order 0:1 was interrupted", self.node.try_command("check").stdout)
+
     def test_so_are_jobs_after_a_crash_of_the_whole_cluster_but_not_those_that_waited(self):
         long = until_there_is(self.go)
         self.send(job("a", long), job("done"), job("b", long), job("a"))

@@ -222,6 +222,51 @@ TEST_F(Store, AnInterruptedOrderIsWarnedOfForATimeAndUndoesNoSuccess) {
   EXPECT_EQ(status().state, State::kWell);
 }
 
+TEST_F(Store, TheWarningOfAnInterruptionOutlastsARebootAndStillEndsOnTime) {
+  const WallTime crash = WallTime() + 500'000h;
+  store->set_clock(now, crash);
+  connect(kFirst);
+  save();
+  report(kFirst, 1, {kFailed, INT16_MIN});
+  save();
+  for (const auto later : {9min, 11min}) {
+    now = Time() + 1min;
+    restart();
+    store->set_clock(now, crash + later);
+    connect(kFirst);
+    EXPECT_EQ(status().state, later == 9min ? State::kFailing : State::kWell);
+    save();
+  }
+}
+
+TEST_F(Store, GapsOutlastARestartAsFarAsTheLogGoes) {
+  connect(kFirst);
+  save();
+  for (const uint64_t first : {10, 30, 50}) {
+    store->note_skipped(kFirst, Source(), {Seq(first), Seq(first + 9)});
+    save();
+  }
+  // The first start replays appended records, and the second a snapshot.
+  for (const uint64_t delivered : {35, 100}) {
+    restart(delivered);
+    connect(kFirst);
+    for (const uint64_t seq : {10, 19, 30, 35}) EXPECT_EQ(result(kFirst, seq).outcome, kFailed);
+    for (const uint64_t seq : {9, 20, 36, 50}) EXPECT_EQ(result(kFirst, seq).outcome, kNotBegun);
+    EXPECT_EQ(status().of_topic.skipped, 30);
+    save();
+  }
+}
+
+TEST_F(Store, AnOrderInAGapThatHasMadeRoomIsForgotten) {
+  connect(kFirst);
+  for (uint64_t i = 1; i <= Incidents::kMaxGaps + 1; ++i)
+    store->note_skipped(kFirst, Source(), {Seq(2 * i), Seq(2 * i)});
+  save();
+  restart();
+  EXPECT_EQ(result(kFirst, 2).outcome, kForgotten);
+  EXPECT_EQ(result(kFirst, 4).outcome, kFailed);
+}
+
 TEST_F(Store, AnApplierIsStuckIfItIsSilentOrItsCommandTakesTooLong) {
   connect(kFirst);
   report(kFirst, 1, {kRunning});
@@ -380,7 +425,7 @@ TEST_F(Store, RotNeverTurnsAFailureIntoAnotherResult) {
 
 // A change to any bound belongs in docs/guide/results.md too.
 TEST_F(Store, TakesTheMemoryThatTheDocumentSays) {
-  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 2.0, 0.05);
+  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 2.2, 0.05);
 }
 
 }  // namespace
