@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import threading
 import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping
@@ -67,13 +68,15 @@ def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 
 class Pending:
     """A message that has been sent, and whose answer may not have come yet."""
 
-    __slots__ = ("_publisher", "_number", "_outcome")
+    __slots__ = ("_publisher", "_number", "_outcome", "_sender", "_is_flushed")
     _numbers = itertools.count()
 
     def __init__(self, publisher: Publisher) -> None:
         self._publisher = publisher
         self._number = next(self._numbers)
         self._outcome: Outcome | None = None
+        self._sender = threading.current_thread()
+        self._is_flushed = False  # Another thread's flush() has had its failure.
 
     def result(self, timeout: float | None = None) -> tuple[int, int]:
         """Returns or raises what publish() would. At the timeout, all unanswered messages become Unknown."""
@@ -111,8 +114,8 @@ class Publisher(Closeable):
     those few disks or to a `force-` command, and its seq used again.
 
     Threads may share it. Their calls take turns, and a message whose turn does not come within its timeout
-    raises Refused. After a fork the child gets a connection of its own, and the answers that were outstanding
-    go to the parent alone: in the child they are Unknown.
+    raises Refused, or Unknown if it has an id. After a fork the child gets a connection of its own, and the
+    answers that were outstanding go to the parent alone: in the child they are Unknown.
     """
 
     def __init__(self, path: SocketPath = None, *, max_wait: float | None = None,
@@ -182,6 +185,9 @@ class Publisher(Closeable):
     def flush(self, timeout: float | None = None) -> None:
         """Waits for every answer, and raises the first failure since the last flush that result() has not raised.
 
+        It covers the messages of all threads, the caller's first. A thread hears of a failure of its own
+        even if another thread's flush has raised it.
+
         The end of a `with` block does this too, unless an exception ends it.
         """
         deadline = deadline_after(timeout)
@@ -189,10 +195,11 @@ class Publisher(Closeable):
             self._leave_parent()
             while self._unanswered:
                 self._take_answer(deadline)
-            failures, self._unseen_failures = self._unseen_failures, {}
+            failures = self._take_failures()
         if failures:
+            caller = threading.current_thread()
             # A message that is too long fails at once, ahead of the earlier ones.
-            raise failures[min(failures, key=lambda pending: pending._number)]
+            raise failures[min(failures, key=lambda pending: (pending._sender is not caller, pending._number))]
 
     def close(self) -> None:
         self._is_closed = True
@@ -207,6 +214,21 @@ class Publisher(Closeable):
                 self.flush()
         finally:
             self.close()
+
+    def _take_failures(self) -> dict[Pending, Error]:
+        """Those that the calling thread is to hear of. Another thread's are also kept for that thread."""
+        caller, taken = threading.current_thread(), {}
+        kept: collections.Counter[threading.Thread] = collections.Counter()
+        for pending, failure in self._unseen_failures.copy().items():
+            sender = pending._sender
+            if sender is caller or not pending._is_flushed:
+                taken[pending] = failure
+            pending._is_flushed = True
+            kept[sender] += 1
+            # A worker may never flush, so only its first failures are kept.
+            if sender is caller or not sender.is_alive() or kept[sender] > MAX_UNANSWERED:
+                self._unseen_failures.pop(pending, None)
+        return taken
 
     def _connect(self, timeout: float = 30) -> Connection:
         connection = Connection(self._path)
@@ -225,6 +247,8 @@ class Publisher(Closeable):
                     pending._await_outcome(deadline)
                 return pending
         except Busy as busy:
+            if request.id:
+                raise Unknown(f"this try was not sent, but an earlier one with its id may have been: {busy}") from None
             raise Refused(f"the message was not sent: {busy}") from None
 
     def _leave_parent(self) -> None:
@@ -278,7 +302,9 @@ class Publisher(Closeable):
         while self._unanswered:
             self._resolve_oldest(Unknown(str(cause) or "it was interrupted"))
         if not isinstance(cause, Error):
-            self._unseen_failures.clear()
+            for pending in self._unseen_failures.copy():
+                if pending._sender is threading.current_thread():
+                    self._unseen_failures.pop(pending, None)
             raise cause
 
     # A ReconnectingPublisher extends or replaces the next four.

@@ -147,11 +147,25 @@ class Python(Sharing):
             may_leave.set()
             with self.assertRaisesRegex(toruscast.Refused, "not sent: another thread"):
                 publisher.publish("launch", "late", b"", timeout=0.1)
+            with self.assertRaisesRegex(toruscast.Unknown, "an earlier one with its id"):
+                publisher.publish("launch", "retry", b"", id="retry", timeout=0.1)
             child = self.fork(lambda: publisher.publish("launch", "child", b""))
             publisher.close()
             self.assertRaises(toruscast.Unknown, stuck.result, PATIENCE_S)
         self.node.send_signal(signal.SIGCONT)
         self.assertIsInstance(child(), tuple)
+
+    def test_a_flush_does_not_hide_a_failure_from_the_thread_that_sent_the_message(self):
+        for kind in PUBLISHERS:
+            with getattr(toruscast, kind)(self.path) as publisher, ThreadPoolExecutor(1) as other:
+                other.submit(publisher.send, "launch", "k", b"", to="theirs").result()
+                publisher.send("launch", "k", b"", to="mine")
+                self.assertRaisesRegex(toruscast.Refused, "mine", publisher.flush)
+                publisher.flush()
+                self.assertRaisesRegex(toruscast.Refused, "theirs", other.submit(publisher.flush).result)
+                other.submit(publisher.flush).result()
+                other.submit(publisher.send, "launch", "k", b"", to="never-flushed").result()
+                self.assertRaisesRegex(toruscast.Refused, "never-flushed", publisher.flush)
 
     def test_a_second_thread_in_a_subscriber_is_turned_away(self):
         for kind in SUBSCRIBERS:
