@@ -65,7 +65,9 @@ Now each case runs by itself, the longest first. `tests/sanitize/choose` counts 
 
 The list names the repeats, and not the cases to keep, so a new case is sanitized until somebody has measured it. A run that fails counts as reaching nothing.
 The counting is Clang's, since its report takes under a second for each case. It slows the simulator about 2.7 times, which we had not expected: a first try on four shared cores had to be given up.
-Eight quick cases of `state_test`, about the removal of rows, fail in that build, though they pass with GCC. The cause was not found.
+At 631255ba, 1,693 quick cases reached 46,920 lines and branches. The 446 slow ones added 1,729, in 3,537 s of that build's CPU, and 72 of them added as many in 760 s.
+The quick cases of `daemon_test`, `log_test` and `state_test` counted for nothing in that run, so somewhat more slow cases are kept than need be.
+Eight of `state_test`, about the removal of rows, and one of `OldDamageTest` fail in that build, though they pass with GCC. The cause was not found.
 
 ### Packing
 
