@@ -118,8 +118,11 @@ void DedupCache::remember(const IdRecord& record) {
   if (count_ >= kRememberedPublishIds)
     complete_after_ = known(count_ + 1 - kRememberedPublishIds).seq;
   const uint64_t unlogged = count_ - std::min(count_, history_.chain().count);
-  while (unlogged_.size() > unlogged) unlogged_.pop_front();
+  for (; unlogged_.size() > unlogged; unlogged_.pop_front())
+    pushed_out_.erase(unlogged_.front().key);
   unlogged_.push_back({record.id, record.seq, record.content_hash});
+  if (unlogged_.size() > kRememberedPublishIds)
+    pushed_out_.insert(unlogged_[unlogged_.size() - 1 - kRememberedPublishIds].key);
   if (const auto pinned = find_pinned(record.id)) pinned->first_try = unlogged_.back();
   link(++count_, record.id);
 }
@@ -146,10 +149,7 @@ KnownId DedupCache::known(uint64_t number) const {
 // The history has fingerprints only of logged ids, and a window of tiny messages can push an id out
 // of the index before that.
 bool DedupCache::was_used_long_ago(const ShortDigest& key) const {
-  for (size_t i = 0; i + kRememberedPublishIds < unlogged_.size(); ++i) {
-    if (unlogged_[i].key == key) return true;
-  }
-  return history_.fingerprints().contains(key);
+  return pushed_out_.contains(key) || history_.fingerprints().contains(key);
 }
 
 // Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.

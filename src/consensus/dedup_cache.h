@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -74,6 +75,7 @@ class DedupCache {
   bool loaded_ = false;
   uint64_t count_ = 0;            // the number of the newest record
   std::deque<KnownId> unlogged_;  // the newest records, and at least those that the history lacks
+  std::set<ShortDigest> pushed_out_;  // the keys in unlogged_ that have left the index
   // Hash chains over a ring, as in zlib's match finder. Each chain runs from newer ids to older.
   // Nothing is unlinked: a link to a place that has been overwritten leads to a newer id, and so
   // ends the chain.
