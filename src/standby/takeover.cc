@@ -299,6 +299,13 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
       copy_->step(parts_.quorum.settled_seq(parts_.own), now);
   TRY(progress);
   if (*progress != TableCopy::Progress::kDone) return *progress == TableCopy::Progress::kMoving;
+  // The next record makes this table the one that later owners copy, so it must outlast this node.
+  // planted: a-term-begins-before-a-quorum-has-its-keys
+  if (parts_.settings.level >= kThirdLevel &&
+      parts_.quorum.holds(parts_.own).state < copy_->last_seq()) {
+    parts_.node.mark_awaited();
+    return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
+  }
 
   const bool is_fenced =
       controller &&

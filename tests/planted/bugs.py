@@ -178,6 +178,7 @@ BUGS = {
     "a-sentinel-states-what-is-not-on-disk": [
         ("store_.durable_next(source)", "store_.next(source)"),
     ],
+    "a-term-begins-before-a-quorum-has-its-keys": [(">= kThirdLevel", "< kSecondLevel")],
     "a-run-spans-a-skip": [("entry.index() != run.next", "run.start == Seq()")],
     "a-sentinel-vouches-for-state-that-it-lacks": [(WHOLE, "")],
     "a-settled-message-is-acknowledged": [(WHOLE, "if (seq > parts_.quorum.settled_seq(parts_.own)) return false;")],
@@ -560,7 +561,8 @@ SCRIPTED = {
     "positions-count-without-their-digests": ("quorum_test", "Settling.*"),
     "a-sentinel-in-doubt-makes-nodes-fresh": ("quorum_test", "Settling.*"),
     "a-sentinel-states-what-is-not-on-disk": ("quorum_test", "Settling.*"),
-    "a-run-spans-a-skip": ("sim_test", "WholeOnAQuorum.AnOrder*"),
+    "a-term-begins-before-a-quorum-has-its-keys": ("standby_test", "SkippedCopy.*"),
+    "a-run-spans-a-skip": ("quorum_test", "Runs.*"),
     "a-sentinel-vouches-for-state-that-it-lacks": ("sim_test", "WholeOnAQuorum.State*"),
     "a-settled-message-is-acknowledged": ("sim_test", "WholeOnAQuorum.State*"),
     "a-restart-forgets-what-has-settled": ("sim_test", "WholeOnAQuorum.ARetry*"),

@@ -43,6 +43,16 @@ TEST_F(Runs, LeaveOutWhatSixHaveSkippedThoughTheStreamSettlesPastIt) {
   EXPECT_EQ(holds().missed_before, Seq(3));
 }
 
+TEST_F(Runs, BeginAnewAfterASkip) {
+  begin_at(kThirdLevel);
+  rig.log_everywhere(entries.front());
+  for (Rig::Node& node : rig.nodes) node.log->skip_to(kSource, Index(3));
+  rig.log_everywhere(entries.back());
+  rig.run_for(3s);
+  EXPECT_EQ(holds().first, Seq(3));
+  EXPECT_EQ(holds().last, Seq(3));
+}
+
 TEST_F(Runs, AreNotStatedAtLevelTwo) {
   begin_at(kSecondLevel);
   log_with_skips(0);
