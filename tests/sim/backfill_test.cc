@@ -108,6 +108,8 @@ TEST_P(OldDamageTest, TheStreamDoesNotWaitForTheRepair) {
 // The source is quiet, so its newest entries are old history too.
 TEST_P(OldDamageTest, LosingTheNewestEntriesOfAQuietSourceNeedsNoOperator) {
   begin(kShortRetention);
+  // This one's note doubts nothing, so the controller has no reason to add an entry later.
+  ASSERT_TRUE(delivers_a_new_message(kSource));
   const Index last = victim.store().next(kSource) - 1;
   victim.kill();
   victim.start();  // so that a checkpoint follows them
