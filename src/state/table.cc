@@ -45,9 +45,10 @@ Digest leaf_digest(Covered known, Covered news) {
   Bytes bytes;
   bytes.reserve(512);  // enough for a leaf of a table of usual size
   while (!known.empty() || !news.empty()) {
-    Covered& first = news.empty() || (!known.empty() && known.slot() < news.slot()) ? known : news;
+    const bool is_known = news.empty() || (!known.empty() && known.slot() < news.slot());
+    Covered& first = is_known ? known : news;
     if (!first.row().is_removal) append_row(bytes, first.slot(), first.row());
-    if (&first == &news && !known.empty() && known.slot() == news.slot()) known.pop();
+    if (!is_known && !known.empty() && known.slot() == news.slot()) known.pop();
     first.pop();
   }
   return bytes.empty() ? Digest{} : sha256(bytes);
