@@ -26,6 +26,7 @@ struct SimArguments {
   bool keep_going = false;
   bool early_answers = false;
   bool unaided = false;
+  uint32_t level = kThirdLevel.value;
 };
 
 struct Totals {
@@ -127,7 +128,7 @@ Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed)
     for (uint64_t place = next++; place < end; place = next++) {
       const uint64_t seed = listed.empty() ? options.first + place : listed[place];
       last_words = fmt::format("seed {}: aborted\n", seed);
-      Outcome outcome = run(seed, {options.trace, options.early_answers});
+      Outcome outcome = run(seed, {options.trace, options.early_answers, Level(options.level)});
       if (options.unaided && outcome.violation.empty() && outcome.needed_operator()) {
         outcome.violation =
             fmt::format("it went on only after {}", outcome.forced_fence ? "force-fence"
@@ -210,6 +211,9 @@ Action define_sim(CLI::App& command) {
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--early-answers", options->early_answers,
                    "Have orders acknowledged before they are settled");
+  command.add_option("--level", options->level, "The level at which the seeds' clusters run")
+      ->check(CLI::Range(kSecondLevel.value, kThirdLevel.value))
+      ->excludes(pairs);
   command.add_flag("--unaided", options->unaided,
                    "Fail a run in which a node had to be forced or seeded");
   return [=] {

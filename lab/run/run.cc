@@ -79,6 +79,9 @@ class Run {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
       config.prefer_pull = scenario_.prefer_pull;
+      // A restart resets the count of skips, by which the verdict would know of one.
+      if (!scenario_.allows_skips && scenario_.strikes(config.node, &Fault::kills))
+        config.skip_gaps = false;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       // A flooder seals each message as soon as it has it.
       if (scenario_.strikes(config.node, &Fault::floods)) config.pace = 0us;

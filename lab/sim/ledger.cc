@@ -238,7 +238,7 @@ EntryPtr SimLedger::last_entry(Source source) const {
 }
 
 bool SimLedger::is_forced_jump(Source source, Seq first, Seq end) const {
-  if (end <= first || !has_forced_jump(end - first)) return false;
+  if (!has_forced_ || end <= first || !has_forced_jump(end - first)) return false;
   return std::ranges::none_of(streams_.at(source).decided, [&](const auto& each) {
     const Header& header = each.second->header();
     return header.count > 0 && header.first_seq < end && header.next_seq() > first;

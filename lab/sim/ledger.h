@@ -106,6 +106,7 @@ class SimLedger {
   // The highest that any node has decided.
   EntryPtr last_entry(Source source) const;
   Seq last_seq(Source source) const;
+  void note_forced_recovery() { has_forced_ = true; }
   // Whether a forced start has left out all the seqs from `first` to just before `end`.
   bool is_forced_jump(Source source, Seq first, Seq end) const;
   const std::vector<EntryPtr>& proposals(Source source) { return streams_[source].proposals; }
@@ -155,6 +156,7 @@ class SimLedger {
   StretchCounts stretches_;
   bool rival_votes_allowed_ = false;
   bool skips_past_the_end_allowed_ = false;
+  bool has_forced_ = false;
   std::string left_out_;
   std::string violation_;
 };

@@ -74,6 +74,7 @@ void Machine::skip_gaps() {
 
 bool Machine::force_recovery(std::optional<Source> source) {
   wake();
+  ledger_.note_forced_recovery();
   return process_->node().force_recovery(source).has_value();
 }
 

@@ -47,8 +47,7 @@ class Publisher {
     return waiting_.size() != before;
   }
 
-  // It outwaits an outage of the quorum, as a client does that retries. It gives up only on a
-  // message that the stream has settled past.
+  // It outwaits an outage of the quorum, as a client does that retries.
   void collect_answers(const Assembly& assembly, Time now) {
     committed_ = assembly.node().acknowledgeable();
     for (; !admitted_.empty(); admitted_.pop_front()) {
@@ -59,8 +58,7 @@ class Publisher {
       if (answer.kind == publish::Answer::kAcknowledged) {
         ledger_.acknowledged(source_, id, seq);
         audit(assembly, pending);
-      } else if (answer.kind == publish::Answer::kWait ||
-                 seq > assembly.quorum().settled_seq(source_)) {
+      } else if (answer.kind == publish::Answer::kWait || !may_give_up(assembly, pending)) {
         break;
       }
     }
@@ -79,11 +77,23 @@ class Publisher {
     publish::Pending pending;
   };
 
+  // A message that a quorum has, and that no log need have trimmed, must be acknowledged in the
+  // end. The client stays busy until then, so a false "unknown" fails the run.
+  bool may_give_up(const Assembly& assembly, publish::Pending pending) {
+    if (pending.seq > assembly.quorum().settled_seq(source_)) return false;
+    return assembly.node().is_forked_controller() || assembly.log().floor(source_) > Index(1) ||
+           !lack_of_quorum(assembly, pending).empty();
+  }
+
+  std::string lack_of_quorum(const Assembly& assembly, publish::Pending pending) {
+    return ledger_.quorum_audit().check_acknowledged(assembly.settings(), source_, pending.seq,
+                                                     pending.is_state, ledger_.rogues());
+  }
+
   // A node that its operator has told to do without a quorum promises nothing.
   void audit(const Assembly& assembly, publish::Pending pending) {
     if (!pending.must_settle || assembly.quorum().was_ever_forced()) return;
-    const std::string broken = ledger_.quorum_audit().check_acknowledged(
-        assembly.settings(), source_, pending.seq, pending.is_state, ledger_.rogues());
+    const std::string broken = lack_of_quorum(assembly, pending);
     if (!broken.empty()) ledger_.violate("{}", broken);
   }
 

@@ -445,6 +445,7 @@ Outcome run_storm(uint64_t seed, SimOptions run) {
   Random random(seed % kFirstShortRetentionSeed);
   WorldOptions options = pick_world(random, seed >= kFirstShortRetentionSeed);
   options.trace = run.trace;
+  options.level = run.level;
   return Storm(random, std::move(options), run.early_answers).run();
 }
 

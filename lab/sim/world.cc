@@ -22,6 +22,7 @@ World::World(WorldOptions options)
                     .tally_bytes = options_.tally_bytes,
                     .prefer_pull = options_.prefer_pull,
                     .skip_gaps = options_.skip_gaps};
+  settings.level = options_.level;
   settings.site_bytes_per_s = options_.site_bytes_per_s;
   for (NodeId node : options_.controllers) {
     const KeyPair key = make_key(options_.algorithm, node, Generation());

@@ -81,6 +81,8 @@ TEST(ThreeFaultyNeighbours, StopANodeAndNotThePublishers) {
   world.machine(neighbours[4]).set_paused(true);
   flood(world, 8s, 15ms);
   EXPECT_TRUE(is_past_retention(world, kBusy));
+  world.run_for(5s);
+  EXPECT_TRUE(world.controller(kBusy).publisher()->idle());
 }
 
 // See "The answers on 4,096 nodes" in journal/holding-the-peak.md. Two blocks take three quarters
