@@ -316,3 +316,29 @@ A model that had written none of these changes read every removed or changed lin
 - **Races in new tests, now closed.** A canary started before its node had the last value. Logs were dumped while they might have a gap. A change took its base from a node that might lag. An expected failure did not wait for `apply` to open a value.
   One helper also believed the words "old copy" without seeing what ran next.
 A change that kept the list [was undone](bugs/deletion-missed-after-a-fence.md), and its test went with it. `RevokedOwnerWithALaterGoodSeq` is as it was before.
+
+## A second reading, from 7f65d954 to 15fd8c2f
+
+A model that had written none of these changes read the removed and changed lines of the tests, the simulator, the lab's verdict and CI, but not the scripts that make samples. It ran nothing, so the edits below are untried.
+
+- **Stricter.** Expected failures of lapsed offers, cursors, plain ids, a forced start and trimmed orders must now pass. The simulator checks acknowledgements against the sentinels' disks. Two expected failures name their symptoms more exactly.
+- **As strict.** The spoilt responses of `Spread`, the planted bugs, the renumbered levels, and the tests that set `skip_gaps = false`. No fault test that still applies has left `make test`.
+- **Different by design.** The tests of level 1 and of daemons of 0.2.0 have gone or moved. A cursor's copy is a backup, an interrupted order repeats only on request, and a forced start leaves out seqs.
+  Five known issues were not fixed, but became stated limits. Their tests assert the limit, or in the case of a plain id that it is recognised after a restart. The others are the unwitnessed restore, the canary without its daemon, the deletion after a fence, and three faulty neighbours.
+- **Looser.**
+  - The simulator's client gives up a settled message whose answer is *unknown* or *not settled*, and nothing counts that. It then looks answered. So a controller that wrongly says "trimmed", or never learns that a quorum has an order, passes the storm, since it gives up after 1.25 s and the bound is 5 s. Undelivered messages and unsettled streams are still seen. Giving up should be a violation unless a sentinel has skipped, leapt or lost data, or the controller has forked or lost its disk.
+  - The simulator excuses any gap of 2^40 seqs or more that holds no message, although nobody may have forced a start. `Machine::force_recovery` should tell the ledger, and `is_forced_jump` should ask for that, as the independent check does.
+  - The simulator's sites are founded at level 3, where they were at level 1. Level 2 is supported, and its acknowledgements follow the older rule, which no random seed now runs. A sweep at level 2 would restore that.
+  - `SpareForgery.AControllerAndALiarCannotSplitTheNodes` failed, and its order then lost its publish id. The old form was wrong, since a successor is documented to forget ids, and the check for a split is unchanged. But it had also shown that the order was answered before the controller was replaced, and why that no longer holds was not traced. A second case should keep the id, and require the answer within `kCatchUpBound` while the plane is paused.
+  - In the lab a node past retention used to stay stopped. Now the verdict reads its count of skips at the end, which a restart resets. A skip before a restart can go unseen if the log has since been trimmed. The lab should set `skip_gaps = false` unless the scenario allows skips.
+  - CI runs 374 unit cases, many of them fault tests, without the sanitizers. They reach no new branch, but a memory error may depend on the order of events. Its fuzzers have one fixed seed, and its package is not compiled from source. Only `make soak` does these, so it must run before a release.
+  - `ThreeFaultyNeighbours.StopANodeAndNotThePublishers` asserts only that the node falls behind. It should also assert that the publisher ends idle.
+
+**What was done about it.** The simulator's client now waits for a message that a quorum has and that no log has trimmed, so a false doubt fails the run. A jump is excused only after a forced recovery.
+`sim_seeds_level_2` sweeps 300 seeds at level 2. A lab node that a fault restarts may not skip, and the test of three faulty neighbours checks the publisher. The second case of `SpareForgery` is not written.
+
+These changes came after that reading, and have had no second reader:
+
+- The cursor now passes an order as soon as it has begun. Tests that read "it is through" from that file raced with the program, and one failed under load. They now also wait until the file names no running order.
+- The Slurm hook now asks `sinfo` whether its nodes are up, so the test without a quorum gives it a stand-in. Its assertions are unchanged.
+- `LosingTheNewestEntriesOfAQuietSource` sends one more message before the quiet, so that the controller adds no empty entry for its note. Its assertions are unchanged.

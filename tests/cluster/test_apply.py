@@ -10,6 +10,7 @@ import subprocess
 import time
 import unittest
 
+from cursors import saved_places
 from faults import begin_again, configure, copy_folder, flip_a_bit_in, start, stop, stream, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 from manifests import (change_manifest, controller_setting, give_manifest, manifest_version, push, refound, sign,
@@ -216,7 +217,7 @@ class ApplyTest(ClusterTest):
         self.retire_launch_on_source_0()
         self.change_controller(1, **WITHOUT_LAUNCH)
         apply = self.start_apply()
-        wait_until(lambda: {"source": 1, "seq": 2} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 1, "seq": 2} in saved_places(self.cursor), "it is through")
         apply.terminate()
         apply.wait(PATIENCE_S)
         for _ in range(40):
@@ -314,7 +315,7 @@ class Orders(ApplyTest):
         start(self.nodes)
         self.start_apply()
         through = [{"source": 0, "seq": 1}, {"source": 4, "seq": 2}]
-        wait_until(lambda: self.cursor.exists() and json.loads(self.cursor.read_text())["after"] == through,
+        wait_until(lambda: self.cursor.exists() and saved_places(self.cursor) == through,
                    "it is through the log")
         self.assertEqual(self.handed(), ["0:1 k"])
 
@@ -333,7 +334,7 @@ class Orders(ApplyTest):
         self.start_apply()
         self.nodes[4].publish(b":", key="order")
         self.wait_handed(1)
-        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": 3} in saved_places(self.cursor), "it is through")
         self.assertEqual(self.handed(), ["4:1 order"])
 
     def test_if_it_is_told_to_a_failure_stops_it_and_the_message_comes_again(self):
@@ -831,7 +832,7 @@ class Retirements(ApplyTest):
         self.retire_launch_on_source_0()
         self.publish_and_wait(message_line(b"", "policy"))
         self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": 3} in saved_places(self.cursor), "it is through")
         self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
     def test_a_cursor_gets_the_orders_between_two_retirements(self):
@@ -842,7 +843,7 @@ class Retirements(ApplyTest):
         self.publish_and_wait(message_line(b"", "policy"))
         self.node.wait_ready()
         apply = self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": 2} in json.loads(self.cursor.read_text())["after"],
+        wait_until(lambda: {"source": 0, "seq": 2} in saved_places(self.cursor),
                    "it has passed the retirement")
         apply.terminate()
         apply.wait(PATIENCE_S)
@@ -851,7 +852,7 @@ class Retirements(ApplyTest):
         self.retire_launch_on_source_0()
         self.publish_and_wait(message_line(b"", "policy"))
         self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": 4} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": 4} in saved_places(self.cursor), "it is through")
         self.assertEqual(self.handed(), ["0:1 dropped", "0:3 waiting"])
 
     def test_orders_between_two_retirements_come_before_the_state_of_another_controller(self):
@@ -899,7 +900,7 @@ class Retirements(ApplyTest):
         self.node.wait_delivered(0, last)
         self.node.wait_ready()
         self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": last} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": last} in saved_places(self.cursor), "it is through")
         self.wait_handed(2)
         self.assertEqual(self.handed(), ["4:1 k"] * 2)
 
@@ -1009,7 +1010,7 @@ class Retirements(ApplyTest):
         self.restart_node()
         self.nodes[4].publish(b":", key="next")
         self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": 41} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": 41} in saved_places(self.cursor), "it is through")
         wait_until(lambda: self.handed() == ["0:1 done", "4:1 next"], "it has the next order")
 
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
@@ -1021,7 +1022,7 @@ class Retirements(ApplyTest):
         self.publish_and_wait(message_line(b":", key="waiting"))
         self.retire_launch_on_source_0()
         self.start_apply()
-        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        wait_until(lambda: {"source": 0, "seq": 3} in saved_places(self.cursor), "it is through")
         self.assertEqual(self.handed(), ["0:1 done", "0:3 waiting"])
 
     def test_a_topic_that_is_no_longer_kept_is_ordered_only_from_then_on(self):

@@ -1,7 +1,6 @@
 """Each job runs once, whatever other jobs, the terminal and the daemon do meanwhile."""
 
 import fcntl
-import json
 import os
 import resource
 import signal
@@ -11,6 +10,7 @@ import termios
 import time
 import unittest
 
+from cursors import saved_places
 from faults import configure
 from harness import PATIENCE_S, message_line, wait_until
 from test_large_values import blob_files
@@ -114,7 +114,7 @@ class AbsentDaemon(OrdersTest):
         (self.dir / "silent.sock").rename(link)
         self.enterContext(silent.accept()[0])
         self.go.touch()
-        wait_until(lambda: json.loads(self.cursor.read_text())["after"] == [{"source": 0, "seq": 1}], "it is saved")
+        wait_until(lambda: saved_places(self.cursor) == [{"source": 0, "seq": 1}], "it is saved")
         self.assertNotIn("no answer", self.said.read_text(), "it saved only when the request had timed out")
 
     def test_a_waiting_job_outlasts_the_log_and_a_restart_of_the_daemon(self):

@@ -9,6 +9,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from cursors import saved_places
 from faults import FaultTest, send_signal, start, stop, stream, wait_status, wipe
 from harness import PATIENCE_S, json_lines, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, manifest_version, push, sign, without_controller
@@ -199,7 +200,7 @@ class LiveChanges(FaultTest):
         self.assertEqual(manifest_version(self.node), 1)
         send_signal(neighbours, signal.SIGCONT)
         wait_status(self.node, lambda status: status["state"] == "ready", "it has caught up")
-        wait_until(lambda: {"source": 4, "seq": 1} in json.loads((self.dir / "cursor").read_text())["after"],
+        wait_until(lambda: {"source": 4, "seq": 1} in saved_places(self.dir / "cursor"),
                    "it is there")
         added.wait_ready()
         added.publish(b"new", topic="jobs")
