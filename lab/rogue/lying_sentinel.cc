@@ -37,7 +37,8 @@ Bytes LyingSentinel::forge(const quorum::SignedStatement& own) {
   statement.positions.clear();
   for (const Controller& controller : settings_.controllers) {
     const EntryPtr newest = newest_(controller.source);
-    quorum::Position position{controller.source, newest ? newest->id() : EntryId()};
+    quorum::Position position{.source = controller.source,
+                              .last = newest ? newest->id() : EntryId()};
     switch (random_() % 5) {
       case 0:  // it denies the whole stream, which helps a node that lacks entries to seem fresh
         continue;

@@ -153,6 +153,6 @@ constexpr size_t kAllClientsBytes = 3 * MiB / 2;
 // Publishes that one client may have admitted and not yet answered.
 constexpr size_t kMaxUnansweredPublishes = 4096;
 // For subscribers: over 15 s at 3,000 messages a second, even if each has a commit to itself.
-constexpr size_t kRememberedDeliveryTimes = 46'000;
+constexpr size_t kRememberedDeliveryTimes = 45'100;
 
 }  // namespace toruscast

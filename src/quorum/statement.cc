@@ -65,7 +65,7 @@ Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId 
 size_t most_statement_bytes(size_t positions) {
   constexpr Index kMost{UINT64_MAX};
   constexpr Version kLast{UINT64_MAX, 0, UINT64_MAX};
-  const Position longest{{}, {kMost}, kMost, true, kMost, Seq(UINT64_MAX)};
+  const Position longest{{}, true, true, {kMost}, kMost, kMost, Seq(UINT64_MAX)};
   static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
   static const size_t kPositionBytes =
       encode_statement({kLast, UINT64_MAX, {}, {}, {longest}}).size() - kHeadBytes;

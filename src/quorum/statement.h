@@ -12,22 +12,23 @@ namespace toruscast::quorum {
 
 using SentinelSet = std::bitset<kMaxSentinels>;
 
-// Where one stream stands on a sentinel's disk.
+// Where one stream stands on a sentinel's disk. A node keeps thousands, so the flags come first,
+// where they take no room.
 struct Position {
   Source source;
+  // It has lost its disk, or the end of this stream, and may once have stated more than `last`.
+  bool in_doubt = false;
+  // From level 3 on: it has missed entries, and lacks on disk some of the state that they leave.
+  bool lacks_state = false;
   EntryId last;  // index 0 if it has none
   // It holds the entries up to this one, but for those that are settled or given up. This is less
   // than `last` while it fetches entries that it has leapt over.
   Index held;
-  // It has lost its disk, or the end of this stream, and may once have stated more than `last`.
-  bool in_doubt = false;
   // The last entry that it stopped keeping before it knew that entry to be settled, or 0.
   Index trimmed{};
-  // These two are stated from level 3 on. It has logged every message from `run_start` up to
+  // From level 3 on: it has logged every message from `run_start` up to
   // `held`, though it may have trimmed some since. Zero promises nothing, not even of its state.
   Seq run_start{};
-  // It has missed entries, and does not yet have on disk all the state that they leave.
-  bool lacks_state = false;
   bool operator==(const Position&) const = default;
 };
 

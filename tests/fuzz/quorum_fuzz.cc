@@ -33,10 +33,10 @@ struct Sentinels {
   Bytes statement(fuzz::Choices& choose, SentinelId sentinel, const Entry& entry) {
     Version& version = versions[sentinel];
     version = {choose.near(version.era), choose.near(version.run), choose.near(version.number + 1)};
-    const Position position{choose.near(kSource),
-                            {choose.near(entry.index()), choose.near(entry.digest())},
-                            choose.near(entry.index()),
-                            choose.rarely()};
+    Position position{.source = choose.near(kSource),
+                      .last = {choose.near(entry.index()), choose.near(entry.digest())},
+                      .held = choose.near(entry.index())};
+    position.in_doubt = choose.rarely();
     const Bytes bytes = choose.near(encode_statement({version,
                                                       choose.near(time_us),
                                                       {},

@@ -74,8 +74,9 @@ TEST_F(Dating, AnEnclosureThatIsTakenOutCostsASecondRoundTrip) {
 }
 
 TEST_F(Dating, AForgedEnclosureCountsForNothingAndSilencesNoLink) {
-  const Bytes statement =
-      encode_statement({.version = {1000, 1, 1}, .positions = {{kSource, {Index(99)}, Index(99)}}});
+  const Bytes statement = encode_statement(
+      {.version = {1000, 1, 1},
+       .positions = {{.source = kSource, .last = {Index(99)}, .held = Index(99)}}});
   const Bytes signature(64, 1);
   Bytes forged;
   change_responses([&](Response& response) {

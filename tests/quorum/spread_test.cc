@@ -306,7 +306,7 @@ TEST_F(Spread, MalformedFramesCountAgainstTheLink) {
   EXPECT_FALSE(service.receive(Port(0), encode_as_frame(Heartbeat{0, {0, 1, 1}, 61})));
   EXPECT_FALSE(service.receive(Port(0), encode_as_frame(SignedStatement{200})));
   EXPECT_FALSE(service.receive(Port(0), Bytes{111}));
-  const Position twice{kSource, {Index(1)}};
+  const Position twice{.source = kSource, .last = {Index(1)}};
   EXPECT_FALSE(
       service.receive(Port(0), sign(0, {{9, 9, 9}, 0, {}, {}, {twice, twice}}, *sentinels[0])));
 }
