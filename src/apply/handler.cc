@@ -96,8 +96,11 @@ void describe_in_environment(const client::Delivery& delivery, bool is_on_trial)
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != guard) ::_exit(1);
   // A signal that is ignored stays so across exec. systemd ignores SIGPIPE for its services, and a
-  // pipeline in the program could then run for ever.
-  for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);
+  // pipeline in the program could then run for ever. The C library refuses to reset its own two
+  // signals, which its posix_spawn leaves ignored, so this asks the kernel. Zeros mean the default.
+  const struct sigaction by_default {};
+  for (int signal = 1; signal < NSIG; ++signal)
+    ::syscall(SYS_rt_sigaction, signal, &by_default, nullptr, NSIG / CHAR_BIT);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
