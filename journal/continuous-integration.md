@@ -67,7 +67,7 @@ The list names the repeats, and not the cases to keep, so a new case is sanitize
 The counting is Clang's, since its report takes under a second for each case. It slows the simulator about 2.7 times, which we had not expected: a first try on four shared cores had to be given up.
 At 631255ba, 1,693 quick cases reached 46,920 lines and branches. The 446 slow ones added 1,729, in 3,537 s of that build's CPU, and 72 of them added as many in 760 s.
 The quick cases of `daemon_test`, `log_test` and `state_test` counted for nothing in that run, so somewhat more slow cases are kept than need be.
-Eight of `state_test`, about the removal of rows, and one of `OldDamageTest` fail in that build, though they pass with GCC. The cause was not found.
+Eight of `state_test`, about the removal of rows, and one of `OldDamageTest` fail in that build, though most passed with GCC. Clang 16 computed a wrong digest from a comparison of two parameters' addresses in `leaf_digest`, and the eight pass since that is a plain flag. The ninth failed with GCC too.
 
 ### Packing
 

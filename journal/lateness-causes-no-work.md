@@ -52,6 +52,24 @@ On 36 daemons, beside 30 orders a second with the early answer, one node asked f
 
 **The costs.** A node on a liar's path still checks up to 20 responses a second for each sentinel beyond it. Nodes read the clocks every three to four minutes, where drift took eight. A statement is up to five bytes longer.
 
+## On 216 real daemons
+
+A torus of 6x6x6 ran on ten cores, with turns of 20 ms, logs of about 20 s and 64 orders of 25 kB a second. Blocks of 12 nodes then got a part of their calm CPU time.
+7f65d954 and 15fd8c2f ran alternately, three times each, on a machine of their own. The host was noisy in the third run of 7f65d954. Each cell gives the range of the three runs, before and after. No healthy node missed a message.
+
+| the starved block | statements checked a second (calm: 48 to 55) | healthy p99, ms | ready, % | the load that the block takes, % |
+|---|--:|--:|--:|--:|
+| one | 113 to 117; **52 to 55** | 167 to 180; **147 to 153** | 100; 100 | 3 to 4; **25 to 36** |
+| one with a controller inside | 119 to 125; **60 to 64** | 157 to 331; **150 to 154** | 100; **91.5 to 99.7** | 3 to 5; **10 to 20** |
+| one beside the busiest controller, with a liar and a paused node | 64 to 94; **50 to 52** | 157 to 165; **152 to 162** | 87.0 to 99.9; **99.98 to 100** | 66 to 100; **100** |
+| two | 146 to 152; **57 to 60** | 8,410 to 12,020; **11,228 to 12,664** | 100; 100 | 3 to 4; **34 to 36** |
+
+The flood is gone, and a slow block takes several times as much. **Two cases got worse.** A starved controller used to stop, and now crawls, and a crawling stream makes other nodes unready. Two slow blocks hold the publishers back about as long as before, but the median of the p99 rose from 8.7 to 12.2 s.
+We infer, and have not shown, that both come from rules which the flood had hidden: `ready` awaits all that three trees name, and the declared rate protects nobody once a sixteenth of the nodes lag. Those rules must change next.
+
+`bench/main-job` shows no change from all of this release's protocol work up to 40592f68. In three alternating runs, every one of 360,282 orders was acknowledged and none was wrong or missing.
+The p99 was 12.57, 10.86 and 11.88 ms before, and 11.19, 11.64 and 14.12 after. A node took 0.407, 0.404 and 0.411 core before, and 0.409, 0.405 and 0.456 after.
+
 ## What went wrong on the way
 
 - The first version charged a false enclosure to the link that brought it. An honest relay passes it on unread, so a liar further up could have silenced that link.
