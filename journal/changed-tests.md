@@ -334,11 +334,17 @@ A model that had written none of these changes read the removed and changed line
   - CI runs 374 unit cases, many of them fault tests, without the sanitizers. They reach no new branch, but a memory error may depend on the order of events. Its fuzzers have one fixed seed, and its package is not compiled from source. Only `make soak` does these, so it must run before a release.
   - `ThreeFaultyNeighbours.StopANodeAndNotThePublishers` asserts only that the node falls behind. It should also assert that the publisher ends idle.
 
-**What was done about it.** The simulator's client now waits for a message that a quorum has and that no log has trimmed, so a false doubt fails the run. A jump is excused only after a forced recovery.
+**What was done about it.** The simulator's client now waits for a message that a quorum has, unless its controller has forked or has trimmed anything of that stream. So a false doubt fails a run whose logs are whole. A jump is excused only after a forced recovery.
 `sim_seeds_level_2` sweeps 300 seeds at level 2. A lab node that a fault restarts may not skip, and the test of three faulty neighbours checks the publisher. The second case of `SpareForgery` is not written.
 
-These changes came after that reading, and have had no second reader:
+These changes came after that reading:
 
 - The cursor now passes an order as soon as it has begun. Tests that read "it is through" from that file raced with the program, and one failed under load. They now also wait until the file names no running order.
 - The Slurm hook now asks `sinfo` whether its nodes are up, so the test without a quorum gives it a stand-in. Its assertions are unchanged.
 - `LosingTheNewestEntriesOfAQuietSource` sends one more message before the quiet, so that the controller adds no empty entry for its note. Its assertions are unchanged.
+
+Another model that had written none of them read the changes from 15fd8c2f to 90957b7f, and ran nothing. It judged the first two of those as strict, and the simulator's changes stricter.
+
+- `LosingTheNewestEntriesOfAQuietSource` was wrong: it fixed the newest index before the controller could add its empty entry. It had failed with a hole from 72 to 82, where it expected one to 81. The extra message avoids that entry, so its loss goes untested there. A second case with the old workload is still to be written.
+- **Looser.** The planted bug `a-run-spans-a-skip` is now caught by a unit test in place of a simulated cluster.
+- A forced recovery excuses a jump of every source, even if the call failed.
