@@ -334,7 +334,8 @@ A model that had written none of these changes read the removed and changed line
   - CI runs 374 unit cases, many of them fault tests, without the sanitizers. They reach no new branch, but a memory error may depend on the order of events. Its fuzzers have one fixed seed, and its package is not compiled from source. Only `make soak` does these, so it must run before a release.
   - `ThreeFaultyNeighbours.StopANodeAndNotThePublishers` asserts only that the node falls behind. It should also assert that the publisher ends idle.
 
-**What was done about it.** The simulator's client now waits for a message that a quorum has, unless its controller has forked or has trimmed anything of that stream. So a false doubt fails a run whose logs are whole. A jump is excused only after a forced recovery.
+**What was done about it.** The simulator's client now waits for a message that a quorum has, unless its controller has forked or has trimmed anything of that stream. So a false doubt fails a run whose logs are whole.
+Its first form also waited for a value whose topic had been dropped, for which *unknown* is the documented answer, and so failed the tests of live changes. That case is now excused. A jump is excused only after a forced recovery.
 `sim_seeds_level_2` sweeps 300 seeds at level 2. A lab node that a fault restarts may not skip, and the test of three faulty neighbours checks the publisher. The second case of `SpareForgery` is not written.
 
 These changes came after that reading:

@@ -77,7 +77,8 @@ Eight of `state_test`, about the removal of rows, and one of `OldDamageTest` fai
 - **Batch work** runs from the start on the cores that the tests leave idle. `chrt --idle` alone is not enough: with `sched_autogroup` the kernel shares the cores out by session, and each of the lab's daemons is a session. So each such stage is a session of the lowest weight too.
 - **What has a deadline in real time** cannot run on idle cores. The fuzzers, ThreadSanitizer's tests and the sanitized cases that use the real clock run last, side by side.
 
-What each of these gains by itself was not measured. `.ci/run` prints each stage's time.
+What each of these gains by itself was not measured. `.ci/run` prints each stage's time. One whole run at 90957b7f, from a clean clone on 32 cores, took 947 s, of which the build took 107 and `make test` 773.
+The sanitized simulations ended last, since their longest case takes about 480 s at idle priority. The other last stages therefore no longer wait for them.
 
 ## Failures by chance
 

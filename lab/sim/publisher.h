@@ -58,7 +58,7 @@ class Publisher {
       if (answer.kind == publish::Answer::kAcknowledged) {
         ledger_.acknowledged(source_, id, seq);
         audit(assembly, pending);
-      } else if (answer.kind == publish::Answer::kWait || !may_give_up(assembly, pending)) {
+      } else if (answer.kind == publish::Answer::kWait || !may_give_up(assembly, pending, now)) {
         break;
       }
     }
@@ -79,8 +79,10 @@ class Publisher {
 
   // A message that a quorum has, and that no log need have trimmed, must be acknowledged in the
   // end. The client stays busy until then, so a false "unknown" fails the run.
-  bool may_give_up(const Assembly& assembly, publish::Pending pending) {
+  bool may_give_up(const Assembly& assembly, publish::Pending pending, Time now) {
     if (pending.seq > assembly.quorum().settled_seq(source_)) return false;
+    // A value is rightly unknown once its topic has been dropped or taken over.
+    if (!assembly.standby()->may_acknowledge(pending.ticket, pending.seq, now)) return true;
     return assembly.node().is_forked_controller() || assembly.log().floor(source_) > Index(1) ||
            !lack_of_quorum(assembly, pending).empty();
   }
