@@ -2,6 +2,7 @@
 
 #include <isa-l/crc64.h>
 
+#include "client/state_keys.h"
 #include "lab/host/parallel.h"
 
 namespace toruscast::lab {
@@ -15,27 +16,48 @@ uint64_t hash_of(std::string_view topic, std::string_view key, uint64_t expiry, 
   return crc | 1;
 }
 
+// It covers all that decoded_hash_of() depends on.
+uint64_t stored_hash_of(const reply::Delivery& delivery) {
+  const MessageView& message = delivery.message;
+  const FixedBuffer<32> numbers(message.expires_unix_ms, delivery.decoded_size.value);
+  const ByteSpan bytes = numbers.bytes();
+  return hash_of(message.topic, message.key, crc64_ecma_refl(0, bytes.data(), bytes.size()),
+                 message.data);
+}
+
+// Of the message as the client library gives it to a program.
+uint64_t decoded_hash_of(const reply::Delivery& delivery) {
+  try {
+    const client::Message message = client::to_delivery(delivery).message;
+    return hash_of(message.topic, message.key, message.expires_unix_ms, as_bytes(message.data));
+  } catch (const client::Error&) {
+    return 0;
+  }
+}
+
 }  // namespace
 
 DeliveryCheck::DeliveryCheck(Ledger& ledger, const Payloads& payloads)
     : ledger_(ledger), payloads_(payloads), firsts_(ledger.messages().size()) {}
 
-void DeliveryCheck::note(NodeId node, size_t index, const client::Message& message) {
-  const uint64_t hash =
-      hash_of(message.topic, message.key, message.expires_unix_ms, as_bytes(message.data));
+void DeliveryCheck::note(NodeId node, size_t index, const reply::Delivery& delivery) {
+  const uint64_t hash = stored_hash_of(delivery);
   FirstDelivery& first = firsts_[index];
-  if (uint64_t known = 0; first.hash.compare_exchange_strong(known, hash)) {
+  // The load comes first, since even an exchange that fails takes the line from the other cores.
+  uint64_t known = first.stored_hash;
+  if (known == 0 && first.stored_hash.compare_exchange_strong(known, hash)) {
     first.node = node;
-  } else if (hash != known && hash != hash_as_sent(index)) {
+    first.decoded_hash = decoded_hash_of(delivery);
+  } else if (hash != known && decoded_hash_of(delivery) != hash_as_sent(index)) {
     accuse(node, index);
   }
-  ++compared_;
 }
 
 void DeliveryCheck::finish() {
   in_parallel(firsts_.size(), [this](size_t index) -> Result<> {
     const FirstDelivery& first = firsts_[index];
-    if (first.hash != 0 && first.hash != hash_as_sent(index)) accuse(first.node, index);
+    if (first.stored_hash != 0 && first.decoded_hash != hash_as_sent(index))
+      accuse(first.node, index);
     return {};
   });
 }

@@ -3,25 +3,25 @@
 
 #include "lab/load/ledger.h"
 #include "lab/load/payloads.h"
-#include "toruscast/client.h"
+#include "wire/client_frames.h"
 
 namespace toruscast::lab {
 
-// To make a message again costs far more than to hash it. So during the load each delivery is only
-// held against the hash of that message's first delivery, and finish() compares those with what was
-// sent. What is wrong goes to the ledger's charges. Safe to use from several threads.
+// To make a message again, or to decode it, costs far more than to hash it. So only a message's
+// first delivery on this machine is decoded, and finish() compares that with what was sent. Every
+// later delivery must have the same stored bytes as the first, or it is decoded and compared too.
+// What is wrong goes to the ledger's charges. Safe to use from several threads.
 class DeliveryCheck {
  public:
   DeliveryCheck(Ledger& ledger, const Payloads& payloads);
 
-  void note(NodeId node, size_t index, const client::Message& message);
+  void note(NodeId node, size_t index, const reply::Delivery& delivery);
   void finish();
-
-  uint64_t compared() const { return compared_; }
 
  private:
   struct FirstDelivery {
-    std::atomic<uint64_t> hash = 0;  // 0 until there has been one
+    std::atomic<uint64_t> stored_hash = 0;  // 0 until there has been one
+    uint64_t decoded_hash = 0;
     NodeId node;
   };
 
@@ -31,7 +31,6 @@ class DeliveryCheck {
   Ledger& ledger_;
   const Payloads& payloads_;
   std::vector<FirstDelivery> firsts_;  // by message
-  std::atomic<uint64_t> compared_ = 0;
 };
 
 }  // namespace toruscast::lab

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "client/follow.h"
 #include "lab/cluster/status.h"
 #include "lab/host/parallel.h"
 
@@ -9,10 +10,14 @@ namespace toruscast::lab {
 namespace {
 
 constexpr RunTime kRound = 20ms;
-constexpr size_t kPostsPerThread = 1024;
-// With the data, each node sends 30 MB/s at the peak, and its socket may hold only 200 KB.
+// With the data, each node sends up to 30 MB/s at the peak, and its socket may hold only 200 KB.
 constexpr RunTime kRoundWithData = 3ms;
+// On overloaded cores a thread gets no more time than one daemon does. So it must need less, or its
+// nodes' subscribers fall behind for good. See journal/the-labs-subscribers.md.
+constexpr size_t kPostsPerThread = 16;
 constexpr size_t kPostsPerThreadWithData = 8;
+// A thread whose nodes are quiet looks this often whether it should stop.
+constexpr std::chrono::milliseconds kLongestPoll = 100ms;
 
 }  // namespace
 
@@ -61,6 +66,12 @@ void Watcher::finish_comparing() {
   if (check_) check_->finish();
 }
 
+uint64_t Watcher::deliveries_compared() const {
+  uint64_t compared = 0;
+  for (const auto& [node, post] : posts_) compared += post.compared;
+  return compared;
+}
+
 void Watcher::patrol(const std::vector<Post*>& posts, std::stop_token stop) {
   std::vector<pollfd> sockets(posts.size());
   for (bool last_round = false; !last_round;) {
@@ -68,10 +79,11 @@ void Watcher::patrol(const std::vector<Post*>& posts, std::stop_token stop) {
     for (size_t i = 0; i < posts.size(); ++i) {
       Post& post = *posts[i];
       // What came along with the answer to a subscription is in no socket any more.
-      if (!post.subscriber && cluster_.can_answer(post.node) && subscribe(post)) collect(post);
-      sockets[i] = {.fd = post.subscriber ? post.subscriber->fd() : -1, .events = POLLIN};
+      if (!post.connection && cluster_.can_answer(post.node) && subscribe(post)) collect(post);
+      sockets[i] = {.fd = post.connection ? post.connection->fd() : -1, .events = POLLIN};
     }
-    ::poll(sockets.data(), sockets.size(), 0);
+    const bool may_wait = !last_round && std::ranges::count(sockets, -1, &pollfd::fd) == 0;
+    ::poll(sockets.data(), sockets.size(), may_wait ? kLongestPoll.count() : 0);
     for (size_t i = 0; i < posts.size(); ++i) {
       if (sockets[i].revents != 0) collect(*posts[i]);
     }
@@ -82,8 +94,9 @@ Result<> Watcher::subscribe(Post& post) {
   client::Subscription subscription{.from_start = true, .with_data = check_.has_value()};
   for (const auto& [source, seq] : heads(post.node)) subscription.after[source.value] = seq.value;
   try {
-    post.subscriber =
-        std::make_unique<client::Subscriber>(cluster_.folder().socket(post.node), subscription);
+    client::Connection connection(cluster_.folder().socket(post.node));
+    client::follow(connection, subscription, subscription.after);
+    post.connection = std::move(connection);
     return {};
   } catch (const client::Error& error) {
     return fail("cannot subscribe on node {}: {}", post.node, error.what());
@@ -92,15 +105,22 @@ Result<> Watcher::subscribe(Post& post) {
 
 void Watcher::collect(Post& post) {
   std::lock_guard lock(post.mutex);
+  uint64_t deliveries = 0;
   try {
-    while (const auto delivery = post.subscriber->next(0ms)) note(post, *delivery);
+    // A Delivery counts the gap before it, so the other replies say nothing new.
+    while (const std::optional<Reply> reply = post.connection->read(Time::min())) {
+      const auto* delivery = std::get_if<reply::Delivery>(&*reply);
+      if (delivery) note(post, *delivery);
+      deliveries += delivery != nullptr;
+    }
   } catch (const client::Error&) {
-    post.subscriber.reset();
+    post.connection.reset();
     if (post.loses_disk) post.heads.clear();
   }
+  deliveries_ += deliveries;
 }
 
-void Watcher::note(Post& post, const client::Delivery& delivery) {
+void Watcher::note(Post& post, const reply::Delivery& delivery) {
   const Source source(delivery.source);
   const Seq seq(delivery.seq);
   const uint64_t gap = scenario_.may_trim_logs ? delivery.gap : 0;
@@ -109,17 +129,17 @@ void Watcher::note(Post& post, const client::Delivery& delivery) {
   }
   post.gaps.messages += gap;
   if (gap > 0) post.gaps.each.push_back({source, seq - gap, seq - 1});
-  if (ledger_.is_unplanned(delivery.message.id, source) ||
+  if (ledger_.is_unplanned(delivery.message.publish_id, source) ||
       ledger_.is_allowed_change(delivery.message.topic)) {
     // Only the logs can show whether the nodes agree on it.
-  } else if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
+  } else if (const auto message = ledger_.identify(delivery.message.publish_id, source, seq)) {
     const uint64_t stamp = delivery.durable_unix_ns;
     post.arrivals.note(*message, stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now());
-    if (check_) check_->note(post.node, *message, delivery.message);
+    if (check_) check_->note(post.node, *message, delivery);
+    post.compared += check_.has_value();
   } else {
     ledger_.accuse(message.error(), post.node, source, seq);
   }
-  ++deliveries_;
 }
 
 Heads Watcher::heads(NodeId node) const {

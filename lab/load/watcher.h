@@ -4,17 +4,17 @@
 #include <memory>
 #include <thread>
 
+#include "client/connection.h"
 #include "lab/cluster/cluster.h"
 #include "lab/load/arrivals.h"
 #include "lab/load/delivery_check.h"
 #include "lab/load/gap.h"
 #include "lab/scenario/scenario.h"
-#include "toruscast/client.h"
 
 namespace toruscast::lab {
 
 // The nodes stamp their deliveries, so the watcher may collect them lazily and leave the cores to
-// the nodes.
+// the nodes. It subscribes as the client library does, but looks at the frames where they lie.
 class Watcher {
  public:
   Watcher(const Scenario&, const Cluster&, Ledger&, const Payloads&, const RunClock&);
@@ -40,7 +40,7 @@ class Watcher {
   // What the node has told its subscriber that it cannot show.
   const Gaps& gaps(NodeId node) const { return posts_.at(node).gaps; }
   void finish_comparing();
-  uint64_t deliveries_compared() const { return check_ ? check_->compared() : 0; }
+  uint64_t deliveries_compared() const;
 
  private:
   struct Post {
@@ -48,18 +48,19 @@ class Watcher {
         : node(id), loses_disk(damaged), arrivals(messages) {}
     const NodeId node;
     const bool loses_disk;
-    std::unique_ptr<client::Subscriber> subscriber;
+    std::optional<client::Connection> connection;
     Arrivals arrivals;
     mutable std::mutex mutex;
     Heads heads;
     Heads first_heads;
     Gaps gaps;
+    uint64_t compared = 0;
   };
 
   void patrol(const std::vector<Post*>& posts, std::stop_token stop);
   Result<> subscribe(Post& post);
   void collect(Post& post);
-  void note(Post& post, const client::Delivery& delivery);
+  void note(Post& post, const reply::Delivery& delivery);
 
   const Scenario& scenario_;
   const Cluster& cluster_;

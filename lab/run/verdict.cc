@@ -182,7 +182,7 @@ void judge(const Scenario& scenario, const Ledger& ledger, const Health& health,
   }
   // Otherwise a trimmed log would hide that a node was passed over.
   const auto unshown = report.evidence.find("gaps_without_a_fault");
-  if (unshown != report.evidence.end() && (scenario.compares_deliveries || scenario.allows_skips)) {
+  if (unshown != report.evidence.end()) {
     problems.push_back(fmt::format(
         "nodes that had no fault gave their subscribers gaps of {} messages", unshown->second));
   }

@@ -1,5 +1,6 @@
 #include "base/limits.h"
 #include "client/connection.h"
+#include "client/follow.h"
 #include "client/open_value.h"
 #include "client/sharing.h"
 #include "client/state_keys.h"
@@ -90,6 +91,22 @@ Delivery to_delivery(const reply::Delivery& frame) {
   return delivery;
 }
 
+reply::Following follow(Connection& connection, const Subscription& subscription,
+                        const std::map<uint32_t, uint64_t>& after) {
+  using enum request::Subscribe::Option;
+  request::Subscribe request{.from_start = subscription.from_start,
+                             .with_data = subscription.with_data};
+  // With Progress it resumes after the messages that were left out, which may be trimmed by then.
+  request.options.value = kAttributes | kProgress | kLargeValues | kCompressedData |
+                          (subscription.with_deletions ? kDeletions : 0) |
+                          (subscription.all_targets ? kAllTargets : 0);
+  request.wants_withheld = {subscription.with_withheld};
+  for (const auto& [source, seq] : after) request.after.emplace_back(source, seq);
+  request.topics.assign(subscription.topics.begin(), subscription.topics.end());
+  const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
+  return expect<reply::Following>(connection, reply);
+}
+
 struct Subscriber::Parts {
   Connection connection;
   Subscription resumption;
@@ -103,20 +120,8 @@ struct Subscriber::Parts {
   std::map<uint32_t, uint64_t> missed{};
   SoleCaller caller{};
 
-  // Waits for the daemon's word, so that "from now on" misses nothing that is published next.
   void subscribe() {
-    using enum request::Subscribe::Option;
-    request::Subscribe request{.from_start = resumption.from_start,
-                               .with_data = resumption.with_data};
-    // With Progress it resumes after the messages that were left out, which may be trimmed by then.
-    request.options.value = kAttributes | kProgress | kLargeValues | kCompressedData |
-                            (resumption.with_deletions ? kDeletions : 0) |
-                            (resumption.all_targets ? kAllTargets : 0);
-    request.wants_withheld = {resumption.with_withheld};
-    for (const auto& [source, seq] : passed) request.after.emplace_back(source, seq);
-    request.topics.assign(resumption.topics.begin(), resumption.topics.end());
-    const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
-    const auto following = expect<reply::Following>(connection, reply);
+    const reply::Following following = follow(connection, resumption, passed);
     for (const auto& [source, seq] : following.after) pass(source.value, seq.value);
     resumption.from_start = true;  // for a source that the node comes to know only later
   }
