@@ -349,3 +349,10 @@ Another model that had written none of them read the changes from 15fd8c2f to 90
 - `LosingTheNewestEntriesOfAQuietSource` was wrong: it fixed the newest index before the controller could add its empty entry. It had failed with a hole from 72 to 82, where it expected one to 81. The extra message avoids that entry, so its loss goes untested there. A second case with the old workload is still to be written.
 - **Looser.** The planted bug `a-run-spans-a-skip` is now caught by a unit test in place of a simulated cluster.
 - A forced recovery excuses a jump of every source, even if the call failed.
+
+## Retries of an order that the logs have trimmed
+
+Two cases of `test_trimmed_unsettled.py` failed in CI because a retry was acknowledged. Both acknowledgements were true, and the tests had not forced what they assumed.
+
+- In `AbsentController` the controller came back once the stream had settled, while a third of the nodes still had their hole open. They filled it from the controller: in 7 runs of 30 on crowded cores, and the dumps that we read showed the order in their logs. The test now waits until all have given the order up.
+- In `ShortOutage`, nodes 9 and 18 have only staged the order, which no dump shows and nothing trims. The far nodes can fetch it there before they give up. They now keep all that they get, and an acknowledgement passes only if enough of their logs show the order to make a quorum. That happened in 6 runs of 48, each time with all 16 far nodes. Every other run must still be told that the order was trimmed.
