@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <ctime>
+#include <sstream>
 
 #include "base/bytes.h"
 
@@ -31,6 +32,19 @@ std::optional<Duration> read_cpu_clock(clockid_t clock) {
   timespec used{};
   if (::clock_gettime(clock, &used) != 0) return std::nullopt;
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
+Duration run_queue_time(pid_t pid) {
+  Duration sum{};
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
+       !gone && thread != end; thread.increment(gone)) {
+    int64_t running_ns = 0, queued_ns = 0;
+    std::istringstream(read_file(thread->path() / "schedstat").value_or("")) >> running_ns >>
+        queued_ns;
+    sum += std::chrono::nanoseconds(queued_ns);
+  }
+  return sum;
 }
 
 std::optional<Duration> cpu_time(pid_t pid) {

@@ -15,6 +15,9 @@ namespace toruscast::lab {
 std::optional<Duration> cpu_time(pid_t pid);
 std::optional<Duration> read_cpu_clock(clockid_t clock);
 
+// How long its threads have been ready to run and waited for a core. Zero if the process is gone.
+Duration run_queue_time(pid_t pid);
+
 uint64_t peak_rss_bytes(pid_t pid);
 uint64_t rss_bytes(pid_t pid);
 uint64_t pss_bytes(pid_t pid);

@@ -39,6 +39,9 @@ std::optional<std::string> text_after(std::string_view label, const Path& file) 
 void read_processors(Counters& counters) {
   const auto ticks = numbers_in(read_file("/proc/stat").value_or("cpu").substr(3));
   counters["idle_s"] = (ticks[3] + ticks[4]) / ::sysconf(_SC_CLK_TCK);
+  counters["user_s"] = (ticks[0] + ticks[1]) / ::sysconf(_SC_CLK_TCK);
+  counters["kernel_s"] = ticks[2] / ::sysconf(_SC_CLK_TCK);
+  counters["interrupt_s"] = (ticks[5] + ticks[6]) / ::sysconf(_SC_CLK_TCK);
   counters["stolen_s"] = ticks[7] / ::sysconf(_SC_CLK_TCK);
   counters["lab_s"] = to_seconds(cpu_time(::getpid()).value_or(0s));
   if (const auto micros = text_after("total=", "/proc/pressure/cpu")) {
@@ -110,6 +113,9 @@ std::map<std::string, double> figures_between(Counters first, Counters last, dou
       {"cores", cores},
       {"busy_cores", cores - rate("idle_s")},
       {"stolen_cores", rate("stolen_s")},
+      {"user_cores", rate("user_s")},
+      {"kernel_cores", rate("kernel_s")},
+      {"interrupt_cores", rate("interrupt_s")},
       {"lab_cores", rate("lab_s")},
       {"sent_mb_s", busiest("sent ") / 1e6},
       {"received_mb_s", busiest("received ") / 1e6},
@@ -124,12 +130,14 @@ std::map<std::string, double> figures_between(Counters first, Counters last, dou
 }  // namespace
 
 HostMeter::HostMeter(Interval window, const RunClock& clock, Path disk,
-                     std::function<uint64_t()> node_rss_bytes) {
+                     std::function<uint64_t()> node_rss_bytes,
+                     std::function<Duration()> mean_run_queue_time) {
   use_.processor = text_after("model name\t: ", "/proc/cpuinfo").value_or("");
   thread_ = std::jthread([=, this, &clock](std::stop_token stop) {
     if (window.from >= window.until || !clock.sleep_until(window.from, stop)) return;
     const RunTime began = clock.now();
     const Counters first = read_counters(disk);
+    const Duration queued = mean_run_queue_time ? mean_run_queue_time() : 0s;
     StallWatch stalls;
     for (int tenth = 1; tenth <= 10; ++tenth) {
       while (clock.now() < window.from + (window.until - window.from) * tenth / 10) {
@@ -139,6 +147,9 @@ HostMeter::HostMeter(Interval window, const RunClock& clock, Path disk,
       const double seconds = to_seconds(std::max(clock.now() - began, 1us));
       use_.figures = figures_between(first, read_counters(disk), seconds);
       use_.figures["disk_stall_ms"] = 1e3 * to_seconds(stalls.longest);
+      if (mean_run_queue_time)
+        use_.figures["node_queued_share"] =
+            to_seconds(std::max<Duration>(mean_run_queue_time() - queued, 0s)) / seconds;
       use_.rss_mib.push_back(double(node_rss_bytes()) / MiB);
     }
   });

@@ -19,7 +19,8 @@ struct HostUse {
 // It samples on a thread of its own.
 class HostMeter {
  public:
-  HostMeter(Interval window, const RunClock&, Path disk, std::function<uint64_t()> node_rss_bytes);
+  HostMeter(Interval window, const RunClock&, Path disk, std::function<uint64_t()> node_rss_bytes,
+            std::function<Duration()> mean_run_queue_time = {});
 
   // Waits for the end of the window.
   HostUse use();

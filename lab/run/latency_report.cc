@@ -236,6 +236,33 @@ Json hops_json(const std::vector<AtDistance>& distances) {
   return list;
 }
 
+// When a message was on its first node, and on all the healthy nodes of half of the hosts, of nine
+// tenths and of all. On one host, each node stands for a host.
+Json spread(const Selection& sampled, const Report& report) {
+  std::vector<RunTime> first, half, nine_tenths, last;
+  for (const Wait* wait : sampled) {
+    std::map<uint32_t, RunTime> by_host;
+    RunTime soonest = kNever;
+    for (const auto& [node, time] : report.sample.waits_for(wait->message)) {
+      RunTime& latest = by_host[report.hosts.size() > 1 ? report.host_of.at(node) : node.value];
+      latest = std::max(latest, time);
+      soonest = std::min(soonest, time);
+    }
+    if (by_host.empty()) continue;
+    std::vector<RunTime> times;
+    for (const auto& [host, time] : by_host) times.push_back(time);
+    std::ranges::sort(times);
+    first.push_back(soonest);
+    half.push_back(times[(times.size() - 1) / 2]);
+    nine_tenths.push_back(times[(times.size() * 9 - 1) / 10]);
+    last.push_back(times.back());
+  }
+  return {{"first_node", figures_of(std::move(first))},
+          {"half", figures_of(std::move(half))},
+          {"nine_tenths", figures_of(std::move(nine_tenths))},
+          {"last", figures_of(std::move(last))}};
+}
+
 // Each message is divided equally among the hosts that `blame` gives for it.
 Json shares_of_hosts(const Selection& waits, auto blame) {
   std::map<uint32_t, double> shares;
@@ -297,6 +324,7 @@ Json latency_json(const Report& report, const Scenario& scenario, RunTime from) 
   Json json = headline(all, report, scenario, from);
   json.update({{"offered_bytes_per_s", bytes_per_s(scenario.payload_bytes(), scenario.duration)},
                {"most_nodes_ms", figures_of(std::move(most_nodes))},
+               {"spread_ms", spread(sampled, report)},
                {"longest_wait", longest_wait(report, scenario)},
                {"phases", latency_by_phase(report, scenario, from)},
                {"by_hops", hops_json(distances)},

@@ -126,8 +126,14 @@ class Run {
     const RunTime from = std::max(options_.from, joined_);
     CpuMeter meter(scenario_, cluster_.nodes(), from, clock_,
                    [&](NodeId node) { return cpu_time(cluster_.pid(node)); });
-    HostMeter host_meter({from, scenario_.duration}, clock_, folder_.root(),
-                         [&] { return sample_memory(scenario_, cluster_, rss_bytes); });
+    HostMeter host_meter(
+        {from, scenario_.duration}, clock_, folder_.root(),
+        [&] { return sample_memory(scenario_, cluster_, rss_bytes); },
+        [&] {
+          Duration sum{};
+          for (NodeId node : cluster_.nodes()) sum += run_queue_time(cluster_.pid(node));
+          return sum / std::ssize(cluster_.nodes());
+        });
     ReadinessWatch readiness(scenario_, cluster_, health_, clock_);
     const std::jthread spares_counter([this](std::stop_token stop) {
       nodes_on_spares_ = count_nodes_on_spares(scenario_, cluster_, health_, clock_, stop);

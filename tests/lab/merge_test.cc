@@ -104,6 +104,9 @@ TEST_F(Merge, GivesLatencyByHopsFromASampleAndEachHostsFigures) {
   EXPECT_EQ(report["most_nodes_ms"]["messages"], 1000);
   EXPECT_EQ(report["by_hops"][3], R"({"hops": 3, "p50": 3, "p99": 3, "waits": 2000})"_json);
   EXPECT_EQ(report["hosts"]["wait_p99_ms"]["by_host"], Json({1, 3, 5, 7, 8, 6, 4, 2}));
+  EXPECT_EQ(report["spread_ms"]["first_node"]["p50"], 0);
+  EXPECT_EQ(report["spread_ms"]["half"]["p50"], 4);
+  EXPECT_EQ(report["spread_ms"]["last"]["p50"], 8);
   EXPECT_EQ(report["hosts"]["busy_cores"]["host"], 7);
   EXPECT_EQ(report["hosts"]["node_cores"]["by_host"][0], 0.3);
   EXPECT_EQ(report["hosts"]["processors"]["model"].size(), 8);
