@@ -1,6 +1,7 @@
 #include "lab/host/process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -46,11 +47,11 @@ Nursery& nursery() {
 // Runs in a child of vfork(), so it makes system calls and does nothing else.
 [[noreturn]] void become(char* const* argv, int input, int output, Lifetime lifetime,
                          pid_t parent) {
-  if (lifetime == Lifetime::kTied) {
+  if (lifetime != Lifetime::kDetached) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent) ::_exit(1);
   }
-  ::setsid();
+  lifetime == Lifetime::kTiedInSession ? ::setpgid(0, 0) : ::setsid();
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -77,6 +78,14 @@ void await_change(pid_t child, int changes) {
 }
 
 }  // namespace
+
+Lifetime tied_lifetime_for(size_t daemons) {
+  constexpr size_t kCrowdOnACore = 2;
+  cpu_set_t cores;
+  const bool is_crowded = ::sched_getaffinity(0, sizeof cores, &cores) == 0 &&
+                          daemons > kCrowdOnACore * CPU_COUNT(&cores);
+  return is_crowded ? Lifetime::kTiedInSession : Lifetime::kTied;
+}
 
 void take_children_along_when_interrupted() {
   sigset_t signals;

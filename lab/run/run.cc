@@ -257,7 +257,8 @@ class Run {
   Narrator narrator_{scenario_, options_.say};
   Shaper shaper_{scenario_};
   Cabling cabling_{scenario_.shape, venue_.addresses()};
-  Cluster cluster_{folder_, venue_.nodes(), Lifetime::kTied, options_.before_start};
+  Cluster cluster_{folder_, venue_.nodes(), tied_lifetime_for(venue_.nodes().size()),
+                   options_.before_start};
   Watcher watcher_{scenario_, cluster_, ledger_, payloads_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
   Feeds feeds_;
