@@ -116,7 +116,7 @@ void Machine::step() {
 
 // Returns when to try again.
 Time Machine::begin_seal() {
-  const Time due = process_->seal_pacer.next();
+  const Time due = process_->seal_pacer.next(process_->node().is_seal_hurried());
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();

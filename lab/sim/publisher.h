@@ -42,6 +42,7 @@ class Publisher {
       const publish::Pending pending = tracker.pending(
           *seq, topic, assembly.is_own_state_topic(topic), message.wants_early_answer);
       tracker.note_admitted(pending);
+      if (admitted_.empty()) node.hurry_seal();
       admitted_.push_back({waiting_.front(), pending});
     }
     return waiting_.size() != before;

@@ -33,6 +33,7 @@ constexpr Duration kStarvedLingers = 10s;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
+constexpr Duration kStarvedSealSpacing = 100ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
 
@@ -69,11 +70,13 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
 }
 
 // Each entry costs every node some work, whatever its size. So where turns are long, a message may
-// wait for others half as long as those turns delay it on its way. Full entries gain nothing by it.
+// wait for others half as long as those turns delay it on its way. A node with the longest turns
+// needs its cores more than short waits, on any torus. Full entries gain nothing by waiting.
 Duration Pacer::seal_spacing(size_t entries) const {
   if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
-  return kBusySealSpacing + delay / 2 / static_cast<int64_t>(entries);
+  const Duration gathering = interval_ >= kStarvedInterval ? kStarvedSealSpacing : delay / 2;
+  return kBusySealSpacing + std::max(gathering, delay / 2) / static_cast<int64_t>(entries);
 }
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy

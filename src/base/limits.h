@@ -20,12 +20,15 @@ constexpr size_t kMaxStampBytes = 1100;
 // Entries under one signature. As many again may wait at a controller while those are signed.
 constexpr size_t kMaxStretchEntries = 16;
 
-// An entry has room for the largest message, or for as many smaller ones as fit by their
-// counted size.
+// An entry has room for the largest message, or for as many smaller ones as fit. Below level 3 they
+// must fit by their counted size, and from then on only as they are stored.
 constexpr size_t kMaxEntryBytes = 68 * KiB;
 // A message counts as at least this much, towards its source's rate and towards an entry's room.
 // Hashing its id and its key, and handing it to a subscriber, cost about as much as so many bytes.
 constexpr size_t kLeastMessageBytes = 1 * KiB;
+constexpr size_t kMaxEntryMessages = kMaxEntryBytes / kLeastMessageBytes;
+// The counted size of an entry at level 3. A full entry of text stands for about 350 KiB.
+constexpr size_t kMaxCountedEntryBytes = 512 * KiB;
 constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
 // On a larger torus, the MACs of a seal for half of the nodes would not fit in one frame.
 constexpr size_t kMaxNodesWithMacs = 16384;

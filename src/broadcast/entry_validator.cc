@@ -58,7 +58,7 @@ std::string_view describe(Validity validity) {
 
 Validity EntryValidator::check(const Entry& entry) {
   if (const Validity seal = check_seal({entry}); seal != kValid) return seal;
-  if (entry.counted_size() > kMaxEntryBytes) return kTooLarge;
+  if (!entry.is_within_room(settings_.is_at_third_level(entry.header()))) return kTooLarge;
   return has_allowed_topics(entry) ? kValid : kForbiddenTopic;
 }
 
@@ -94,7 +94,7 @@ Validity EntryValidator::check_ancestor(const Entry& entry) const {
 Validity EntryValidator::check_origin(const Entry& entry) const {
   if (entry.source() != controller_.source) return kOtherSource;
   if (entry.header().manifest > settings_.manifest) return kUnknownVersion;
-  if ((entry.header().marks & Header::kJumps) && !settings_.may_jump(entry.header()))
+  if (entry.needs_third_level() && !settings_.is_at_third_level(entry.header()))
     return kAboveItsLevel;
   return controller_.is_void(entry) ? kVoid : kValid;
 }

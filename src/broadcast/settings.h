@@ -87,7 +87,7 @@ struct Settings {
   // The first version at level 3, if there is one.
   std::optional<ManifestVersion> third_level_since{};
 
-  bool may_jump(const Header& header) const {
+  bool is_at_third_level(const Header& header) const {
     return third_level_since && header.manifest >= *third_level_since;
   }
   bool may_have_note(const Header& header) const {

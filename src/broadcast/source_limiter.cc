@@ -24,14 +24,16 @@ void SourceLimiter::charge(size_t bytes, Time now) {
 }
 
 void SourceLimiter::charge_bytes(size_t bytes, Time now) {
-  add_debt(bytes_paid_at_, bytes / bytes_per_s_, kMaxEntryBytes / bytes_per_s_, now);
+  add_debt(bytes_paid_at_, bytes / bytes_per_s_, std::max(bytes, kMaxEntryBytes) / bytes_per_s_,
+           now);
 }
 
 void SourceLimiter::add_debt(Time& paid_at, double cost_s, double largest_cost_s, Time now) const {
   const auto time_for = [](double seconds) { return std::chrono::ceil<Duration>(seconds * 1.0s); };
+  // A small entry does not cancel the debt of a large one.
   // planted: no-cap-on-a-neighbours-debt
-  paid_at = std::min(std::max(paid_at, now - burst_) + time_for(cost_s),
-                     now + burst_ + time_for(largest_cost_s));
+  const Time cap = std::max(paid_at, now + burst_ + time_for(largest_cost_s));
+  paid_at = std::min(std::max(paid_at, now - burst_) + time_for(cost_s), cap);
 }
 
 }  // namespace toruscast

@@ -101,7 +101,8 @@ void Acceptor::receive(const Accept& accept) {
   if (!leader_) return;
   drop_decided_proposals();
   EntryPtr entry = leader_->sent_garbage ? nullptr : Entry::decode_copy(accept.entry);
-  const bool is_malformed = !entry || entry->counted_size() > kMaxEntryBytes;
+  // The level of its version may be unknown as yet, and is judged when the entry is staged.
+  const bool is_malformed = !entry || !entry->is_within_room(/*is_at_third_level=*/true);
   const bool is_unwanted =
       is_malformed || entry->source() != source_ || entry->index() <= leader_->last_proposed ||
       entry->index() > std::max(leader_->last_proposed + 1, stream_.next()) ||

@@ -15,6 +15,10 @@ constexpr size_t kPulledBatchBytes = 16 * KiB;
 // This much keeps full links busy: an entry under way, one behind it, and one being sealed.
 constexpr size_t kMostBytesBehindFullLinks = 3 * kMaxDataBytes;
 
+// An entry stands for at most so much of its source's rate, which is charged only when it is
+// closed.
+constexpr int kLeastFullEntriesPerS = 50;
+
 size_t total_bytes(const std::deque<EntryPtr>& entries) {
   size_t bytes = 0;
   for (const EntryPtr& entry : entries) bytes += entry->bytes().size();
@@ -69,6 +73,10 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   const Result<std::optional<Transaction>> transaction = transaction_of(message);
   if (!transaction) return refuse(Refusal::kInvalid, transaction.error());
+  if (needs_third_level(uncompressed(message)) && context_.settings.level < kThirdLevel) {
+    return refuse(Refusal::kInvalid,
+                  "this message needs level 3, and the cluster is at a lower one; raise `level`");
+  }
   const bool is_end = !*transaction && message.topic == kEndOfEpochTopic && message.data.empty() &&
                       message.publish_id.empty() &&
                       message.key == std::to_string(context_.settings.epoch);
@@ -112,11 +120,15 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
-  if (batch_counted_size_ + size > Entry::kMaxBodyBytes || (is_end && batch_.header.count > 0) ||
-      (batch_counted_size_ > kPulledBatchBytes && wants_small_entries())) {
-    if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
-    close_batch();
-  }
+  const bool must_close = (is_end && batch_.header.count > 0) ||
+                          (filled_bytes() > kPulledBatchBytes && wants_small_entries());
+  if ((must_close || batch_counted_size_ + size > Entry::kMaxBodyBytes) && !stream_.within_rate())
+    return refuse(Refusal::kBusy, "this controller is at its rate");
+  // The few transactions are given room by their full size, so that only one block is held here.
+  std::optional<StoredMessage> single;
+  if (!*transaction) single = compress(message, scratch_);
+  const size_t saved = single ? single->data.size - single->data.stored.size() : 0;
+  if (must_close || !fits_in_batch(messages.size(), size, size - saved)) close_batch();
   if (*transaction) {
     if (!stamper_) return refuse(Refusal::kInvalid, "this controller keeps no state");
     if (auto refusal = stamper_->check(message.topic, **transaction))
@@ -127,7 +139,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const size_t body_before = batch_.body.size();
   for (const MessageView& each : messages) {
     seq = batch_.header.next_seq();
-    StoredMessage stored = compress(each, scratch_);
+    StoredMessage stored = single ? *single : compress(each, scratch_);
     if (!each.publish_id.empty()) stored.content_hash = content_hash;
     if (auto refusal =
             stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
@@ -179,6 +191,24 @@ bool Proposer::wants_small_entries() const {
                                                                SourceRate().entries_per_s);
 }
 
+size_t Proposer::filled_bytes() const {
+  return context_.settings.is_at_third_level(batch_.header) ? batch_.body.size()
+                                                            : batch_counted_size_;
+}
+
+// Every entry costs every node the same votes and bookkeeping, so from level 3 on it is filled by
+// what it takes on the links and the disks. See journal/dense-entries.md.
+bool Proposer::fits_in_batch(size_t messages, size_t counted_bytes, size_t stored_bytes) const {
+  const size_t counted = batch_counted_size_ + counted_bytes;
+  if (counted <= Entry::kMaxBodyBytes) return true;
+  const size_t most_counted = std::min<uint64_t>(
+      kMaxCountedEntryBytes - Entry::kMaxOverheadBytes - sizeof(uint32_t) - kMaxStampBytes,
+      stream_.controller().rate.bytes_per_s / kLeastFullEntriesPerS);
+  return context_.settings.is_at_third_level(batch_.header) && counted <= most_counted &&
+         batch_.header.count + messages <= kMaxEntryMessages &&
+         batch_.body.size() + stored_bytes <= Entry::kMaxBodyBytes;
+}
+
 // The message may close the batch and open another, and the next stretch must have room for both.
 bool Proposer::has_room_for(size_t bytes) const {
   return drafts_.size() + 2 <= kMaxStretchEntries &&
@@ -210,6 +240,7 @@ void Proposer::forget_ids_from_next_entry() {
 // charged when their size is known.
 void Proposer::close_batch(const BlobOffers* offers) {
   const size_t message_bytes = batch_.body.size();
+  const size_t filled = filled_bytes();
   const Bytes stamp = stamper_ ? stamper_->stamp() : Bytes();
   if (batch_.header.index == closing_) {
     batch_.body = closing_body(stamp, context_.settings.nonce);
@@ -219,15 +250,14 @@ void Proposer::close_batch(const BlobOffers* offers) {
     append_stamp(batch_.body, stamp);
   }
   const size_t stamp_bytes = batch_.body.size() - message_bytes;
-  const size_t counted_size = std::exchange(batch_counted_size_, 0);
-  stream_.charge_entry(counted_size + stamp_bytes);
+  stream_.charge_entry(std::exchange(batch_counted_size_, 0) + stamp_bytes);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   owes_entry_ = false;
   if (notes_) {
     // If the very largest entry has no room for the note, an empty one follows with it.
     owes_entry_ =
-        counted_size + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;
+        filled + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;
     if (!owes_entry_) batch_.header.note = notes_->note_for(batch_.header);
   }
   is_last_awaited_ =
@@ -246,7 +276,7 @@ void Proposer::close_batch(const BlobOffers* offers) {
 // the earlier ones are committed.
 bool Proposer::can_close_batch() {
   const bool may_grow = (batch_.header.marks & Header::kBacklogged) && !proposed_.empty() &&
-                        batch_counted_size_ < kPulledBatchBytes * 3 / 4;
+                        filled_bytes() < kPulledBatchBytes * 3 / 4;
   return batch_.header.count > 0 && !may_grow && stream_.within_rate();
 }
 
@@ -257,6 +287,7 @@ bool Proposer::can_begin_seal() {
 std::unique_ptr<SealJob> Proposer::begin_seal() {
   if (!can_begin_seal()) return nullptr;
   if (can_close_batch()) close_batch();
+  is_hurried_ &= batch_.header.count > 0;
   std::vector<Draft> stretch;
   const ManifestVersion version = drafts_.front().header.manifest;
   seal_keys_.erase(seal_keys_.begin(), seal_keys_.find(version));
@@ -309,7 +340,7 @@ bool Proposer::force() {
 // Nodes that it has not heard may have delivered other messages under its next seqs.
 void Proposer::jump_over_seqs() {
   const Seq target = batch_.header.first_seq + forced_jump(context_.settings.nonce);
-  if (!context_.settings.may_jump(batch_.header) || target > kLastJumpTarget) return;
+  if (!context_.settings.is_at_third_level(batch_.header) || target > kLastJumpTarget) return;
   INVARIANT(batch_.header.count == 0);
   batch_.header.first_seq = target;
   batch_.header.marks |= Header::kJumps;

@@ -37,6 +37,9 @@ class Proposer {
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   // A publisher waits for a message that has been admitted, just now or earlier, to settle.
   void mark_awaited();
+  // It stays hurried until a seal has taken the open batch.
+  void hurry_seal() { is_hurried_ |= batch_.header.count > 0; }
+  bool is_hurried() const { return is_hurried_; }
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
@@ -89,6 +92,9 @@ class Proposer {
   std::optional<std::string> obstacle_to_sealing() const;
   bool resume_stamper();
   bool wants_small_entries() const;
+  // How much of Entry::kMaxBodyBytes the batch has used.
+  size_t filled_bytes() const;
+  bool fits_in_batch(size_t messages, size_t counted_bytes, size_t stored_bytes) const;
   bool has_room_for(size_t bytes) const;
   bool can_close_batch();
   bool can_begin_seal();
@@ -116,6 +122,7 @@ class Proposer {
   Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
   TwinDetector twins_{context_};
   bool was_forced_ = false;
+  bool is_hurried_ = false;
   RestartCheck check_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;

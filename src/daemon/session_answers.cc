@@ -41,6 +41,7 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
   bytes_since_answer_ = static_cast<uint32_t>(
       std::min<size_t>(kManyBytes, bytes_since_answer_ + message.key.size() + message.data.size()));
   core_.assembly().publishes()->note_admitted(unanswered_.back());
+  if (unanswered_.size() == 1) core_.node().hurry_seal();
   const bool settles = unanswered_.back().must_settle;
   if (auto outgoing = value_ ? value_->upload->await_receipts(core_, seq, settles, now) : nullptr) {
     if (!spreading_) spreading_ = std::make_unique<std::list<SpreadingValue>>();

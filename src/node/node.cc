@@ -440,6 +440,10 @@ Seq Node::acknowledgeable() const {
 
 void Node::mark_awaited() { parts_->proposer->mark_awaited(); }
 
+void Node::hurry_seal() { parts_->proposer->hurry_seal(); }
+
+bool Node::is_seal_hurried() const { return parts_->proposer && parts_->proposer->is_hurried(); }
+
 bool Node::offer_blobs(const BlobOffers& offers) { return parts_->proposer->offer_blobs(offers); }
 
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }

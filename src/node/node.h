@@ -53,6 +53,10 @@ class Node final : public LinkListener {
   Seq acknowledgeable() const;
   // Has the sentinels speak at once for the message that publish() has just admitted.
   void mark_awaited();
+  // The publisher of the message that publish() has just admitted waits for no other answer. The
+  // next seal is then hurried: see SealPacer.
+  void hurry_seal();
+  bool is_seal_hurried() const;
   // On a controller: adds an entry that replaces its offers. False if it cannot just now.
   bool offer_blobs(const BlobOffers& offers);
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.

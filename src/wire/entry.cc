@@ -25,13 +25,16 @@ constexpr size_t kTargetsRoomBytes = 12 + 4096 / 8;
 // The attributes of a stored message, in the order in which they follow its data. A tag is a bit of
 // the word that holds the data's size, so a message without attributes has the bytes that it had
 // in log format 14. A reader that does not know a tag sees an impossible size, and refuses the
-// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 27 are free.
+// entry rather than misread it. So a new tag needs a new level. Bits 17 to 24 are free.
 void for_each_attribute(auto& message, const auto& visit) {
   visit(uint32_t{1} << 31, message.targets);
   visit(uint32_t{1} << 30, message.content_hash);
   visit(uint32_t{1} << 29, message.blob);
   visit(uint32_t{1} << 28, message.change);
+  visit(uint32_t{1} << 26, message.after);
+  visit(uint32_t{1} << 25, message.origin);
 }
+constexpr uint32_t kLowestSecondLevelTag = uint32_t{1} << 28;
 
 bool is_present(ByteSpan attribute) { return !attribute.empty(); }
 bool is_present(Change attribute) { return attribute != Change(); }
@@ -82,22 +85,19 @@ bool is_well_formed_stretch(ByteSpan stretch) {
           stretch.size() <= kMaxStretchBytes);
 }
 
-// Adds what compression has saved to `size`, and what small messages lack to `padding`.
-bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, uint32_t& padding,
-                    bool& names_blobs) {
-  if (count == 0 && (read_closing_body(body, stamp) || read_offers_body(body, stamp))) return true;
-  Reader in(body);
-  for (; count > 0; --count) {
-    const StoredMessage message = read_stored(in);
-    if (!in.ok() || !is_within_limits(message)) return false;
-    const size_t saved = message.data.size - message.data.stored.size();
-    size += saved;
-    names_blobs |= !message.blob.empty();
-    padding += kLeastMessageBytes - std::min(kLeastMessageBytes, encoded_size(message) + saved);
-  }
-  if (in.done()) return true;
-  in(stamp);
-  return in.done() && !stamp.empty() && stamp.size() <= kMaxStampBytes;
+// The attributes of level 3 share the room of the key, the data and the targets.
+Result<> check_room_for_attributes(const auto& message, size_t data_bytes) {
+  size_t bytes = 0;
+  for (const ByteSpan attribute : {message.after, message.origin})
+    bytes += attribute.empty() ? 0 : encoded_bytes(attribute);
+  bytes += message.key.size() + data_bytes + message.targets.size();
+  constexpr size_t kMostBytes = kMaxKeyBytes + kMaxDataBytes + kTargetsRoomBytes;
+  if (bytes <= kMostBytes) return {};
+  return fail(
+      "with its key, its nodes and the messages that it comes after, the message "
+      "has "
+      "{} bytes; shorten it to at most {}",
+      bytes, kMostBytes);
 }
 
 }  // namespace
@@ -113,19 +113,15 @@ StoredMessage uncompressed(const MessageView& message) {
           message.targets,
           /*content_hash=*/0,
           message.blob,
-          message.change};
+          message.change,
+          message.after,
+          message.origin};
 }
 
 StoredMessage compress(const MessageView& message, Bytes& scratch) {
-  return {message.topic,
-          message.key,
-          message.publish_id,
-          message.expires_unix_ms,
-          compress(message.data, scratch),
-          message.targets,
-          /*content_hash=*/0,
-          message.blob,
-          message.change};
+  StoredMessage stored = uncompressed(message);
+  stored.data = compress(message.data, scratch);
+  return stored;
 }
 
 MessageView decompress(const StoredMessage& message, Bytes& scratch) {
@@ -136,7 +132,11 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch) {
           decompress(message.data, scratch),
           message.targets,
           message.blob,
-          message.change};
+          message.change,
+          /*transaction=*/{},
+          message.after,
+          /*approvals=*/{},
+          message.origin};
 }
 
 Result<> check_limits(const MessageView& message) {
@@ -149,6 +149,7 @@ Result<> check_limits(const MessageView& message) {
   TRY(at_most("key", message.key.size(), kMaxKeyBytes));
   TRY(at_most("publish id", message.publish_id.size(), kMaxPublishIdBytes));
   TRY(at_most("message", message.data.size(), kMaxDataBytes));
+  TRY(check_room_for_attributes(message, message.data.size()));
   if (message.targets.empty()) return {};
   if (!Targets::decode(message.targets)) return fail("the message's targets are malformed");
   if (message.data.size() + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes) return {};
@@ -162,8 +163,17 @@ bool is_within_limits(const StoredMessage& message) {
   return check_limits({message.topic, message.key, message.publish_id, 0, {}, message.targets}) &&
          message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes &&
          message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes &&
+         check_room_for_attributes(message, message.data.size) &&
          (!message.change.is_deletion || (message.data.size == 0 && message.blob.empty())) &&
          (message.blob.empty() || (message.data.size == 0 && BlobRef::decode(message.blob)));
+}
+
+bool needs_third_level(const StoredMessage& message) {
+  bool has_new_tag = false;
+  for_each_attribute(message, [&](uint32_t tag, const auto& attribute) {
+    has_new_tag |= tag < kLowestSecondLevelTag && is_present(attribute);
+  });
+  return has_new_tag;
 }
 
 size_t encoded_size(const StoredMessage& message) {
@@ -309,18 +319,41 @@ EntryPtr Entry::decode(Bytes bytes) {
       header.index.value - 1 >= kMaxCounter || header.first_seq.value - 1 >= kMaxCounter ||
       entry->signature_.size() > kMaxSignatureBytes ||
       entry->countersignature_.size() > kMaxCountersignatureBytes ||
-      !is_well_formed_stretch(entry->stretch_) ||
-      !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_,
-                      entry->padding_, entry->names_blobs_) ||
-      entry->uncompressed_size_ > kMaxEntryBytes) {
+      !is_well_formed_stretch(entry->stretch_) || !entry->scan_body() ||
+      entry->uncompressed_size_ > kMaxCountedEntryBytes) {
     return nullptr;
   }
+  entry->needs_third_level_ |=
+      (header.marks & Header::kJumps) || entry->uncompressed_size_ > kMaxEntryBytes;
   const Digest content = content_hash(header);
   copy_bytes(content, copy_bytes(header.previous, entry->alone_.data()));
   entry->seal_digest_ = hash_fields(Domain::kSeal, entry->signed_digests(),
                                     entry->countersignature_, entry->signature_);
   entry->digest_ = entry_digest(content, header.previous, entry->seal_digest_);
   return entry;
+}
+
+bool Entry::scan_body() {
+  if (header_.count == 0 && (read_closing_body(body_, stamp_) || read_offers_body(body_, stamp_)))
+    return true;
+  Reader in(body_);
+  for (uint32_t left = header_.count; left > 0; --left) {
+    const StoredMessage message = read_stored(in);
+    if (!in.ok() || !is_within_limits(message)) return false;
+    const size_t saved = message.data.size - message.data.stored.size();
+    uncompressed_size_ += saved;
+    padding_ += kLeastMessageBytes - std::min(kLeastMessageBytes, encoded_size(message) + saved);
+    names_blobs_ |= !message.blob.empty();
+    needs_third_level_ |= toruscast::needs_third_level(message);
+  }
+  if (in.done()) return true;
+  in(stamp_);
+  return in.done() && !stamp_.empty() && stamp_.size() <= kMaxStampBytes;
+}
+
+bool Entry::is_within_room(bool is_at_third_level) const {
+  return header_.count <= kMaxEntryMessages &&
+         counted_size() <= (is_at_third_level ? kMaxCountedEntryBytes : kMaxEntryBytes);
 }
 
 MessageIterator& MessageIterator::operator++() {

@@ -47,6 +47,10 @@ struct MessageView {
   ByteSpan blob{};   // an encoded BlobRef in place of the data, if that is large; or empty
   Change change{};
   ByteSpan transaction{};  // only in a publish: an encoded Transaction in place of the key and data
+  // These three take level 3. Each is empty, or in an encoding that its own feature defines.
+  ByteSpan after{};      // the messages that must be applied before this one
+  ByteSpan approvals{};  // only in a publish: signatures of those who have approved it
+  ByteSpan origin{};     // who published it, and when
 };
 
 // A message as entries and the state's values hold it.
@@ -61,6 +65,8 @@ struct StoredMessage {
   uint64_t content_hash = 0;  // tells a retry from another message with the same publish id
   ByteSpan blob{};
   Change change{};
+  ByteSpan after{};
+  ByteSpan origin{};
 };
 
 // The result points into the reader's input, and is well formed only if is_within_limits().
@@ -73,6 +79,8 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch);
 
 Result<> check_limits(const MessageView& message);
 bool is_within_limits(const StoredMessage& message);
+// Whether it has an attribute that level 2 does not know.
+bool needs_third_level(const StoredMessage& message);
 size_t encoded_size(const StoredMessage& message);
 void append_stored(Bytes& body, const StoredMessage& message);
 // Appends it uncompressed.
@@ -194,8 +202,8 @@ class Entry {
  public:
   explicit Entry(Key) {}  // for decode() alone
 
-  // The most that a body may hold, besides a stamp, if its messages were not compressed. With the
-  // largest stamp as well, it leaves no room for a note.
+  // The most that a body may hold besides a stamp. With the largest stamp as well, it leaves no
+  // room for a note.
   static const size_t kMaxBodyBytes;
   // The most that sealing adds to a body.
   static const size_t kMaxOverheadBytes;
@@ -222,11 +230,15 @@ class Entry {
     return (header_.marks & Header::kAwaited) != 0 || (header_.count == 0 && !offers());
   }
   ByteSpan bytes() const { return bytes_; }
-  // What bytes() would come to without compression: at most kMaxEntryBytes.
+  // What bytes() would come to without compression: at most kMaxCountedEntryBytes.
   size_t uncompressed_size() const { return uncompressed_size_; }
   // The same, with each message as at least kLeastMessageBytes. Rates count this, so that a small
-  // entry cannot buy a large amount of work, and acceptors refuse more than kMaxEntryBytes.
+  // entry cannot buy a large amount of work.
   size_t counted_size() const { return uncompressed_size_ + padding_; }
+  // Whether an acceptor may stage an entry of this size, at level 2 or at level 3.
+  bool is_within_room(bool is_at_third_level) const;
+  // Whether level 2 would take it for malformed.
+  bool needs_third_level() const { return needs_third_level_; }
   auto messages() const {
     return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
   }
@@ -258,6 +270,8 @@ class Entry {
   bool follows(const Entry* previous) const;
 
  private:
+  // False if the body is malformed. Otherwise it has noted all that a relay asks about the body.
+  bool scan_body();
   // Sets ids_after_.
   void chain_ids(std::vector<IdRecord>* records) const;
 
@@ -268,6 +282,7 @@ class Entry {
   size_t uncompressed_size_ = 0;
   uint32_t padding_ = 0;  // what the small messages lack of kLeastMessageBytes
   bool names_blobs_ = false;
+  bool needs_third_level_ = false;
   Header header_;
   Digest digest_{};
   Digest seal_digest_{};

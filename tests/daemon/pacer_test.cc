@@ -174,8 +174,8 @@ TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   busy_interval(pacer, 100us, 600us);
   EXPECT_EQ(pacer.seal_spacing(1), 9500us);
   busy_interval(pacer, 100us, 1ms);
-  EXPECT_EQ(pacer.seal_spacing(1), 54500us);
-  EXPECT_EQ(pacer.seal_spacing(15), 5500us);
+  EXPECT_EQ(pacer.seal_spacing(1), 102ms);
+  EXPECT_EQ(pacer.seal_spacing(16), 8250us);
 }
 
 int commits_in_100_turns(Pacer pacer) {

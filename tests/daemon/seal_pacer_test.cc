@@ -26,5 +26,24 @@ TEST(SealPacer, HoldsAStormToItsSpacing) {
   EXPECT_LE(seals, 510);
 }
 
+TEST(SealPacer, DoesNotMakeALonePublisherWaitBesideAPipelinedOne) {
+  SealPacer pacer;
+  for (Time now = kStart; now < kStart + 10s; now += 1ms) {
+    const bool is_hurried = (now - kStart) % 170ms == 30ms;
+    if (is_hurried) {
+      ASSERT_LE(pacer.next(is_hurried), now);
+    }
+    if (now >= pacer.next(is_hurried)) pacer.note_seal(100ms, now);
+  }
+}
+
+TEST(SealPacer, ManyLonePublishersAtMostDoubleTheSeals) {
+  SealPacer pacer;
+  int seals = 0;
+  for (Time now = kStart; now < kStart + 10s; now = std::max(now, pacer.next(true)), ++seals)
+    pacer.note_seal(100ms, now);
+  EXPECT_LE(seals, 202);
+}
+
 }  // namespace
 }  // namespace toruscast

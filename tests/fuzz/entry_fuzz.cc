@@ -26,7 +26,8 @@ static bool is_authentic(Bytes bytes) {
   }
   if (const auto offers = entry->offers()) body = offers_body(entry->stamp(), *offers);
   INVARIANT(data_bytes < entry->uncompressed_size() &&
-            entry->uncompressed_size() <= kMaxEntryBytes);
+            entry->uncompressed_size() <=
+                (entry->needs_third_level() ? kMaxCountedEntryBytes : kMaxEntryBytes));
   INVARIANT(as_text(entry->bytes()).ends_with(as_text(body)));
   INVARIANT(!entry->follows(entry.get()));
   return entry->body_matches() && entry->signed_by(kCluster, HashKey());

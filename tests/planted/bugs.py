@@ -446,7 +446,7 @@ BUGS = {
         ("entry.counted_size()", "entry.bytes().size()"),
     ],
     "an-entry-expands-without-a-bound": [
-        ("entry->uncompressed_size_ > kMaxEntryBytes", "false"),
+        ("entry->uncompressed_size_ > kMaxCountedEntryBytes", "false"),
     ],
     "a-match-may-have-offset-zero": [
         ("if (offset == 0 || offset > written_ || length > unwritten()) return false;",

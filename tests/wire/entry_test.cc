@@ -97,8 +97,18 @@ TEST(Entry, MustFitEvenIfItsMessagesWereNotCompressed) {
 
   const size_t overhead = encoded_size({.topic = "t"});
   const auto room = static_cast<uint32_t>(kMaxEntryBytes - largest->uncompressed_size() - overhead);
-  EXPECT_NE(decode_with_data({{kMaxDataBytes}, {room}}), nullptr);
-  EXPECT_EQ(decode_with_data({{kMaxDataBytes}, {room + 1}}), nullptr);
+  EXPECT_FALSE(decode_with_data({{kMaxDataBytes}, {room}})->needs_third_level());
+  EXPECT_TRUE(decode_with_data({{kMaxDataBytes}, {room + 1}})->needs_third_level());
+  EXPECT_FALSE(decode_with_data({{kMaxDataBytes}, {room + 1}})->is_within_room(false));
+
+  constexpr StoredData kMost{kMaxDataBytes};
+  const auto after_seven = [&](size_t size) {
+    return decode_with_data(
+        {kMost, kMost, kMost, kMost, kMost, kMost, kMost, {static_cast<uint32_t>(size)}});
+  };
+  const size_t last_room = kMaxCountedEntryBytes - after_seven(0)->uncompressed_size();
+  EXPECT_TRUE(after_seven(last_room)->is_within_room(true));
+  EXPECT_EQ(after_seven(last_room + 1), nullptr);
   EXPECT_EQ(decode_with_data({{kMaxDataBytes + 1}}), nullptr);
   EXPECT_EQ(decode_with_data({{UINT32_MAX}, {2}}), nullptr);
   EXPECT_EQ(decode_with_data({{4, as_bytes("block")}}), nullptr);
