@@ -356,3 +356,10 @@ Two cases of `test_trimmed_unsettled.py` failed in CI because a retry was acknow
 
 - In `AbsentController` the controller came back once the stream had settled, while a third of the nodes still had their hole open. They filled it from the controller: in 7 runs of 30 on crowded cores, and the dumps that we read showed the order in their logs. The test now waits until all have given the order up.
 - In `ShortOutage`, nodes 9 and 18 have only staged the order, which no dump shows and nothing trims. The far nodes can fetch it there before they give up. They now keep all that they get, and an acknowledgement passes only if enough of their logs show the order to make a quorum. That happened in 6 runs of 48, each time with all 16 far nodes. Every other run must still be told that the order was trimmed.
+
+## Long turns
+
+No second reader has checked these yet. They test the pacer's rules, which [have changed](long-turns.md), and no fault.
+
+- `Pacer.RestsLongerOnAMachineThatIsShortOfCores` expects 10 ms in place of 2.5 for waits of 0.6 ms on a deep torus. `StarvedPacer.TakesItSoonAfterAMachineFills` keeps the old figure for a shallow one.
+- `Pacer.LeavesOutEveryOtherCommit...` is now `LeavesOutCommits...`, with three more cases. Turns of 5 ms on a deep torus commit half as often as they did.

@@ -4,6 +4,7 @@
 
 #include "assembly/disk_probe.h"
 #include "assembly/stream_end.h"
+#include "broadcast/link_scheduler.h"
 #include "consensus/id_sync.h"
 #include "manifest/former_ids.h"
 #include "node/readiness.h"
@@ -305,9 +306,13 @@ void Assembly::give_up_retired_holes() {
 void Assembly::begin_turn(Time now, WallTime wall_time) {
   result_store_.set_clock(now, wall_time);
   pacer_.set_slow_links(node_->has_slow_links());
+  LinkScheduler& links = node_->link_scheduler();
+  for (Port port; port.value < settings_.shape.links(); ++port)
+    pacer_.set_neighbours_interval(port, links.neighbours_interval(port));
   pacer_.begin_turn(now, wall_time, router_->frames_received());
   node_->set_busy(pacer_.next() > now);
-  node_->set_packet_wait(pacer_.packet_wait());
+  links.set_packet_wait(pacer_.packet_wait());
+  links.set_interval(pacer_.long_interval());
 }
 
 Time Assembly::step(Time now) {

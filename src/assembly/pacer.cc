@@ -24,12 +24,19 @@ constexpr int kTurnsPerEntry = 4;
 constexpr Duration kMostSavings = 32ms;
 // From so many hops on, one more interval adds at most a fifth to the time across the torus.
 constexpr uint32_t kDeepDiameter = 10;
-// On such a torus, a node that needs half of this interval is starved, and takes all of it. With
+// From this interval on, commits, windows and the neighbours' writes follow the length of a turn.
+constexpr Duration kLongInterval = 4 * kUsualInterval;
+// On a deep torus, a node that is short of cores is starved, and takes this interval at once. With
 // the shortest turns that each can just afford, every machine stays full, and every path crosses
 // some that fall behind. See journal/holding-the-peak.md.
 constexpr Duration kStarvedInterval = 8 * kUsualInterval;
 // Long turns hide the lack of cores, so they end only after this time with no unusual wait.
 constexpr Duration kStarvedLingers = 10s;
+// The interval is then halved once in this time, so that a machine finds its limit before it is far
+// past it.
+constexpr Duration kHalvingTime = 8 * kCoreWaitPeriod;
+// However long the turns are, a commit is put off for no longer than this.
+constexpr Duration kLongestCommitDelay = 40ms;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
@@ -48,13 +55,22 @@ double phase_of(const Shape& shape, NodeId node) {
   return phase - std::floor(phase);
 }
 
+// The first time after `now` at which a node of this phase has a turn.
+Time next_slot(Time now, WallTime wall_time, double phase, Duration interval) {
+  const auto ahead = std::chrono::duration_cast<Duration>((1 - phase) * interval);
+  return now + interval - (wall_time.time_since_epoch() + ahead) % interval;
+}
+
 }  // namespace
 
 Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval)
     : is_fixed_(fixed_interval.has_value()),
       diameter_(shape.diameter()),
       phase_(phase_of(shape, self)),
-      interval_(fixed_interval.value_or(kUsualInterval)) {}
+      interval_(fixed_interval.value_or(kUsualInterval)) {
+  for (Port port; port.value < shape.links(); ++port)
+    neighbours_.push_back({.phase = phase_of(shape, shape.neighbour(self, port))});
+}
 
 void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   interruptions_ = 0;
@@ -62,11 +78,33 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   entries_paid_until_ =
       std::min(std::max(entries_paid_until_, now - kMostSavings) + for_entries, now + kMostSavings);
   has_many_entries_ = entries_paid_until_ > now;
-  if (std::exchange(frames_, frames) == frames) return;
+  choose_links(now, wall_time);
+  if (std::exchange(frames_, frames) == frames && held_.none()) return;
   turns_paid_until_ = std::clamp(turns_paid_until_, now - kMostSavings, now) + interval_;
   if (interval_ == 0s || (!has_many_entries_ && turns_paid_until_ <= now)) return;
-  const auto ahead = std::chrono::duration_cast<Duration>((1 - phase_) * interval_);
-  next_ = now + interval_ - (wall_time.time_since_epoch() + ahead) % interval_;
+  next_ = next_slot(now, wall_time, phase_, interval_);
+}
+
+// A link is written in the last turn that leaves the packet a fifth of the neighbour's interval.
+void Pacer::choose_links(Time now, WallTime wall_time) {
+  held_.reset();
+  if (!has_many_entries_ || interval_ == 0s) return;
+  const Time next_turn = next_slot(now, wall_time, phase_, interval_);
+  for (size_t port = 0; port < neighbours_.size(); ++port) {
+    auto& [phase, interval, write_by] = neighbours_[port];
+    if (interval <= interval_) continue;
+    held_[port] = next_turn <= write_by && write_by <= now + interval + interval_;
+    if (held_[port]) continue;
+    write_by = next_slot(next_turn, wall_time + (next_turn - now) + interval / 5, phase, interval);
+  }
+}
+
+Duration Pacer::long_interval() const {
+  return has_many_entries_ && interval_ >= kLongInterval ? interval_ : Duration();
+}
+
+void Pacer::set_neighbours_interval(Port port, Duration interval) {
+  neighbours_[port.value].interval = interval;
 }
 
 // Each entry costs every node some work, whatever its size. So where turns are long, a message may
@@ -81,11 +119,11 @@ Duration Pacer::seal_spacing(size_t entries) const {
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
 // node leaves out every other commit, which saves more for the same wait than longer turns would.
-// A starved node leaves out two in three.
+// Where turns are long, it leaves out one more.
 void Pacer::note_commit() {
-  if (!has_many_entries_ || diameter_ < kDeepDiameter) return;
-  if (interval_ <= kUsualInterval) next_commit_ = next_ + interval_ * 3 / 4;
-  if (is_starved()) next_commit_ = next_ + interval_ * 7 / 4;
+  const int left_out = (diameter_ >= kDeepDiameter) + (interval_ >= kStarvedInterval);
+  if (has_many_entries_ && left_out > 0)
+    next_commit_ = next_ + std::min(left_out * interval_ - interval_ / 4, kLongestCommitDelay);
 }
 
 // An interruption costs about as much as a turn, so a node that is short of cores allows none.
@@ -100,7 +138,7 @@ void Pacer::note_core_waits(CoreWaits waits, Time now) {
   const int64_t intervals = (now - std::exchange(core_waits_noted_at_, now)) / interval_;
   const Duration mean = waits.time / std::max({waits.count, intervals, int64_t{1}});
   typical_core_wait_ += (std::min(mean, interval_ / 2) - typical_core_wait_) / kCoreWaitSmoothing;
-  const Duration tolerated = is_starved() ? Duration() : kStarvedInterval / 4;
+  const Duration tolerated = is_starved() ? Duration() : kUsualInterval;
   if (diameter_ >= kDeepDiameter && interval_for_cores() > tolerated)
     starved_until_ = now + kStarvedLingers;
   choose_interval();
@@ -112,7 +150,9 @@ bool Pacer::wants_core_waits(Time now) const {
 
 // The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
 // back. See journal/starved-machines.md.
-Duration Pacer::packet_wait() const { return is_short_of_cores() ? 2 * interval_ : Duration(); }
+Duration Pacer::packet_wait() const {
+  return is_short_of_cores() || interval_ >= kLongInterval ? 2 * interval_ : Duration();
+}
 
 void Pacer::set_slow_links(bool are_slow) {
   has_slow_links_ = are_slow;
@@ -127,7 +167,10 @@ bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInte
 
 void Pacer::choose_interval() {
   interval_ = has_slow_links_ ? 2 * kUsualInterval : kUsualInterval;
-  if (is_starved()) interval_ = kStarvedInterval;
+  Duration starved = kStarvedInterval;
+  for (Time until = starved_until_; starved > interval_; starved /= 2, until += kHalvingTime) {
+    if (core_waits_noted_at_ < until) interval_ = starved;
+  }
   while (interval_ < std::min(interval_for_cores(), kLongestInterval)) interval_ *= 2;
 }
 

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
+#include "ports/links.h"
 #include "torus/shape.h"
 
 namespace toruscast {
@@ -35,6 +37,13 @@ class Pacer {
   // A frame then waits in the links' queues for several intervals, so short turns gain little.
   void set_slow_links(bool are_slow);
   Time next() const { return next_; }
+  // The interval, if it is long and the node is busy. Otherwise zero.
+  Duration long_interval() const;
+  // What that neighbour has said of its long_interval().
+  void set_neighbours_interval(Port port, Duration interval);
+  // The links that this turn writes. A neighbour whose turns are longer gets one packet shortly
+  // before each of them, since it would pay for more packets and read them no sooner.
+  PortSet ports_to_write() const { return ~held_; }
   // How long a controller gathers messages, after a seal of so many entries.
   Duration seal_spacing(size_t entries) const;
   // A commit that no controller waits for may begin from then on.
@@ -52,6 +61,13 @@ class Pacer {
   Duration packet_wait() const;
 
  private:
+  struct Neighbour {
+    double phase = 0;
+    Duration interval{};
+    Time write_by;
+  };
+
+  void choose_links(Time now, WallTime wall_time);
   Duration interval_for_cores() const;
   bool is_short_of_cores() const;
   bool is_starved() const { return core_waits_noted_at_ < starved_until_; }
@@ -59,11 +75,13 @@ class Pacer {
 
   const bool is_fixed_;
   const uint32_t diameter_;
-  const double phase_;  // where in each interval this node's turn lies, from 0 to 1
+  const double phase_;                 // where in each interval this node's turn lies, from 0 to 1
+  std::vector<Neighbour> neighbours_;  // by port
+  PortSet held_;                       // the links that this turn leaves unwritten
   Duration interval_;
   Duration typical_core_wait_{};
   Time core_waits_noted_at_;
-  Time starved_until_;  // a node of a deep torus keeps its long turns until then
+  Time starved_until_ = Time::min();  // a node of a deep torus keeps its long turns until then
   bool has_slow_links_ = false;
   Time next_;
   Time next_commit_;

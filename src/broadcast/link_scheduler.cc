@@ -11,6 +11,8 @@ namespace {
 // A longer gap is an idle spell or a pause, and says nothing of how busy the node is.
 constexpr Duration kLongestStepGap = 200ms;
 constexpr Duration kLongestRest = 20ms;
+// The most that a config can ask for.
+constexpr Duration kLongestTurn = 100ms;
 // Links count as full together if they were found so within this time.
 constexpr Duration kFullFor = 250ms;
 // If the node has received less between two answers, their delay is not its own doing.
@@ -92,7 +94,10 @@ void LinkScheduler::collect_credit(Time now) {
     Link& link = state_[port.value];
     const std::optional<Pong> answer = std::exchange(link.answer, std::nullopt);
     if (!answer) continue;
-    const Duration for_the_nodes = step_gap_ + 1us * answer->step_gap_us + packet_wait_;
+    link.interval = std::min<Duration>(1us * answer->interval_us.value, kLongestTurn);
+    // Packets wait for the cores of the machines at both ends.
+    const Duration for_the_nodes =
+        step_gap_ + 1us * answer->step_gap_us + std::max(packet_wait_, 2 * link.interval);
     link.credit.acknowledge(answer->number, for_the_nodes, now);
     const double path = std::max(1.0, 1.0 * link.credit.least_round_trip() / kLongPath);
     const size_t most_bytes =
@@ -124,7 +129,8 @@ bool LinkScheduler::is_backed_up(const Flow& flow) const {
 }
 
 void LinkScheduler::pong(Port port, uint32_t number) {
-  send(port, Pong{number, static_cast<uint32_t>(step_gap_ / 1us)});
+  const auto in_us = [](Duration time) { return static_cast<uint32_t>(time / 1us); };
+  send(port, Pong{number, in_us(step_gap_), {in_us(interval_)}});
 }
 
 void LinkScheduler::run(Ping figures, Time now) {

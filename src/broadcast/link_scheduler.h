@@ -72,6 +72,12 @@ class LinkScheduler final : public Links {
   void pong(Port port, uint32_t number);
   // So much of each round trip does not count as a queue, besides the two nodes' rests.
   void set_packet_wait(Duration wait) { packet_wait_ = wait; }
+  // What its answers tell the neighbours: the interval of this node's turns, or zero if they are
+  // short or it does not rest.
+  void set_interval(Duration interval) { interval_ = interval; }
+  Duration interval() const { return interval_; }
+  // What that neighbour has last told of its own.
+  Duration neighbours_interval(Port port) const { return state_[port.value].interval; }
   void set_most_window(size_t bytes) { most_window_bytes_ = bytes; }
 
   const LinkCredit& credit(Port port) const { return state_[port.value].credit; }
@@ -92,6 +98,7 @@ class LinkScheduler final : public Links {
     uint64_t virtual_time = 0;
     uint64_t repair_due = 0;  // once so much has been sent, repair needs no credit
     Time full_until;
+    Duration interval{};    // the neighbour's
     uint64_t received = 0;  // by the node, as of the last answer on this link
   };
 
@@ -108,6 +115,7 @@ class LinkScheduler final : public Links {
   Time last_step_;
   Duration step_gap_{};  // the longest recent time between two steps
   Duration packet_wait_{};
+  Duration interval_{};
   size_t most_window_bytes_ = LinkCredit::kMostWindowBytes;
 };
 

@@ -132,7 +132,7 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     core_.assembly().begin_turn(now, std::chrono::system_clock::now());
-    return advance(now, PortSet().set());
+    return advance(now, pacer_.ports_to_write());
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.

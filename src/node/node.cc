@@ -535,7 +535,7 @@ Result<> Node::force_recovery(std::optional<Source> source) {
 
 void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
-void Node::set_packet_wait(Duration wait) { parts_->context.links.set_packet_wait(wait); }
+LinkScheduler& Node::link_scheduler() { return parts_->context.links; }
 
 StoppedAcceptor* Node::stopped_acceptor(Source source) {
   Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(source));

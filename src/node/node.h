@@ -14,6 +14,7 @@
 namespace toruscast {
 
 class AdmissionControl;
+class LinkScheduler;
 struct PinnedId;
 class Quorum;
 class SettleNoteWriter;
@@ -96,8 +97,8 @@ class Node final : public LinkListener {
   Time step(Time now);
   // Whether the node writes nearly all its links in each turn anyway.
   void set_busy(bool is_busy);
-  // So much of a round trip may be a wait for this machine's cores, and is no sign of a full link.
-  void set_packet_wait(Duration wait);
+  // It is told the length of this node's turns, and knows that of the neighbours'.
+  LinkScheduler& link_scheduler();
   // Whether its links are full, at a rate below that of a storm.
   bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.

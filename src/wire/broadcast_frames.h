@@ -118,7 +118,9 @@ struct Pong {
   static constexpr uint8_t kType = 9;
   uint32_t number = 0;
   uint32_t step_gap_us = 0;  // the ping may have waited this long for me to look at my links
-  auto fields() { return std::tie(number, step_gap_us); }
+  // I read my links only once in this time, which is longer than usual.
+  Extension<1, uint32_t> interval_us{};
+  auto fields() { return std::tie(number, step_gap_us, interval_us); }
 };
 
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.

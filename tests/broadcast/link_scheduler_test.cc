@@ -276,6 +276,29 @@ TEST_F(LinkSchedulerTest, PacketsThatWaitForACoreDoNotShrinkTheWindowButALongerQ
   EXPECT_EQ(scheduler.credit(kPort).window_bytes(), LinkCredit::kLeastWindowBytes);
 }
 
+TEST_F(LinkSchedulerTest, PacketsMayAlsoWaitForTheCoresOfANeighbourWithLongTurns) {
+  offer(storm, kEndless);
+  drain(3);
+  const size_t window_bytes = scheduler.credit(kPort).window_bytes();
+  for (int round = 0; round < 30; ++round) {
+    const uint32_t number = links.last_ping[kPort.value];
+    for (const Time end = now + 28ms - round % 2 * 3ms; now < end;) step();
+    scheduler.receive(kPort, Pong{number, 10'000, {10'000}});
+    step();
+  }
+  EXPECT_FALSE(scheduler.is_congested(now));
+  EXPECT_GT(scheduler.credit(kPort).window_bytes(), window_bytes);
+}
+
+TEST_F(LinkSchedulerTest, ANeighboursIntervalIsBoundedAndCountsOnlyForItsOwnConnection) {
+  scheduler.receive(kPort, Pong{0, 0, {UINT32_MAX}});
+  step();
+  EXPECT_EQ(scheduler.neighbours_interval(kPort), 100ms);
+  EXPECT_EQ(scheduler.neighbours_interval(kOtherPort), 0s);
+  scheduler.link_down(kPort);
+  EXPECT_EQ(scheduler.neighbours_interval(kPort), 0s);
+}
+
 TEST_F(LinkSchedulerTest, AnAnswerOwnsUpToTheWholeRestAlthoughThatWasInterrupted) {
   for (int i = 0; i < 100; ++i) scheduler.collect_credit(now += 5ms);
   for (int i = 0; i < 4; ++i) scheduler.collect_credit(now += 100us);

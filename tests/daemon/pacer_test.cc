@@ -127,7 +127,7 @@ TEST(Pacer, RestsNoLongerWhenTheWallClockIsSet) {
 }
 
 TEST(Pacer, RestsLongerOnAMachineThatIsShortOfCores) {
-  EXPECT_EQ(busy_interval(make_pacer(), 600us, 600us), 2500us);
+  EXPECT_EQ(busy_interval(make_pacer(), 600us, 600us), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 1ms), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 1500us), 10ms);
   EXPECT_EQ(busy_interval(make_pacer(), 900us, 18ms), 20ms);
@@ -171,7 +171,7 @@ TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
   EXPECT_EQ(pacer.seal_spacing(1), 2ms);
-  busy_interval(pacer, 100us, 600us);
+  pacer.set_slow_links(true);
   EXPECT_EQ(pacer.seal_spacing(1), 9500us);
   busy_interval(pacer, 100us, 1ms);
   EXPECT_EQ(pacer.seal_spacing(1), 102ms);
@@ -192,10 +192,67 @@ int commits_in_100_turns(Pacer pacer) {
   return commits;
 }
 
-TEST(Pacer, LeavesOutEveryOtherCommitOnlyOnADeepTorusWithShortTurns) {
+TEST(Pacer, LeavesOutCommitsOnADeepTorusAndWhereTurnsAreLong) {
   EXPECT_EQ(commits_in_100_turns(make_pacer()), 50);
-  EXPECT_EQ(commits_in_100_turns(make_pacer(5ms)), 100);
+  EXPECT_EQ(commits_in_100_turns(make_pacer(5ms)), 50);
+  EXPECT_EQ(commits_in_100_turns(make_pacer(10ms)), 34);
+  EXPECT_EQ(commits_in_100_turns(make_pacer(100ms)), 50);
   EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), {}}), 100);
+  EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), 10ms}), 50);
+}
+
+TEST(Pacer, TellsOfItsIntervalOnlyWhileThatIsLongAndItIsBusy) {
+  Pacer usual = make_pacer();
+  busy_interval(usual, 100us);
+  EXPECT_EQ(usual.long_interval(), 0s);
+
+  Pacer slow = make_pacer(10ms);
+  busy_interval(slow, 100us);
+  EXPECT_EQ(slow.long_interval(), 10ms);
+  EXPECT_EQ(slow.packet_wait(), 20ms);
+  slow.begin_turn(slow.next() + 1s, wall_at(slow.next() + 1s), 0);
+  EXPECT_EQ(slow.long_interval(), 0s);
+}
+
+// For each write to a neighbour with turns of 20 ms, how long it comes before that one's next turn.
+std::vector<Duration> leads_of_writes(NodeId self, Duration own_interval) {
+  const Port port(0);
+  Pacer neighbour(kShape, kShape.neighbour(self, port), 20ms);
+  busy_interval(neighbour, 100us);
+  Pacer pacer(kShape, self, own_interval);
+  busy_interval(pacer, 100us);
+  pacer.set_neighbours_interval(port, 20ms);
+  std::vector<Duration> leads;
+  for (const Time start = pacer.next() + 40ms; pacer.next() < start + 1s;) {
+    const Time now = pacer.next() + 70us;
+    pacer.note_entry();
+    pacer.begin_turn(now, wall_at(now), now.time_since_epoch().count());
+    EXPECT_TRUE(pacer.ports_to_write()[1]);
+    if (now >= start && pacer.ports_to_write()[0])
+      leads.push_back((neighbour.next() + 1h - now) % 20ms);
+  }
+  return leads;
+}
+
+TEST(Pacer, WritesToASlowerNeighbourOnceShortlyBeforeEachOfItsTurns) {
+  for (const NodeId self : {NodeId(0), NodeId(1)}) {
+    for (const Duration interval : std::array<Duration, 3>{1250us, 10ms, 20ms}) {
+      const std::vector<Duration> leads = leads_of_writes(self, interval);
+      ASSERT_EQ(leads.size(), 50);
+      EXPECT_GT(std::ranges::min(leads), 3900us);
+      EXPECT_LT(std::ranges::max(leads), 4ms + interval);
+    }
+  }
+}
+
+TEST(Pacer, HoldsNothingBackOnceItIsQuiet) {
+  Pacer pacer = make_pacer();
+  pacer.set_neighbours_interval(Port(0), 100ms);
+  busy_interval(pacer, 100us);
+  for (Time now = pacer.next() + 50ms; now < pacer.next() + 200ms; now += 1ms) {
+    pacer.begin_turn(now, wall_at(now), 2000);
+    ASSERT_TRUE(pacer.ports_to_write().all());
+  }
 }
 
 TEST(Pacer, NeverMakesAQuietNodeWait) {

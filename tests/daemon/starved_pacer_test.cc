@@ -51,6 +51,23 @@ TEST(StarvedPacer, KeepsItWhileItHidesTheLackOfCoresAndNoLonger) {
   EXPECT_EQ(node.run_for(6s, 100us), 1250us);
 }
 
+TEST(StarvedPacer, TakesItSoonAfterAMachineFills) {
+  EXPECT_EQ(BusyNode("16x16x16").run_for(400ms, 550us), 10ms);
+  EXPECT_EQ(BusyNode("4x4x3").run_for(2s, 550us), 2500us);
+}
+
+TEST(StarvedPacer, ComesBackByHalves) {
+  BusyNode node("16x16x16");
+  std::vector<Duration> intervals{node.run_for(2s, 1ms)};
+  for (int i = 0; i < 120; ++i) {
+    const Duration interval = node.run_for(100ms, 100us);
+    // The turn in which the interval changes also moves to another phase.
+    if (interval != intervals.back() && interval == node.run_for(30ms, 100us))
+      intervals.push_back(interval);
+  }
+  EXPECT_EQ(intervals, (std::vector<Duration>{10ms, 5ms, 2500us, 1250us}));
+}
+
 TEST(StarvedPacer, CommitsInEveryThirdTurn) {
   BusyNode node("16x16x16");
   node.run_for(2s, 1ms);
