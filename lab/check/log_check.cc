@@ -13,7 +13,7 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
   const bool is_excused = (first && leeway_.trimmed) || is_skipped(source, previous + 1, seq - 1);
-  const bool may_skip = leeway_.damaged || is_excused;
+  const bool may_skip = skipping_.erase(source) > 0 || leeway_.damaged || is_excused;
   if (seq <= previous || (seq != previous + 1 && !may_skip)) {
     ledger_.accuse(Wrong::kOutOfOrder, node_, source, seq);
   }

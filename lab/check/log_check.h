@@ -25,6 +25,9 @@ class LogCheck {
 
   // In the log's order.
   void read(Source source, Seq seq, const MessageView& message);
+  // The log itself says that it has skipped what comes before the source's next message. Those
+  // messages are then missing, but the next one is not out of order.
+  void note_logged_skip(Source source) { skipping_.insert(source); }
   void count(const Entry& entry);
   // After the last: all that the node has shown to a subscriber must have been there.
   void compare_with_shown(const Heads& shown);
@@ -57,6 +60,7 @@ class LogCheck {
   Heads heads_;
   Heads unbroken_;
   std::map<Source, Seq> firsts_;
+  std::set<Source> skipping_;
   std::vector<bool> held_;  // by message
   Bytes expected_;
   Volume own_;

@@ -15,8 +15,12 @@ Result<> read_log(const Path& data, LogCheck& check) {
   for (Source source : (*log)->sources()) cursors.push_back({source});
 
   Bytes scratch;
+  std::map<Source, Index> last_read;
   while (const EntryPtr entry = (*log)->read_next(cursors)) {
     check.count(*entry);
+    const Index before = std::exchange(last_read[entry->source()], entry->index());
+    if ((*log)->has_skip_between(entry->source(), before, entry->index()))
+      check.note_logged_skip(entry->source());
     Seq seq = entry->header().first_seq;
     for (const StoredMessage& message : entry->messages()) {
       check.read(entry->source(), seq, decompress(message, scratch));

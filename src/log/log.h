@@ -219,6 +219,8 @@ class Log : public Store {
   // Whether entries are missing that have been neither fetched again nor given up.
   virtual bool has_holes() const = 0;
   virtual std::vector<Loss> losses() const = 0;
+  // Whether the log has recorded that it skipped entries between these two.
+  virtual bool has_skip_between(Source source, Index before, Index after) const = 0;
   // For a source whose holes nobody will fill. Readers then go past them.
   void give_up_holes(Source source);
   // For a source that nobody serves. If its newest entries are lost, has_holes() leaves them out.

@@ -330,6 +330,11 @@ std::vector<Loss> SegmentedLog::losses() const {
   return losses;
 }
 
+bool SegmentedLog::has_skip_between(Source source, Index before, Index after) const {
+  return std::ranges::any_of(stream(source).facts().skips,
+                             [&](Skip skip) { return before < skip.from && skip.to <= after; });
+}
+
 uint64_t SegmentedLog::disk_bytes() const {
   if (writer_) return kept_bytes_ + grown_bytes_;
   uint64_t bytes = 0;

@@ -97,6 +97,7 @@ class SegmentedLog final : public Log {
   bool has_holes() const override;
   void give_up_newest(Source source) override { unserved_.insert(source); }
   std::vector<Loss> losses() const override;
+  bool has_skip_between(Source source, Index before, Index after) const override;
   LogHealth health() const override;
   uint64_t disk_bytes() const override;
   bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }

@@ -56,6 +56,19 @@ TEST_F(LogCheckTest, LetsALogLackOnlyTheGapThatItHasReported) {
   EXPECT_EQ(charged(Wrong::kOutOfOrder), 2);
 }
 
+TEST_F(LogCheckTest, CountsWhatALogSaysItHasSkippedAsMissingAndAnyOtherJumpAsWrong) {
+  LogCheck check = open();
+  check.note_logged_skip(kSource);
+  check.read(kSource, Seq(2), as_sent(1));
+  EXPECT_EQ(ledger_.charges().total(), 0);
+  check.read(kSource, Seq(4), as_sent(3));
+  EXPECT_EQ(charged(Wrong::kOutOfOrder), 1);
+  EXPECT_EQ(check.missing()[kSource], 2);
+  check.note_logged_skip(kSource);
+  check.read(kSource, Seq(2), as_sent(1));
+  EXPECT_EQ(charged(Wrong::kOutOfOrder), 2);
+}
+
 TEST_F(LogCheckTest, FailsAMessageWithoutAnIdFromAnHonestController) {
   open().read(kSource, Seq(1), {.topic = "routes"});
   EXPECT_EQ(charged(Wrong::kInvented), 1);

@@ -100,6 +100,17 @@ TEST_F(DamageTest, AHoleBeforeASkipIsLostSinceNoEntryNamesItsHash) {
   EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 10, 11));
 }
 
+TEST_F(DamageTest, TellsASkipFromWhatDamageHasTaken) {
+  fill(kFar, 3);
+  log->skip_to(kFar, Index(10));
+  fill(kFar, 12);
+  rot(entry(kFar, 11));
+  reopen();
+  EXPECT_TRUE(log->has_skip_between(kFar, Index(3), Index(10)));
+  EXPECT_FALSE(log->has_skip_between(kFar, Index(2), Index(3)));
+  EXPECT_FALSE(log->has_skip_between(kFar, Index(10), Index(12)));
+}
+
 TEST_F(DamageTest, ALeapThatIsGivenUpRightAfterASkipIsPartOfTheSkipAndNoDamage) {
   log->skip_to(kFar, Index(5));
   log->leap_to(kFar, Index(8));
