@@ -56,6 +56,9 @@ struct Message {
   std::optional<std::vector<Operation>> operations{};
   // Whose seqs `only_if` names. Give it on a topic that has standbys.
   std::optional<uint32_t> if_source{};
+  // For an order: each node's `apply` holds it until that node has applied these messages, or newer
+  // values of their keys. Each is a source and a seq, and there may be 16.
+  std::vector<std::pair<uint32_t, uint64_t>> after{};
 
   uint64_t size() const { return file ? file->size() : data.size(); }
 };

@@ -47,6 +47,12 @@ class Reporter {
   void skipped(const std::string& topic, const Gap& gap);
   // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
   void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
+  // The program holds the newest value of each key that the source has last changed up to `seq`, or
+  // of each such key that it takes. Orders that wait for those then need no single results.
+  void passed_values(uint32_t source, const std::string& topic, uint64_t seq,
+                     bool takes_all_keys = true);
+  // The program shows as stuck, with this phrase, until it gives an empty one.
+  void overdue(const std::string& topic, std::string_view phrase);
 
   // How many results it has been given, and how many of the last of those the daemon is still
   // expected to save. That is none while the daemon refuses them.
@@ -110,6 +116,22 @@ enum class Until {
 Results applied(const std::string& socket, uint64_t seq, Until until = Until::kFinished,
                 std::chrono::milliseconds timeout = std::chrono::seconds(30),
                 const std::string& hostlist = {});
+
+// How far this node has come with a message that an order names in its `after`.
+struct Prerequisite {
+  enum Status {
+    kApplied,  // or a newer value of its key has been
+    kWaiting,
+    kFailed,  // It has failed, is void, or lies in a gap. The order must not run.
+  };
+  Status status = kWaiting;
+  std::string reason{};  // It may hold any bytes of a program's error.
+};
+
+// For a subscriber that runs orders itself: the node's answer for each source and seq, at once.
+std::vector<Prerequisite> prerequisites(
+    const std::string& socket, const std::vector<std::pair<uint32_t, uint64_t>>& after,
+    std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
 // Tells the daemon that the program of this name is gone for good, so that it no longer shows as
 // dead and no order waits for it. Its results are dropped. Throws unless it has stopped.

@@ -19,7 +19,7 @@ from ._errors import Error, Refused, Unknown
 from ._publisher import Pending, Publisher
 from ._reconnecting import ReconnectingPublisher, ReconnectingSubscriber
 from ._reporter import Reporter, forget_applier
-from ._results import ResultGroup, Results, applied
+from ._results import Prerequisite, ResultGroup, Results, applied, prerequisites
 from ._rollouts import RolloutResult, Version, history, rollback, rollout
 from ._standby import Takeover, take_over
 from ._state import Snapshot, get, get_many, get_prefix, list_keys
@@ -30,7 +30,7 @@ __all__ = [
     "Publisher", "ReconnectingPublisher", "Pending",
     "Subscriber", "ReconnectingSubscriber", "Delivery", "Gap",
     "get", "get_many", "get_prefix", "list_keys", "Snapshot",
-    "applied", "Results", "ResultGroup", "Reporter", "forget_applier",
+    "applied", "Results", "ResultGroup", "Reporter", "forget_applier", "prerequisites", "Prerequisite",
     "rollout", "rollback", "history", "RolloutResult", "Version",
     "take_over", "Takeover",
 ]

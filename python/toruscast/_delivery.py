@@ -14,7 +14,7 @@ from ._large_values import ValueFile, ValueReader, open_value
 from ._wire import OTHER_VERSION, U32, Fields
 
 _IS_STATE, _NOT_FOR_THIS_NODE, _IS_DELETION, _IS_WITHHELD = 1, 2, 4, 16
-_FLAGS_TAG, _TARGETS_TAG, _REFERENCE_TAG, _TRANSACTION_TAG = 1, 2, 8, 10
+_FLAGS_TAG, _TARGETS_TAG, _REFERENCE_TAG, _TRANSACTION_TAG, _AFTER_TAG = 1, 2, 8, 10, 15
 _UP_TO_TOPIC = struct.Struct("<IQQQI")
 _UP_TO_DATA = struct.Struct("<QI")
 
@@ -40,6 +40,7 @@ class Delivery(_DeliveryFields):
     transaction: tuple[int, int] | None = None  # its first and last seq, if it has several keys
     to: str | None = None  # the ids of the nodes that it is for, as a hostlist; None: every node
     to_epoch: int = 0  # the numbering that those ids belong to
+    after: tuple[tuple[int, int], ...] = ()  # what must be applied before it: see prerequisites()
     is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
     is_withheld: bool = False  # a revoked controller's state from after the last good seq. Do not act on it either.
 
@@ -114,6 +115,9 @@ def _with_extensions(delivery: Delivery, extensions: dict[int, bytes]) -> Delive
         delivery.to = _hostlist(first, targets[12:])
     if others := extensions.get(_TRANSACTION_TAG):
         delivery.transaction = delivery.seq - others[0], delivery.seq + others[1]
+    if after := extensions.get(_AFTER_TAG):
+        # Only a faulty controller sends a malformed list. It becomes one that can never be met.
+        delivery.after = ((0, 0),) if len(after) % 12 else tuple(struct.iter_unpack("<IQ", after))
     return delivery
 
 

@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import struct
 import threading
 import time
 import warnings
@@ -22,11 +23,13 @@ from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Reply, Requ
 
 Targets = Union[str, Iterable[Union[str, int]], None]
 Conditions = Optional[Mapping[str, Union[int, tuple[int, int]]]]  # each a seq, or a source and a seq
+After = Optional[Iterable[tuple[int, int]]]  # each a source and a seq, as publish() returns them
 OnProgress = Optional[Callable[[int, int], object]]
 Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warning; or Refused or Unknown
 
 MAX_UNANSWERED = 8192
 _TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
+_AFTER_TAG = 8
 _WARNING_TAG = 2  # of its acknowledgement
 _FLAGS_TAG = 1  # of an Unknown
 
@@ -40,6 +43,7 @@ class PublishRequest:
     upload: Upload | None = None
     on_progress: OnProgress = None
     data_bytes: int = 0
+    end: bytes = b""  # the extensions that follow the one which a ReconnectingPublisher adds
 
 
 def _transaction(operations: list[bytes] | None, only_if: Conditions) -> bytes:
@@ -53,8 +57,18 @@ def _transaction(operations: list[bytes] | None, only_if: Conditions) -> bytes:
             + b"".join(extension(_IF_SOURCE_TAG, b"\1" + U32.pack(source)) for source in sources))
 
 
+def _after(after: After) -> bytes:
+    if not after:
+        return b""
+    try:
+        names = b"".join(U32.pack(source) + U64.pack(seq) for source, seq in sorted(set(map(tuple, after))))
+    except (TypeError, ValueError, struct.error):
+        raise ValueError(f"after is a list of (source, seq) pairs, such as [(0, 7)], and not {after!r}") from None
+    return extension(_AFTER_TAG, names) if names else b""
+
+
 def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 0, to: Targets = None,
-             only_if: Conditions = None, upload: Upload | None = None) -> PublishRequest:
+             only_if: Conditions = None, upload: Upload | None = None, after: After = None) -> PublishRequest:
     tail = U64.pack(expires_unix_ms) + sized(data)
     if to is not None:
         tail += extension(_TARGETS_TAG, b"\1" + sized(to if isinstance(to, (str, bytes)) else ",".join(map(str, to))))
@@ -62,7 +76,7 @@ def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 
         tail += extension(_VALUE_SIZE_TAG, U64.pack(upload.size))
     if only_if:
         tail += _transaction(None, only_if)
-    return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data))
+    return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data), end=_after(after))
 
 
 class Pending:
@@ -131,7 +145,7 @@ class Publisher(Closeable):
         self._connection = self._connect()
 
     def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
-                timeout: float | None = None, only_if: Conditions = None) -> tuple[int, int]:
+                timeout: float | None = None, only_if: Conditions = None, after: After = None) -> tuple[int, int]:
         """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
 
         `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
@@ -139,14 +153,17 @@ class Publisher(Closeable):
 
         On a state topic, it is refused unless each key in `only_if` has that seq, or with 0, no value.
         If the topic has standbys, give (source, seq) in place of the seq.
+
+        Each node's `apply` holds an order until that node has applied the messages in `after`, or newer
+        values of their keys.
         """
         deadline = deadline_after(timeout)
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after)
         return self._submit(request, deadline, waits=True)._result()
 
     def publish_large(self, topic: str, key: str, value: Value, *, id: str = "", expires_unix_ms: int = 0,
                       to: Targets = None, timeout: float | None = None, only_if: Conditions = None,
-                      on_progress: OnProgress = None) -> tuple[int, int]:
+                      on_progress: OnProgress = None, after: After = None) -> tuple[int, int]:
         """As publish(), for up to 1 GiB: bytes, a str, a pathlib.Path, or what is left of a binary file.
 
         While a value of over 64 KiB spreads, `on_progress` is called with the bytes sent and its size.
@@ -154,9 +171,9 @@ class Publisher(Closeable):
         deadline = deadline_after(timeout)
         with open_upload(value) as upload:
             if upload.size <= MAX_DATA_BYTES:
-                request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if)
+                request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if, after=after)
             else:
-                request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload)
+                request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload, after)
             request.on_progress = on_progress
             return self._submit(request, deadline, waits=True)._result()
 
@@ -177,9 +194,9 @@ class Publisher(Closeable):
         return self.transact(topic, delete=keys, id=id, timeout=timeout)
 
     def send(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
-             timeout: float | None = None, only_if: Conditions = None) -> Pending:
+             timeout: float | None = None, only_if: Conditions = None, after: After = None) -> Pending:
         """As publish(), but it does not wait for the answer. It blocks only while the cluster pushes back."""
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after)
         return self._submit(request, deadline_after(timeout), waits=False)
 
     def flush(self, timeout: float | None = None) -> None:
@@ -318,7 +335,7 @@ class Publisher(Closeable):
     def _write(self, request: PublishRequest, deadline: float) -> None:
         if self._must_connect and not self._is_closed:
             self._connection, self._must_connect = self._connect(min(30, deadline - time.monotonic())), False
-        fields = request.head + sized(request.id) + request.tail
+        fields = request.head + sized(request.id) + request.tail + request.end
         self._connection.write(frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
         if request.upload and request.upload.size <= MAX_VALUE_BYTES:
             self._connection.write(frame_header(Request.VALUE, request.upload.size), deadline)

@@ -139,7 +139,7 @@ class ReconnectingPublisher(Publisher):
             kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
         if request.id:
             tail += extension(_FIRST_TRIED_AFTER_TAG, b"\1" + U64.pack(kept.tried_after))
-        return PublishRequest(request.head, kept.id, tail, request.upload)
+        return PublishRequest(request.head, kept.id, tail, request.upload, end=request.end)
 
     def _read_answer(self, deadline: float) -> Outcome:
         oldest = self._kept[0]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import struct
+from collections.abc import Iterable
 from typing import Literal, NamedTuple, get_args
 
 from ._connection import Connection, SocketPath
@@ -13,6 +14,7 @@ Outcome = Literal["succeeded", "failed", "expired", "superseded", "forked", "run
                   "not-delivered", "no-apply", "forgotten", "no-answer"]
 Until = Literal["answered", "finished", "first-failure"]
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
+Status = Literal["applied", "waiting", "failed"]
 _INTERRUPTED = -32768
 
 
@@ -60,3 +62,18 @@ def applied(seq: int, path: SocketPath = None, *, until: Until = "finished", tim
         results.groups.append(ResultGroup(OUTCOMES[outcome], exit_code, groups.text(), groups.text(),
                                           groups.numbers("%dI" % groups.numbers("I")[0])))
     return results
+
+
+class Prerequisite(NamedTuple):
+    """How far this node has come with a message that an order names in its `after`."""
+    status: Status  # With "failed" it has failed, is void or lies in a gap, and the order must not run.
+    reason: str  # It may hold any text of a program's error.
+
+
+def prerequisites(after: Iterable[tuple[int, int]], path: SocketPath = None, *,
+                  timeout: float = 5) -> list[Prerequisite]:
+    """For a subscriber that runs orders itself: the node's answer for each source and seq, at once."""
+    with Connection(path) as connection:
+        answers = [connection.ask(Request.ASK_PREREQUISITE, struct.pack("<IQ", *name), timeout, Reply.PREREQUISITE)
+                   for name in after]
+    return [Prerequisite(get_args(Status)[each.numbers("B")[0]], each.text()) for each in answers]

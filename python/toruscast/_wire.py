@@ -31,6 +31,7 @@ class Request:
     KEEP_ALIVE = 22
     FORGET_APPLIER = 23
     ASK_RESULTS = 24
+    ASK_PREREQUISITE = 25
     KEEP_ORDER = 38
     ANSWER_EARLY = 39
     OPEN_VALUE = 48
@@ -52,6 +53,7 @@ class Reply:
     PROGRESS = 17
     SAVED = 20
     RESULTS = 21
+    PREREQUISITE = 25
     SENT = 38
     VALUE_OPENED = 48
     VALUE_PROGRESS = 49

@@ -1,4 +1,5 @@
 #include <poll.h>
+#include <sysexits.h>
 
 #include <cstring>
 #include <ranges>
@@ -19,7 +20,6 @@ namespace {
 
 using client::Delivery;
 using std::chrono::steady_clock;
-using Run = RunQueue::Run;
 
 // This often it asks the node how its streams stand, and saves a cursor that has only passed other
 // messages. Losing that much of the cursor repeats nothing.
@@ -46,7 +46,7 @@ class Applier {
         cursor_(cursor),
         restore_check_(options, cursor),
         plan_(options, cursor),
-        queue_(options.jobs),
+        queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure),
         reporter_(options.socket, cursor.name().text, options.topics,
                   std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
         unsaved_results_(cursor, reporter_),
@@ -67,6 +67,7 @@ class Applier {
       keep_alive();
       save_if_due();
       report_hold_ups();
+      report_overdue_orders();
       if (is_over() && trials_.is_at_rest()) break;
       wait();
     }
@@ -103,6 +104,7 @@ class Applier {
     if (is_stopping_) return;
     if (steady_clock::now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
     if (may_read()) stop_reading_at(reader_->read());
+    if (reader_) ask_about_prerequisites();
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
     if (reader_) ask_about_state([this] { reader_->refresh_state(); });
     if (reader_) start_runs();
@@ -144,6 +146,7 @@ class Applier {
       try {
         const client::WhileWaiting inner_chore([this] { mind_runs(); });
         if (may_read()) stop_reading_at(reader_->read_orders());
+        ask_about_prerequisites();
         reader_->expect_same_daemon();
         start_waiting_runs(/*only_orders=*/true);
         report_version_if_due();
@@ -153,6 +156,25 @@ class Applier {
     });
     ask();
     if (failure) std::rethrow_exception(failure);
+  }
+
+  void ask_about_prerequisites() {
+    const std::vector<MessageName> names = queue_.gate().take_questions(steady_clock::now());
+    std::vector<std::pair<uint32_t, uint64_t>> after;
+    for (const auto& [source, seq] : names) after.emplace_back(source.value, seq.value);
+    const std::vector<client::Prerequisite> answers = client::prerequisites(options_.socket, after);
+    for (size_t i = 0; i < names.size(); ++i) queue_.gate().note_answer(names[i], answers[i]);
+    queue_.pass_gate(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  }
+
+  void report_overdue_orders() {
+    const Time now = steady_clock::now();
+    if (options_.stuck_after_s == 0 || (now < overdue_at_ && queue_.gate().size() > 0)) return;
+    overdue_at_ = now + kRetryEvery;
+    auto phrases = queue_.gate().overdue(
+        now - std::chrono::ceil<Duration>(options_.stuck_after_s * 1.0s), now);
+    if (!std::exchange(has_overdue_, !phrases.empty()) && phrases.empty()) return;
+    for (const std::string& topic : options_.topics) reporter_.overdue(topic, phrases[topic]);
   }
 
   // Two programs of one name would pass for each other in the results and with the witnesses.
@@ -205,6 +227,7 @@ class Applier {
     for (auto& [topic, reconciler] : reconcilers_) {
       if (reconciler.owes_report() && !queue_.has_state_turn(topic))
         reconciler.report_passed_deletions();
+      reconciler.report_passed_values();
       if (state_due_at(topic) <= steady_clock::now())
         queue_.add({{.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true});
     }
@@ -263,6 +286,9 @@ class Applier {
           cursor_.places.at(Source(run.delivery.source)).failed.count(Seq(run.delivery.seq));
       pass(run.delivery, std::nullopt);
       return queue_.remove(run);
+    } else if (!run.unmet.empty()) {
+      has_unsaved_results_ = true;
+      return finish(run, Exit{EX_UNAVAILABLE, run.unmet});
     }
     run.is_order() ? orders_to_launch_.push_back(&run) : launch(run);
   }
@@ -321,6 +347,7 @@ class Applier {
     const Time now = steady_clock::now();
     Time wake = is_stopping_ ? save_at_ : std::min(save_at_, refresh_at_);
     wake = std::min(wake, now + trials_.time_left());
+    if (reader_ && !is_stopping_) wake = std::min(wake, queue_.gate().next_question_at());
     if (reader_) wake = std::min(wake, restore_check_.report_due_at());
     if (reader_ && may_start()) {
       for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
@@ -366,10 +393,13 @@ class Applier {
     const bool has_failed = !exit || exit->code != 0;
     const std::string& program = options_.command.front();
     const std::string failure =
-        fmt::format("{} on {}:{}",
-                    exit ? program + " " + exit->describe()
-                         : fmt::format("cannot run {}: {}", program, exit.error()),
-                    delivery.source, delivery.seq);
+        !run.unmet.empty()
+            ? fmt::format("the order {}:{} is not run: {}", delivery.source, delivery.seq,
+                          printable(run.unmet))
+            : fmt::format("{} on {}:{}",
+                          exit ? program + " " + exit->describe()
+                               : fmt::format("cannot run {}: {}", program, exit.error()),
+                          delivery.source, delivery.seq);
     const Exit outcome = exit.value_or(Exit{kCannotRun, failure});
     if (!run.is_order() && trials_.finish(delivery, outcome)) {
       if (has_failed) warn(failure);
@@ -468,6 +498,7 @@ class Applier {
   bool has_unsaved_results_ = false;
   Time refresh_at_;
   Time save_at_;
+  Time overdue_at_;       // when to look for orders that have waited too long
   Time give_up_at_;       // on the answers that it is waiting for
   uint64_t counted_ = 0;  // towards --count
   uint64_t failed_ = 0;   // orders that do not come again
@@ -476,6 +507,7 @@ class Applier {
   // Why no more runs are started.
   Result<> obstacle_;
   bool is_stopping_ = false;
+  bool has_overdue_ = false;
   bool is_connected_ = true;
   bool has_checked_ = false;  // the node's streams, at least once
 };

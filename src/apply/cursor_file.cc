@@ -18,6 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
+// The results of 900 running orders and 1,024 unsaved ones take 4 MiB if their keys are long, and
+// the seqs of the orders that wait take 1 MiB more.
+constexpr size_t kMaxCursorBytes = 16 * MiB;
+
 std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.dump()))); }
 
 bool lock_byte(const Fd& file, int operation, off_t byte) {
@@ -118,7 +122,7 @@ Result<Fd> lock_cursor(const fs::path& file) {
 }
 
 std::string name_of_cursor(const fs::path& file) try {
-  const Json json = Json::parse(read_small_file(file).value_or(""));
+  const Json json = Json::parse(read_small_file(file, kMaxCursorBytes).value_or(""));
   const std::string name = CursorName::decode(json.value("names", "")).text;
   return name.empty() ? canonical_cursor_path(file).native() : name;
 } catch (const Json::exception&) {
@@ -140,7 +144,7 @@ Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
 }
 
 Result<> CursorFile::load() try {
-  const Result<std::string> text = read_small_file(file_);
+  const Result<std::string> text = read_small_file(file_, kMaxCursorBytes);
   TRY(text);
   Json json = Json::parse(*text);
   const std::string checksum = json.value("checksum", "");

@@ -171,6 +171,7 @@ bool OrderReader::has_failed_orders() const {
 
 bool OrderReader::is_outdated() const {
   if (takes_only_failed_orders_ && !has_failed_orders()) return true;
+  if (queue_.gate().needs_data()) return true;
   return std::ranges::any_of(plan_.streams(), [this](const StreamDescription& stream) {
     return !followed_.contains(stream.source) && may_follow(stream);
   });

@@ -46,7 +46,8 @@ class OrderReader {
   // With --count, the orders at which --stop-on-failure has stopped run before all else. So
   // `--count 1 -- false` gives up the order that failed, and never one that waited beside it.
   bool takes_only_failed_orders() const { return takes_only_failed_orders_; }
-  // It has enough of a source now, or those orders are over. Either takes a new OrderReader.
+  // It has enough of a source now, those orders are over, or a held order needs its data again.
+  // Each of these takes a new OrderReader.
   bool is_outdated() const;
   // The sources whose streams are known to be the cursor's.
   const std::set<Source>& checked() const { return checked_; }

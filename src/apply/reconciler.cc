@@ -17,6 +17,8 @@ using std::chrono::steady_clock;
 
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kSlowestRetry = 60s;
+// With more keys than this still to come, they are gone through only once a second.
+constexpr size_t kFewKeys = 64;
 
 }  // namespace
 
@@ -286,13 +288,35 @@ void Reconciler::report_passed_deletions() {
   }
 }
 
+void Reconciler::report_passed_values() {
+  const Time now = steady_clock::now();
+  if (!knows_every_source_ ||
+      (queue_.size() + expired_.size() > kFewKeys && now < count_passed_at_))
+    return;
+  count_passed_at_ = now + 1s;
+  for (const auto& [source, listed] : listed_) {
+    if (!listed) continue;
+    Seq first_lacking = std::max(*listed, forgotten_[source]) + 1;
+    const auto lacks = [&, of = source](const Digest& slot) {
+      const auto key = keys_.find(slot);
+      if (key != keys_.end() && key->second.newest.contains(of))
+        first_lacking = std::min(first_lacking, key->second.newest.at(of));
+    };
+    for (const auto& [at, slot] : queue_) lacks(slot);
+    std::ranges::for_each(expired_, lacks);
+    if (turn_) lacks(*turn_);
+    if (first_lacking > Seq())
+      reporter_.passed_values(source.value, topic_, first_lacking.value - 1);
+  }
+}
+
 // Any deletion that the node has forgotten may have been meant for a value that no source serves.
 void Reconciler::report_orphans(Source source) {
   if (forgotten_[source] == Seq()) return;
   std::set<Digest> unanswered;
   for (const auto& [any, slots] : unanswered_) unanswered.insert(slots.begin(), slots.end());
   for (const auto& [slot, held] : held_.by_slot()) {
-    const bool has_expired = keys_.contains(slot) && keys_.at(slot).has_expired;
+    const bool has_expired = expired_.contains(slot);
     const bool is_served =
         listed_.contains(held.source) && !unanswered.contains(slot) && !has_expired;
     if (held.topic != topic_ || find_held(slot, source) || is_served) continue;
@@ -437,7 +461,8 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   Fetched fetched = fetch(slot);
   for (const Delivery& expired : fetched.expired) hold_if_unlisted(slot, expired);
   std::vector<Delivery>& values = fetched.values;
-  keys_.at(slot).has_expired = values.empty() && !fetched.expired.empty();
+  expired_.erase(slot);
+  if (values.empty() && !fetched.expired.empty()) expired_.insert(slot);
   if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
     return choose_deletion(slot, std::move(*deletion));
   Key& key = keys_.at(slot);
@@ -528,6 +553,7 @@ void Reconciler::note_trial_run(const Delivery& value) {
 void Reconciler::erase_if_idle(const Digest& slot) {
   if (keys_.at(slot).queued) return;
   keys_.erase(slot);
+  expired_.erase(slot);
   for (auto& [source, slots] : overwritten_) slots.erase(slot);
 }
 

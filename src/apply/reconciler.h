@@ -58,6 +58,8 @@ class Reconciler {
   bool owes_report() const { return !owes_report_.empty(); }
   // Call it while no value of the topic is running.
   void report_passed_deletions();
+  // Tells the node up to which seq of each source the program holds every value.
+  void report_passed_values();
 
  private:
   using Queue = std::multimap<Time, Digest>;
@@ -73,8 +75,7 @@ class Reconciler {
     std::optional<Rejection> rejected;  // if the last run has failed
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
-    bool is_deleted = false;   // and the program could not be told
-    bool has_expired = false;  // at its last turn, and no source had another value
+    bool is_deleted = false;  // and the program could not be told
     // These take effect only when a rival's value has taken the place of the deleted one.
     std::vector<client::Delivery> pending_deletions;
   };
@@ -135,6 +136,8 @@ class Reconciler {
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
+  std::set<Digest> expired_;  // at their last turn, and no source had another value
+  Time count_passed_at_;      // while the queue is long
   std::map<Source, OwedValues> owed_;
   std::set<Source> accounted_;  // `owed_` has every change of theirs that the program has not had
   std::optional<Digest> turn_;  // the key that is being fetched or run

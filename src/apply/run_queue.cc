@@ -11,6 +11,8 @@ namespace {
 // Beyond this the orders wait in the log, and so do all that come after them.
 constexpr size_t kMostWaitingRuns = 4096;
 constexpr size_t kMostWaitingBytes = 8 * MiB;
+// The cursor lists each of these.
+constexpr size_t kMostGatedOrders = 65536;
 constexpr size_t kMostWaitingFiles = 256;
 // So many fit beside the most jobs, if `apply` may not have more than the usual 1,024 open.
 constexpr size_t kFewWaitingFiles = 60;
@@ -48,10 +50,11 @@ class HeldOrders {
 
 }  // namespace
 
-RunQueue::RunQueue(size_t job_slots)
+RunQueue::RunQueue(size_t job_slots, bool keeps_order)
     : job_slots_(job_slots),
       most_files_(raise_file_limit(job_slots + kMostWaitingFiles + kOwnFiles) ? kMostWaitingFiles
-                                                                              : kFewWaitingFiles) {}
+                                                                              : kFewWaitingFiles),
+      gate_(keeps_order) {}
 
 // A large value takes no memory, but it holds a descriptor, and this bounds their number.
 size_t RunQueue::cost_of(const client::Message& message) const {
@@ -59,10 +62,25 @@ size_t RunQueue::cost_of(const client::Message& message) const {
 }
 
 bool RunQueue::is_full() const {
-  return waiting_.size() >= kMostWaitingRuns || waiting_bytes_ >= kMostWaitingBytes;
+  return waiting_.size() >= kMostWaitingRuns ||
+         waiting_bytes_ + gate_.cost() >= kMostWaitingBytes || gate_.size() >= kMostGatedOrders;
 }
 
 void RunQueue::add(Run run) {
+  if (!run.is_order()) return enqueue(std::move(run));
+  const size_t cost = std::max(cost_of(run.delivery.message), kMostWaitingBytes / kMostWaitingRuns);
+  if (auto free = gate_.admit(std::move(run), cost, std::chrono::steady_clock::now()))
+    enqueue(std::move(*free));
+}
+
+void RunQueue::pass_gate(uint64_t unix_ms) {
+  for (Run& run : gate_.release(unix_ms)) enqueue(std::move(run));
+  // An order keeps its data at least until the node has been asked about it.
+  if (gate_.next_question_at() > std::chrono::steady_clock::now() || is_full())
+    gate_.shed(kMostWaitingBytes / 2);
+}
+
+void RunQueue::enqueue(Run run) {
   waiting_bytes_ += cost_of(run.delivery.message);
   link(waiting_.emplace_back(std::make_shared<Run>(std::move(run))));
 }
@@ -99,6 +117,7 @@ RunQueue::Run& RunQueue::add_running(client::Delivery value) {
 void RunQueue::remove(const Run& run) {
   const auto last = last_by_key_.find({run.delivery.message.topic, run.delivery.message.key});
   if (last != last_by_key_.end() && last->second.lock().get() == &run) last_by_key_.erase(last);
+  gate_.forget(run.name());
   running_.remove_if([&](const RunPtr& each) { return each.get() == &run; });
 }
 
@@ -106,6 +125,10 @@ void RunQueue::set_waiting_aside() {
   for (const RunPtr& run : waiting_) {
     const std::pair id(run->delivery.source, run->delivery.seq);
     if (run->is_order()) set_aside_[id] = {std::move(run->delivery), run->is_serial, run->check};
+  }
+  for (Run& run : gate_.set_aside()) {
+    const std::pair id(run.delivery.source, run.delivery.seq);
+    set_aside_[id] = std::move(run);
   }
   waiting_.clear();
   waiting_bytes_ = 0;

@@ -5,8 +5,7 @@
 #include <list>
 #include <set>
 
-#include "apply/handler.h"
-#include "apply/value_check.h"
+#include "apply/order_gate.h"
 
 namespace toruscast::cli {
 
@@ -16,29 +15,25 @@ namespace toruscast::cli {
 //
 // An order may also be held for its source's earlier values. Whatever must follow it is then held
 // too. Nothing else waits for a held order, least of all the turns that hand those values over.
+//
+// An order that waits for named messages counts as added only when the OrderGate has released it.
 class RunQueue {
  public:
-  struct Run {
-    // Of a turn for a state topic, only the topic is known until it starts.
-    client::Delivery delivery;
-    bool is_serial = false;
-    ValueCheck check;                // of an order's large value
-    std::optional<Handler> handler;  // once it has started
-    std::weak_ptr<Run> same_key_before;
-    bool holds_up_others = false;  // as the node was last told
-
-    bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
-  };
+  using Run = cli::Run;
   using RunPtr = std::shared_ptr<Run>;
 
   // For a source, the seq after which its orders are held.
   using HeldAfter = std::function<uint64_t(uint32_t source)>;
 
-  explicit RunQueue(size_t job_slots);
+  // See OrderGate for `keeps_order`.
+  RunQueue(size_t job_slots, bool keeps_order);
 
   // The caller should add no more orders.
   bool is_full() const;
   void add(Run run);
+  OrderGate& gate() { return gate_; }
+  // Takes in the orders that the gate releases. Call it after the node has answered.
+  void pass_gate(uint64_t unix_ms);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
   Run* take_next(const HeldAfter& held_after, bool only_orders = false);
   // Puts a value straight into running(). No serial run starts until it has ended.
@@ -61,11 +56,13 @@ class RunQueue {
 
  private:
   size_t cost_of(const client::Message& message) const;
+  void enqueue(Run run);
   // Makes the run the last with its key.
   void link(const RunPtr& run);
 
   const size_t job_slots_;
   const size_t most_files_;  // of orders that wait
+  OrderGate gate_;
   std::list<RunPtr> waiting_;
   std::list<RunPtr> running_;
   std::map<std::pair<uint32_t, uint64_t>, Run> set_aside_;  // by source and seq

@@ -5,7 +5,7 @@
 namespace toruscast::cli {
 namespace {
 
-// With the longest keys and errors these take 2 MiB, which is half of what a cursor may have.
+// With the longest keys and errors these take 2 MiB of the cursor.
 constexpr size_t kMostResults = 1024;
 constexpr size_t kErrorBytes = 200;  // the node keeps no more
 

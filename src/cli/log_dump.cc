@@ -6,6 +6,7 @@
 #include "config/hostlist.h"
 #include "log/log.h"
 #include "wire/forced_jump.h"
+#include "wire/prerequisites.h"
 #include "wire/targets.h"
 
 namespace toruscast::cli {
@@ -23,8 +24,13 @@ std::string dump_line(Source source, Seq seq, const MessageView& message, bool j
     return fmt::format("{}:{} {} {} (deleted)", source, seq, printable(message.topic),
                        printable(message.key));
   if (json) {
+    std::vector<std::pair<uint32_t, uint64_t>> after;
+    for (const MessageName& name :
+         decode_prerequisites(message.after).value_or(std::vector<MessageName>()))
+      after.emplace_back(name.first.value, name.second.value);
     const std::string to =
-        targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "";
+        (targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "") +
+        after_member(after);
     return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"{}}})",
                        source, seq, to, json_string(message.topic), key_members(message.key), size,
                        hash, message.change.is_deletion ? R"(,"deleted":true)" : "");

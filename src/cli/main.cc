@@ -142,6 +142,12 @@ void define_publish(CLI::App& app, Commands& commands) {
                      "--to", [&options](const std::string& hostlist) { options.to = hostlist; },
                      "Only these nodes act on it, though all log it")
                  ->type_name("HOSTLIST");
+  auto* after = command
+                    ->add_option("--after", options.after,
+                                 "Each node runs it only once it has applied that message. May be "
+                                 "repeated")
+                    ->type_name("SOURCE:SEQ")
+                    ->allow_extra_args(false);
   command->add_option("file", options.file,
                       "What to send, up to 1 GiB; by default, standard input");
   auto* progress = command->add_flag("--progress", options.progress,
@@ -150,8 +156,8 @@ void define_publish(CLI::App& app, Commands& commands) {
   command
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
-                 R"("expires_unix_ms"?, "to"?}, and answer each)")
-      ->excludes(expiry, topic, key, to, progress)
+                 R"("expires_unix_ms"?, "to"?, "after"?}, and answer each)")
+      ->excludes(expiry, topic, key, to, after, progress)
       ->excludes("--timeout")
       ->excludes("--id");
 }

@@ -284,6 +284,7 @@ void show_progress(uint64_t sent, uint64_t size) {
 Result<> publish_one(const PublishOptions& options, const Fd& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
   client::Message message{options.topic, options.key, "", options.id, expiry(options), options.to};
+  for (const std::string& name : options.after) TRY(add_prerequisite(message, name));
   client::read_value(input.get(), message);
   return publish_message(options, message);
 }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/limits.h"
+#include "wire/prerequisites.h"
 #include "wire/transaction.h"
 
 namespace toruscast::client {
@@ -79,6 +80,8 @@ uint64_t PublishConnection::append(const Message& message, std::optional<Seq> fi
   request.transaction.value = transaction;
   if (message.if_source) request.if_source.value = {true, Source(*message.if_source)};
   if (first_tried_after) request.first_tried_after.value = {true, *first_tried_after};
+  const Bytes after = encode_prerequisites({message.after.begin(), message.after.end()});
+  request.after.value = after;
   append_request(unwritten_, request);
   if (is_large || unwritten_.size() >= kWriteBytes) write();
   if (is_large && message.size() <= kMaxValueBytes) {

@@ -64,6 +64,18 @@ struct Reporter::Parts {
     exchange();
   }
 
+  // A note stands until the next of its kind, and is said again on each connection.
+  void send_note(const std::string& topic, std::optional<Source> source, const std::string& note) {
+    Bytes frame = encode(request::ReportResult{.source = source.value_or(Source()),
+                                               .topic = topic,
+                                               .outcome = ResultGroup::kRunning,
+                                               .error = note});
+    Bytes& standing = notes[{topic, source}];
+    if (has_left || standing == frame) return;
+    send(standing = std::move(frame));
+    exchange();
+  }
+
   void drop_oldest() {
     unsaved.pop_front();
     ++dropped;
@@ -85,6 +97,7 @@ struct Reporter::Parts {
     send(greeting);
     for (const Bytes& frame : unsaved) send(frame);
     for (const auto& [message, frame] : running) send(frame);
+    for (const auto& [subject, frame] : notes) send(frame);
     talk(Time::min());
   }
 
@@ -145,6 +158,7 @@ struct Reporter::Parts {
   size_t unanswered = 0;
 
   std::map<std::pair<Source, Seq>, Bytes> running;
+  std::map<std::pair<std::string, std::optional<Source>>, Bytes> notes;  // by topic
   std::deque<Bytes> unsaved;  // final reports, oldest first
   uint64_t dropped = 0;       // of those that this connection has carried, from `unsaved`
   std::string refusal;        // empty while the daemon takes reports
@@ -246,6 +260,18 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
                       .seq = Seq(seq),
                       .topic = topic,
                       .scope = {request::ReportResult::kOtherDeletions}});
+}
+
+void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq,
+                             bool takes_all_keys) {
+  const auto lock = parts_->begin_call();
+  parts_->send_note(topic, Source(source), PassedValues{Seq(seq), takes_all_keys}.to_note());
+}
+
+void Reporter::overdue(const std::string& topic, std::string_view phrase) {
+  const auto lock = parts_->begin_call();
+  parts_->send_note(topic, std::nullopt,
+                    std::string(kOverdueNote).append(phrase.substr(0, kNameBytes + kErrorBytes)));
 }
 
 uint64_t Reporter::results_given() const {

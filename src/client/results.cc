@@ -37,6 +37,27 @@ Results ask_results(const std::string& socket, uint64_t seq, bool is_alone, Unti
   return results;
 }
 
+std::vector<Prerequisite> prerequisites(const std::string& socket,
+                                        const std::vector<std::pair<uint32_t, uint64_t>>& after,
+                                        std::chrono::milliseconds timeout) {
+  if (after.empty()) return {};
+  Bytes requests;
+  for (const auto& [source, seq] : after)
+    append_request(requests, request::AskPrerequisite{Source(source), Seq(seq)});
+  Connection connection(socket);
+  const Time deadline = deadline_after(timeout);
+  std::vector<Prerequisite> answers;
+  for (ByteSpan rest = requests; answers.size() < after.size();) {
+    rest = connection.write_some(rest, 0ms);
+    const std::optional<Reply> reply = connection.read(deadline);
+    if (!reply) connection.give_up("the daemon does not answer");
+    const auto answer = expect<reply::Prerequisite>(connection, *reply);
+    if (answer.verdict > Prerequisite::kFailed) connection.give_up_on_nonsense();
+    answers.push_back({Prerequisite::Status(answer.verdict), std::string(answer.reason)});
+  }
+  return answers;
+}
+
 void forget_applier(const std::string& socket, const std::string& name,
                     std::chrono::milliseconds timeout) {
   Connection connection(socket);

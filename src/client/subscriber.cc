@@ -6,6 +6,7 @@
 #include "client/state_keys.h"
 #include "toruscast/client.h"
 #include "wire/lz4_decoder.h"
+#include "wire/prerequisites.h"
 #include "wire/targets.h"
 
 namespace toruscast::client {
@@ -88,6 +89,10 @@ Delivery to_delivery(const reply::Delivery& frame) {
     delivery.message.to = to_hostlist(targets->nodes());
     delivery.to_epoch = targets->epoch();
   }
+  // Only a faulty controller sends a malformed list. It becomes one that can never be met.
+  const auto after = decode_prerequisites(frame.after.value).value_or(std::vector{MessageName()});
+  for (const auto& [source, seq] : after)
+    delivery.message.after.emplace_back(source.value, seq.value);
   return delivery;
 }
 

@@ -31,6 +31,13 @@ std::string key_members(std::string_view key) {
   return fmt::format(R"("key":{},"key_base64":"{}")", text, to_base64(key));
 }
 
+std::string after_member(const std::vector<std::pair<uint32_t, uint64_t>>& after) {
+  std::string member;
+  for (const auto& [source, seq] : after)
+    member += fmt::format(R"({}"{}:{}")", member.empty() ? R"("after":[)" : ",", source, seq);
+  return member.empty() ? member : member + "],";
+}
+
 void print_json(const client::Delivery& delivery) {
   const client::Message& message = delivery.message;
   const std::string gap = delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "";
@@ -41,6 +48,7 @@ void print_json(const client::Delivery& delivery) {
     if (!delivery.is_for_this_node)
       targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
   }
+  targets += after_member(message.after);
   if (const auto& seqs = delivery.transaction)
     targets += fmt::format(R"("transaction":[{},{}],)", seqs->first, seqs->second);
   // `publish --jsonl` refuses this member too, so that no replay puts the value back into force.

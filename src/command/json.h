@@ -13,6 +13,8 @@ std::string to_base64(std::string_view bytes);
 
 // The member "key". If that cannot hold the exact bytes, "key_base64" follows it.
 std::string key_members(std::string_view key);
+// `"after":["0:7"],` or nothing.
+std::string after_member(const std::vector<std::pair<uint32_t, uint64_t>>& after);
 
 // As one line on standard output. A large value is written piece by piece.
 void print_json(const client::Delivery& delivery);

@@ -16,13 +16,16 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data",   "id",
-                                         "expires_unix_ms", "to",  "put",        "delete", "if"};
+constexpr std::string_view kMembers[] = {
+    "topic", "key", "key_base64", "data", "id",   "expires_unix_ms",
+    "to",    "put", "delete",     "if",   "after"};
 constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq",    "gap",
                                                      "kind",   "age_ms", "transaction"};
 
 constexpr std::string_view kTransactionForm =
     R"(write "put": {KEY: BASE64, ...}, "delete": [KEY, ...] and "if": {KEY: SEQ, ...})";
+
+constexpr std::string_view kAfterForm = R"(write "after": ["SOURCE:SEQ", ...], or leave it out)";
 
 // Sees each step of the parser, and stops it with an exception at the first that no message has.
 // The finished object would no longer show a member that was given twice.
@@ -35,6 +38,10 @@ class MemberCheck {
     if (has_keys && depth > 1 && (event == object_start || event == array_start))
       throw std::invalid_argument(std::string(kTransactionForm));
     if (last_ == "transaction" && depth == 1 && event == array_start) return true;
+    if (last_ == "after" && (event == object_start || event == array_start)) {
+      if (depth == 1 && event == array_start) return true;
+      throw std::invalid_argument(std::string(kAfterForm));
+    }
     if (depth > 0 && !has_keys && (event == object_start || event == array_start)) {
       throw std::invalid_argument(
           last_.empty() ? "the line is a list; write each JSON object on a line of its own"
@@ -142,6 +149,16 @@ Result<> take_conditions(const Json& object, client::Message& message) {
   return {};
 }
 
+Result<> take_prerequisites(const Json& object, client::Message& message) {
+  const auto names = object.find("after");
+  if (names == object.end()) return {};
+  if (!names->is_array() || !std::ranges::all_of(*names, &Json::is_string))
+    return fail("{}", kAfterForm);
+  for (const Json& name : *names)
+    TRY(add_prerequisite(message, name.get_ref<const std::string&>()));
+  return {};
+}
+
 Result<> take_value(Json& object, client::Message& message) {
   if (object.contains("put") || object.contains("delete"))
     return take_operations(object, message.operations.emplace());
@@ -156,7 +173,7 @@ Result<> take_value(Json& object, client::Message& message) {
 Result<> take_part(Json& object, std::optional<TransactionPart>& part) {
   const Json& seqs = object["transaction"];
   if (seqs.is_null()) return {};
-  for (const char* name : {"put", "delete", "if", "to", "expires_unix_ms"}) {
+  for (const char* name : {"put", "delete", "if", "to", "expires_unix_ms", "after"}) {
     if (!object[name].is_null()) return fail(R"(a line with "transaction" cannot have "{}")", name);
   }
   if (seqs.size() == 2 && std::ranges::all_of(seqs, &Json::is_number_unsigned) &&
@@ -204,6 +221,16 @@ bool add_condition(client::Message& message, const std::string& key, std::string
   return parse_number(place, message.only_if.emplace_back(key, 0).second);
 }
 
+Result<> add_prerequisite(client::Message& message, std::string_view name) {
+  const size_t colon = name.find(':');
+  auto& [source, seq] = message.after.emplace_back();
+  if (colon != name.npos && parse_number(name.substr(0, colon), source) &&
+      parse_number(name.substr(colon + 1), seq))
+    return {};
+  return fail("{} names no message to wait for; write SOURCE:SEQ, as in 21:1500",
+              json_string(name.substr(0, 80)));
+}
+
 Result<MessageLine> parse_message(std::string_view line) {
   Result<Json> parsed = parse_object(line);
   TRY(parsed);
@@ -211,6 +238,7 @@ Result<MessageLine> parse_message(std::string_view line) {
   client::Message message;
   TRY(take_string(object, "topic", message.topic));
   TRY(take_conditions(object, message));
+  TRY(take_prerequisites(object, message));
   TRY(take_value(object, message));
   if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
   // Null stands neither for never nor for every node, since it is what a script makes of a value

@@ -31,6 +31,9 @@ Result<MessageLine> parse_message(std::string_view line);
 // `place` is "SEQ" or "SOURCE:SEQ". False if it is neither, or names a second source.
 bool add_condition(client::Message& message, const std::string& key, std::string_view place);
 
+// `name` is "SOURCE:SEQ".
+Result<> add_prerequisite(client::Message& message, std::string_view name);
+
 // `name` is the member's, for the error.
 Result<std::string> from_base64(std::string_view text, const char* name);
 

@@ -66,6 +66,13 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
       last_version_ = store().version();
     }
   }
+  if (request.seq == Seq() && outcome == Outcome::kRunning) {
+    const std::optional<PassedValues> passed = PassedValues::from_note(request.error);
+    if (passed && core_.settings().controller(request.source))
+      store().note_passed(*name, request.source, *passed);
+    if (request.error.starts_with(kOverdueNote))
+      store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
+  }
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
   if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
   const std::string error(request.error.substr(0, results::kMaxErrorBytes));

@@ -51,6 +51,7 @@ Right needed_for(const request::ReportResult&) { return Right::kApply; }
 Right needed_for(const request::KeepAlive&) { return Right::kRead; }
 Right needed_for(const request::ForgetApplier&) { return Right::kOperate; }
 Right needed_for(const request::AskResults&) { return Right::kRead; }
+Right needed_for(const request::AskPrerequisite&) { return Right::kRead; }
 
 std::vector<std::string_view> topics_to_apply(const Request& request) {
   if (const auto* begin = std::get_if<request::BeginApplying>(&request)) return begin->topics;

@@ -2,6 +2,7 @@
 #include "consensus/dedup_cache.h"
 #include "daemon/expiry_unit.h"
 #include "daemon/first_try.h"
+#include "daemon/prerequisite_request.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // Long enough for a controller that has just started to hear from its neighbours.
 constexpr Duration kRecoveryPatience = 5s;
+// A message that another controller has acknowledged reaches a healthy one well within this time.
+constexpr Duration kPrerequisitePatience = 2s;
 // No descriptor says when the disk has read an entry, or when a request that is not being read has
 // arrived whole. A session looks again after this long.
 constexpr Duration kLookAgainAfter = 2ms;
@@ -219,6 +222,17 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   }
   if (not_owner && not_owner->kind == Refusal::kInvalid)
     return turn_down(request, not_owner->reason);
+  message.after = request.after.value;
+  // A controller that is recovering may lack any message, and holds the publish further down.
+  if (!message.after.empty() && core_.node().own_source()) {
+    const auto named = check_prerequisites(message.after, core_);
+    const bool may_come = !named && named.error().kind == Refusal::kNotReady;
+    if (may_come && core_.node().is_recovering() && !not_owner) not_owner = named.error();
+    waits_for_entry_ = may_come && !not_owner && !is_out_of_patience(turn.now) &&
+                       turn.now < publish_asked_at_ + kPrerequisitePatience;
+    if (waits_for_entry_) return Progress::kWaiting;
+    if (!named && !not_owner) return turn_down(request, named.error().reason);
+  }
   if (request.value_bytes.is_set() && !not_owner) {
     const Result<ByteSpan> blob = spread_value(request, turn);
     if (!blob) return turn_down(request, blob.error());

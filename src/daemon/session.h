@@ -140,6 +140,7 @@ class Session {
   Progress handle(const request::KeepAlive& request, Turn turn);
   Progress handle(const request::ForgetApplier& request, Turn turn);
   Progress handle(const request::AskResults& request, Turn turn);
+  Progress handle(const request::AskPrerequisite& request, Turn turn);
   Progress handle(const request::OpenValue& request, Turn turn);
   Progress handle(const request::PushChange& request, Turn turn);
   Progress handle(const request::ReadManifest& request, Turn turn);

@@ -1,4 +1,5 @@
 // The handlers of the requests that report an order's results, and ask for them.
+#include "daemon/prerequisite_request.h"
 #include "daemon/session.h"
 
 namespace toruscast {
@@ -67,6 +68,13 @@ Session::Progress Session::handle(const request::AskResults& request, Turn turn)
   if (!results_->answer(request, core_, socket_, turn.now)) return Progress::kWaiting;
   results_.reset();
   return Progress::kTaken;
+}
+
+Session::Progress Session::handle(const request::AskPrerequisite& request, Turn) {
+  const std::optional<results::WaitStatus> found =
+      find_wait_status({request.source, request.seq}, core_);
+  waits_for_entry_ = !found;
+  return found ? answer(reply::Prerequisite{found->verdict, found->reason}) : Progress::kWaiting;
 }
 
 }  // namespace toruscast

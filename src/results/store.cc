@@ -65,8 +65,9 @@ std::string_view to_string(State state) {
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
-         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + sources * kMapNodeBytes +
-                         4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
+         kMaxAppliers *
+             (sizeof(Applier) + 2 * kMaxNameBytes + kMaxNameBytes + kMaxErrorBytes +
+              2 * sources * kMapNodeBytes + 4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
 void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
@@ -111,14 +112,32 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
       applier.histories[source].joined_after = seq;
     }
   }
-  // A new process tries everything again, and some keys may be gone.
-  if (std::exchange(applier.run, greeting.run) != greeting.run) applier.failing.clear();
+  applier.note_run(greeting.run);
   applier.has_left = false;
-  applier.is_connected = applier.was_connected = true;
+  applier.is_connected = applier.was_connected = applier.has_greeted = true;
   applier.heard_at = now;
   applier.stuck_after = greeting.stuck_after;
   note_applier(name);
   return {};
+}
+
+// A new process tries everything again, and some keys may be gone.
+void ResultStore::Applier::note_run(uint64_t new_run) {
+  if (std::exchange(run, new_run) == new_run) return;
+  failing.clear();
+  passed_values.clear();
+  for (History& history : histories | std::views::values) {
+    for (Finished& finished : history.results | std::views::values)
+      finished.is_of_this_run = finished.has_expired_since = false;
+  }
+}
+
+void ResultStore::note_passed(const ApplierName& name, Source source, PassedValues passed) {
+  appliers_.at(name).passed_values[source] = passed;
+}
+
+void ResultStore::note_overdue(const ApplierName& name, std::string_view phrase) {
+  appliers_.at(name).overdue = phrase.substr(0, kMaxNameBytes + kMaxErrorBytes);
 }
 
 bool ResultStore::make_room_for_applier() {
@@ -180,6 +199,10 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   if (outcome != Outcome::kFailed) report.result = {outcome};
   // A value is handed over at every start, and its expiry does not undo what an earlier run did.
   if (earlier && outcome == Outcome::kExpired) {
+    if (!earlier->is_of_this_run) {
+      applier.histories.at(report.source).results.at(message.second).has_expired_since = true;
+      return;
+    }
     report.result = earlier->result;
     report.will_retry = false;
   }
@@ -259,6 +282,7 @@ void ResultStore::disconnect(const ApplierName& name, bool on_purpose, Time now)
   applier.is_connected = false;
   applier.heard_at = now;
   applier.running.clear();
+  applier.overdue.clear();
   if (!on_purpose) return;
   applier.has_left = true;
   applier.failing.clear();
@@ -405,6 +429,7 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now, WallTime wa
     return {State::kStuck, fmt::format("it has been running {}:{} for {} s", message.first,
                                        message.second.seq, (now - run.since) / 1s)};
   }
+  if (!overdue.empty()) return {State::kStuck, overdue};
   if (!failing.empty()) return {State::kFailing, describe(failing.begin()->second)};
   // A clock that has been set far back must not prolong the warning.
   if (const auto& order = incidents.interruption;
@@ -430,9 +455,10 @@ std::vector<ApplierStatus> ResultStore::status(Time now) const {
   return all;
 }
 
-void ResultStore::write_applier(Bytes& out, const ApplierName& name, const Applier& applier) {
+void ResultStore::write_applier(Bytes& out, const ApplierName& name, const Applier& applier,
+                                uint64_t run) {
   Writer write(out);
-  write(kApplierRecord, std::string_view(name.topic), std::string_view(name.name), applier.run,
+  write(kApplierRecord, std::string_view(name.topic), std::string_view(name.name), run,
         applier.has_left, static_cast<uint32_t>(applier.histories.size()));
   for (const auto& [source, history] : applier.histories) {
     write(source, history.joined_after, history.forgotten);
@@ -452,7 +478,8 @@ ResultStore::Applier* ResultStore::replay_applier(Reader& in) {
     return nullptr;
   }
   Applier& applier = appliers_[name];
-  if (std::exchange(applier.run, run) != run || has_left) applier.failing.clear();
+  applier.note_run(run);
+  if (has_left) applier.failing.clear();
   applier.has_left = has_left;
   for (; histories > 0 && in.ok(); --histories) {
     Source source;
@@ -488,7 +515,7 @@ bool ResultStore::replay_incidents(Reader& in) {
 void ResultStore::note_applier(const ApplierName& name) {
   Bytes record;
   last_written_ = &appliers_.at(name);
-  write_applier(record, name, *last_written_);
+  write_applier(record, name, *last_written_, last_written_->run);
   note_record(record);
 }
 
@@ -507,22 +534,31 @@ std::optional<Bytes> ResultStore::take_records() {
   return std::exchange(records_, Bytes());
 }
 
+void ResultStore::write_results(Bytes& out, const Applier& applier, bool of_this_run) {
+  for (const auto& [source, history] : applier.histories) {
+    std::map<uint64_t, ResultId> by_arrival;
+    for (const auto& [id, finished] : history.results) {
+      if (finished.is_of_this_run == of_this_run) by_arrival[finished.arrival] = id;
+    }
+    for (const ResultId& id : by_arrival | std::views::values) {
+      const Finished& finished = history.results.at(id);
+      const auto failing = applier.failing.find(finished.key);
+      const bool will_retry =
+          failing != applier.failing.end() && failing->second == MessageId(source, id);
+      write_result(out, {source, id.seq, finished.key, finished.result, will_retry,
+                         /*holds_up_others=*/true, id.deleted_key != KeyHash()});
+    }
+  }
+}
+
 Bytes ResultStore::snapshot() const {
   Bytes out;
   for (const auto& [name, applier] : appliers_) {
-    write_applier(out, name, applier);
-    for (const auto& [source, history] : applier.histories) {
-      std::map<uint64_t, ResultId> by_arrival;
-      for (const auto& [id, finished] : history.results) by_arrival[finished.arrival] = id;
-      for (const ResultId& id : by_arrival | std::views::values) {
-        const Finished& finished = history.results.at(id);
-        const auto failing = applier.failing.find(finished.key);
-        const bool will_retry =
-            failing != applier.failing.end() && failing->second == MessageId(source, id);
-        write_result(out, {source, id.seq, finished.key, finished.result, will_retry,
-                           /*holds_up_others=*/true, id.deleted_key != KeyHash()});
-      }
-    }
+    // The results of all earlier processes are written as those of one other run.
+    write_applier(out, name, applier, ~applier.run);
+    write_results(out, applier, /*of_this_run=*/false);
+    write_applier(out, name, applier, applier.run);
+    write_results(out, applier, /*of_this_run=*/true);
   }
   for (const auto& [name, applier] : appliers_) write_incidents(out, name, applier);
   return out;

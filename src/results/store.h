@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "results/incidents.h"
 #include "results/order.h"
+#include "results/prerequisite.h"
 #include "results/record_store.h"
 #include "wire/codec.h"
 #include "wire/report_notes.h"
@@ -95,9 +96,12 @@ class ResultStore final : public RecordStore {
 
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
-  // These four are for an applier that is connected.
+  // These six are for an applier that is connected.
   void report(const ApplierName& name, Report report, Time now);
   void note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs);
+  void note_passed(const ApplierName& name, Source source, PassedValues passed);
+  // The applier counts as stuck until this is called with an empty phrase.
+  void note_overdue(const ApplierName& name, std::string_view phrase);
   void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
   void disconnect(const ApplierName& name, bool on_purpose, Time now);
   // An applier that had left on purpose has tried to come back and could not, so it is dead.
@@ -109,6 +113,10 @@ class ResultStore final : public RecordStore {
 
   // The worst of its topic's appliers' results, so an order succeeds only if it does in them all.
   NodeResult result_of(const Order& order) const;
+  // By the same rule for several appliers. These two are in prerequisite.cc.
+  WaitStatus wait_status_of(const AwaitedValue& value) const;
+  // The topic and the key of a message that has a result here.
+  std::optional<Order> find_message(Source source, Seq seq) const;
   // All but those that have left on purpose.
   std::vector<ApplierStatus> status(Time now) const;
 
@@ -128,7 +136,9 @@ class ResultStore final : public RecordStore {
   struct Finished {
     KeyHash key;
     NodeResult result;
-    uint64_t arrival = 0;  // its number among the results of its history
+    uint64_t arrival : 62 = 0;  // its number among the results of its history
+    bool is_of_this_run : 1 = true;
+    bool has_expired_since : 1 = false;  // This run has passed the message over.
   };
   struct Running {
     Time since;
@@ -153,6 +163,9 @@ class ResultStore final : public RecordStore {
     // The rest does not outlast the daemon.
     bool is_connected = false;
     bool was_connected = false;
+    bool has_greeted = false;  // This daemon has heard from the process that `run` names.
+    std::map<Source, PassedValues> passed_values;
+    std::string overdue;
     Time heard_at;
     Duration stuck_after{};
     std::map<MessageId, Running> running;
@@ -162,13 +175,17 @@ class ResultStore final : public RecordStore {
     uint64_t succeeded = 0;
     uint64_t failed = 0;
 
+    void note_run(uint64_t new_run);
     const Finished* find(MessageId message) const;
+    std::optional<WaitStatus> wait_status_of(const AwaitedValue& value) const;
     std::optional<NodeResult> result_of(const Order& order) const;
     std::pair<ApplierStatus::State, std::string> health(Time now, WallTime wall_time) const;
   };
 
   static MessageId id_of(const Report& report);
-  static void write_applier(Bytes& out, const ApplierName& name, const Applier& applier);
+  static void write_applier(Bytes& out, const ApplierName& name, const Applier& applier,
+                            uint64_t run);
+  static void write_results(Bytes& out, const Applier& applier, bool of_this_run);
   Applier* replay_applier(Reader& in);
   void write_incidents(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_incidents(Reader& in);

@@ -159,6 +159,11 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
                    "every node keeps this topic as state, so its messages cannot have targets; "
                    "leave them out, or use an ordered topic"};
   }
+  if (!message.after.empty()) {
+    return Refusal{
+        Refusal::kInvalid,
+        "every node keeps this topic as state, and only an order can wait for a message"};
+  }
   // check() has judged a transaction as a whole, so none is stopped after its first message.
   if (message.change.before == 0 && !message.change.is_deletion &&
       draft_->rows().size() >= key_limit_for(message) &&

@@ -44,7 +44,7 @@ struct Publish {
   static constexpr uint8_t kType = 1;
   MessageView message;
   // True, and the hostlist of the nodes that are to act on it. The flag keeps an empty list, which
-  // is refused, from standing for every node.
+  // is refused, from status for every node.
   Extension<1, std::pair<bool, std::string_view>> to;
   // The size of a large value. Its bytes follow this frame, and the message has no data.
   Extension<4, uint64_t> value_bytes{};
@@ -55,9 +55,10 @@ struct Publish {
   // True, and a seq that the stream had reached before the first try. It makes any id as safe to
   // retry as one of the form "after:SEQ:NAME".
   Extension<7, std::pair<bool, Seq>> first_tried_after{};
+  Extension<8, ByteSpan> after{};  // the encoded prerequisites of an order
   auto fields() {
-    return std::tuple_cat(message_fields(message),
-                          std::tie(to, value_bytes, transaction, if_source, first_tried_after));
+    return std::tuple_cat(message_fields(message), std::tie(to, value_bytes, transaction, if_source,
+                                                            first_tried_after, after));
   }
 };
 struct Subscribe {
@@ -214,7 +215,7 @@ using Request =
                  request::KeepAlive, request::ForgetApplier, request::AskResults,
                  request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
                  request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence,
-                 request::KeepOrder, request::AnswerEarly>;
+                 request::KeepOrder, request::AnswerEarly, request::AskPrerequisite>;
 
 namespace reply {
 
@@ -282,9 +283,11 @@ struct Delivery {
   Extension<10, std::pair<uint8_t, uint8_t>> in_transaction{};
   // If it is set, the data is an LZ4 block that gives so many bytes.
   Extension<13, uint32_t> decoded_size{};
+  Extension<15, ByteSpan> after{};  // as in a Publish
   auto fields() {
-    return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-                          std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size));
+    return std::tuple_cat(
+        std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
+        std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size, after));
   }
 };
 struct Status {
@@ -349,7 +352,7 @@ using Reply =
                  reply::Gap, reply::Streams, reply::CursorRegistered, reply::Progress,
                  reply::FoundEntry, reply::Saved, reply::Results, reply::ValueOpened,
                  reply::ValueProgress, reply::KeysRead, reply::ChangeProgress, reply::ManifestFile,
-                 reply::TookOver, reply::Sent>;
+                 reply::TookOver, reply::Sent, reply::Prerequisite>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

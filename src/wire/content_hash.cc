@@ -13,6 +13,7 @@ uint64_t hash_as_sent(const MessageView& message) {
   Writer{fields}(message.key, blob ? blob->sha256 : sha256(message.data), message.targets,
                  message.expires_unix_ms != 0);
   if (!message.transaction.empty()) Writer{fields}(sha256(message.transaction));
+  if (!message.after.empty()) Writer{fields}(message.after);
   const Digest digest = sha256(fields);
   uint64_t hash = 0;
   Reader{digest}(hash);
@@ -39,7 +40,7 @@ bool has_content_hash(const MessageView& message, uint64_t stored) {
 std::string describe_reused_id(Seq first_seq) {
   return fmt::format(
       "this id was used for seq {}, which differs in its key, its data, its targets, its "
-      "conditions or in whether "
+      "conditions, what it waits for or in whether "
       "it expires. Nothing was sent; give this message an id of its own",
       first_seq);
 }

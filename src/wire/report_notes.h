@@ -1,4 +1,4 @@
-// Two things that a program can say in the `error` of a ReportResult which is no failure. They are
+// What a program can say in the `error` of a ReportResult which is no failure. These are
 // text there, and not extensions, because release 0.3.0 ignores such text and hangs up at an
 // extension. A running `apply` must go on reporting when its node is rolled back to that release.
 #pragma once
@@ -34,6 +34,30 @@ struct SkippedSeqs {
         seqs.last < seqs.first)
       return std::nullopt;
     return seqs;
+  }
+};
+
+// The rest have seq 0 and the outcome "running". Each replaces the one before, for as long as the
+// connection lasts.
+
+// It is followed by a phrase that names an order which has waited too long, or by nothing.
+constexpr std::string_view kOverdueNote = "overdue ";
+
+// The program holds the newest value of every key that the source has last changed up to `last`.
+struct PassedValues {
+  Seq last;
+  bool takes_all_keys = true;  // Otherwise that is so only of the keys that it takes.
+
+  bool operator==(const PassedValues&) const = default;
+
+  std::string to_note() const {
+    return (takes_all_keys ? "all " : "own ") + std::to_string(last.value);
+  }
+
+  static std::optional<PassedValues> from_note(std::string_view note) {
+    PassedValues passed{.takes_all_keys = note.starts_with("all ")};
+    if (!passed.takes_all_keys && !note.starts_with("own ")) return std::nullopt;
+    return parse_number(note.substr(4), passed.last.value) ? std::optional(passed) : std::nullopt;
   }
 };
 

@@ -73,6 +73,13 @@ struct AskResults {
   Extension<1, bool> is_alone{};
   auto fields() { return std::tie(seq, until, timeout_ms, hostlist, is_alone); }
 };
+// Has this node applied that message, or a newer value of its key? Answered by Prerequisite.
+struct AskPrerequisite {
+  static constexpr uint8_t kType = 25;
+  Source source;
+  Seq seq;
+  auto fields() { return std::tie(source, seq); }
+};
 
 }  // namespace request
 
@@ -92,6 +99,12 @@ struct Results {
   Seq seq;
   std::string_view groups;
   auto fields() { return std::tie(source, seq, groups); }
+};
+struct Prerequisite {
+  static constexpr uint8_t kType = 25;
+  uint8_t verdict = 0;  // 0 applied, 1 not yet, 2 failed
+  std::string_view reason;
+  auto fields() { return std::tie(verdict, reason); }
 };
 
 }  // namespace reply

@@ -81,6 +81,7 @@ Result<std::optional<Transaction>> transaction_of(const MessageView& request) {
   // A node could reach the expiry when it has handed over half of the keys.
   if (request.expires_unix_ms != 0 || !request.targets.empty())
     return fail("a transaction is for every node, and cannot expire");
+  if (!request.after.empty()) return fail("a transaction cannot wait for a message");
   return transaction;
 }
 

@@ -1,0 +1,200 @@
+#include "daemon/prerequisite_request.h"
+
+#include "daemon/disguised_state.h"
+#include "daemon/topic_owner.h"
+#include "state/lookup.h"
+#include "state/revocation.h"
+#include "wire/reserved_keys.h"
+#include "wire/targets.h"
+
+namespace toruscast {
+namespace {
+
+using results::WaitStatus;
+
+// What this node still knows of a message.
+struct KnownMessage {
+  enum Kind { kOrder, kOrderForOthers, kValue, kReserved, kLost, kBeingRead, kBeingFetched };
+  Kind kind = kLost;
+  std::string topic{};
+  results::KeyHash key{};
+  // Only its result may be left, and these two are then unknown.
+  std::optional<state::Slot> slot{};
+  Index index{};
+  size_t earlier = 0;  // If it ends a transaction, so many messages before it belong to that too.
+};
+
+KnownMessage known_value(std::string_view topic, std::string_view key, Index index,
+                         Change change = {}) {
+  return {is_reserved_key(key) ? KnownMessage::kReserved : KnownMessage::kValue,
+          std::string(topic),
+          results::hash_key(key),
+          state::slot_of(topic, key),
+          index,
+          change.after == 0 ? change.before : size_t{0}};
+}
+
+KnownMessage known_from_entry(const Entry& entry, Seq seq, const Core& core) {
+  const auto place = static_cast<ptrdiff_t>(seq - entry.header().first_seq);
+  const StoredMessage message = *std::ranges::next(entry.messages().begin(), place);
+  if (message.change.is_deletion ||
+      state::decode_stamp(entry.stamp()).topics.contains(message.topic) ||
+      is_disguised_state(entry, seq, message.topic, core))
+    return known_value(message.topic, message.key, entry.index(), message.change);
+  const Addressee whom = addressee(message.targets, core.settings().epoch, core.settings().self);
+  return {whom == Addressee::kThisNode ? KnownMessage::kOrder : KnownMessage::kOrderForOthers,
+          std::string(message.topic), results::hash_key(message.key)};
+}
+
+// The state keeps a message past retention for as long as it is its key's newest.
+KnownMessage known_from_state(MessageName name, bool needs_transaction, state::Keeper& keeper) {
+  const auto [source, seq] = name;
+  const state::Table& table = keeper.table(source);
+  for (const auto& [topic, since] : table.topics()) {
+    const auto next = table.changed_after(topic, seq - 1, 1);
+    if (next.empty() || next[0].first != seq) continue;
+    const state::Row& row = table.rows().at(next[0].second);
+    if (row.key && !needs_transaction) return known_value(topic, *row.key, row.index);
+    if (!keeper.is_at_hand(source, next[0].second)) return {KnownMessage::kBeingRead};
+    const std::optional<Bytes> bytes = keeper.read(source, next[0].second);
+    const auto value = bytes ? state::decode_value(*bytes) : std::nullopt;
+    if (!value) return {KnownMessage::kBeingFetched};
+    return known_value(topic, value->message.key, value->index, value->message.change);
+  }
+  const auto deletion = table.tombstones().by_seq().find(seq);
+  if (deletion == table.tombstones().by_seq().end()) return {};
+  return known_value(deletion->second.topic, deletion->second.key, deletion->second.index);
+}
+
+KnownMessage find_known(MessageName name, bool needs_transaction, Core& core) {
+  const auto [source, seq] = name;
+  const Cursor cursor{source, seq};
+  const NextEntry next = core.log().try_read_next({&cursor, 1});
+  if (next.waits_for_disk) return {KnownMessage::kBeingRead};
+  if (next.entry && next.entry->header().first_seq <= seq)
+    return known_from_entry(*next.entry, seq, core);
+  KnownMessage known = known_from_state(name, needs_transaction, core.keeper());
+  if (known.kind != KnownMessage::kLost) return known;
+
+  const state::Table& table = core.keeper().table(source);
+  if (auto result = core.assembly().result_store().find_message(source, seq)) {
+    const bool is_state = table.topics().contains(result->topic);
+    return {is_state ? KnownMessage::kValue : KnownMessage::kOrder, result->topic, result->key};
+  }
+  // The log waits at a hole that it is filling, and so does the table after a gap.
+  const bool may_come = (!next.entry && !core.log().lacks_all_from(cursor)) ||
+                        core.keeper().is_filling_gap(source) ||
+                        core.keeper().is_unproven_since_start(source);
+  return {may_come ? KnownMessage::kBeingFetched : KnownMessage::kLost};
+}
+
+// Fills in what the table says of the key's newest message, which is what `apply` hands over.
+void describe_newest(const KnownMessage& message, results::AwaitedValue& value, const Core& core) {
+  const Controller* keeper = core.settings().controller(value.keeper);
+  const state::Table& table = core.keeper().table(value.keeper);
+  if (!keeper || !table.is_proven() || keeper->is_being_revoked()) return;
+  value.newest = Seq();
+  if (!message.slot) return;
+  if (const auto row = table.rows().find(*message.slot); row != table.rows().end()) {
+    value.newest = row->second.seq;
+    value.is_newest_withheld = state::is_withheld(*keeper, row->second);
+    return;
+  }
+  const state::Tombstone* deletion = table.tombstones().find(*message.slot);
+  value.newest = deletion ? deletion->seq : table.tombstones().forgotten_seq();
+  value.is_gone = true;
+}
+
+WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, Core& core) {
+  const auto [source, seq] = name;
+  const Controller* controller = core.settings().controller(source);
+  if (controller && controller->is_being_revoked())
+    return {WaitStatus::kWaiting, "its controller is being revoked"};
+  // Without its index, a message counts as being from before every fence.
+  const Index index = std::max(message.index, Index(1));
+  if (controller && state::is_distrusted(*controller, index, seq))
+    return {WaitStatus::kFailed, "it is void, since its controller has been revoked"};
+  const state::Table& table = core.keeper().table(source);
+  if (!controller || !state::keeps_topic(*controller, table, message.topic) ||
+      (message.slot && index < table.topics().find(message.topic)->second))
+    return {WaitStatus::kFailed, "it is void, since it has been dropped with its topic"};
+
+  results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
+  bool has_keeper = true;
+  if (core.assembly().owners().has_group(message.topic)) {
+    const auto owner = core.assembly().owners().owner(message.topic);
+    has_keeper = owner.has_value();
+    if (owner && owner->source() != source) {
+      value.keeper = owner->source();
+      value.keepers_first = owner->copied_after + 1;
+    }
+  }
+  if (has_keeper) describe_newest(message, value, core);
+  return core.assembly().result_store().wait_status_of(value);
+}
+
+WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& core) {
+  switch (message.kind) {
+    case KnownMessage::kValue:
+      return wait_status_of_value(name, message, core);
+    case KnownMessage::kOrder:
+      return results::wait_status_of_order(core.assembly().result_store().result_of(
+          {name.first, name.second, message.topic, message.key}));
+    case KnownMessage::kOrderForOthers:
+      return {WaitStatus::kFailed, "it is an order for other nodes"};
+    case KnownMessage::kReserved:
+      return {WaitStatus::kFailed, "it is the record of a rollout or a take-over, and no value"};
+    case KnownMessage::kLost:
+      return {WaitStatus::kFailed, "it is void, or lies in a gap of this node's log"};
+    default:
+      return {WaitStatus::kWaiting, "this node is fetching it"};
+  }
+}
+
+}  // namespace
+
+std::optional<WaitStatus> find_wait_status(MessageName name, Core& core) {
+  const auto [source, seq] = name;
+  if (seq == Seq()) return WaitStatus{WaitStatus::kFailed, "no message has the seq 0"};
+  if (core.log().delivered(source) < seq)
+    return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
+  const KnownMessage last = find_known(name, /*needs_transaction=*/true, core);
+  std::optional<WaitStatus> worst;
+  for (size_t back = 0; back <= last.earlier; ++back) {
+    const MessageName each{source, seq - back};
+    const KnownMessage message = back == 0 ? last : find_known(each, false, core);
+    if (message.kind == KnownMessage::kBeingRead) return std::nullopt;
+    if (message.kind == KnownMessage::kReserved && last.earlier > 0) continue;
+    WaitStatus status = wait_status_of(each, message, core);
+    if (!worst || status.verdict > worst->verdict) worst = std::move(status);
+  }
+  return worst ? worst : wait_status_of(name, last, core);
+}
+
+tl::expected<void, Refusal> check_prerequisites(ByteSpan encoded, const Core& core) {
+  const auto refuse = [](Refusal::Kind kind, std::string reason) {
+    return tl::unexpected(Refusal{kind, std::move(reason)});
+  };
+  if (core.settings().level < kThirdLevel) {
+    return refuse(Refusal::kInvalid,
+                  "an order can wait for a message only from level 3 on; raise the site's level");
+  }
+  const auto names = decode_prerequisites(encoded);
+  if (!names) return refuse(Refusal::kInvalid, std::string(kMalformedPrerequisites));
+  for (const auto& [source, seq] : *names) {
+    const Seq last = core.log().delivered(source);
+    if (seq <= last) continue;
+    if (!core.settings().controller(source) && last == Seq()) {
+      return refuse(Refusal::kInvalid, fmt::format("the order is to wait for {0}:{1}, but {0} is "
+                                                   "not a controller's source",
+                                                   source, seq));
+    }
+    return refuse(Refusal::kNotReady,
+                  fmt::format("the order is to wait for {}:{}, but the last message that this "
+                              "controller has of that source is seq {}",
+                              source, seq, last));
+  }
+  return {};
+}
+
+}  // namespace toruscast

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "results/store.h"
+
+namespace toruscast::results::prerequisite_test {
+namespace {
+
+using enum Outcome;
+using testing::HasSubstr;
+
+constexpr auto kApplied = WaitStatus::kApplied;
+constexpr auto kWaits = WaitStatus::kWaiting;
+constexpr auto kUnmet = WaitStatus::kFailed;
+const ApplierName kRoutes{"routes", "/routes"};
+const ApplierName kMirror{"routes", "/mirror"};
+
+class AwaitedTable : public testing::Test {
+ protected:
+  void connect(const ApplierName& name = kRoutes, uint64_t run = 1) {
+    ASSERT_TRUE(store->connect(name, {run}, now));
+  }
+  void restart_daemon() {
+    const Bytes file = store->snapshot();
+    store.emplace().replay(file);
+  }
+  void report(uint64_t seq, Outcome outcome, const ApplierName& name = kRoutes,
+              std::string_view key = "table", uint32_t source = 0) {
+    const bool fails = outcome == kFailed;
+    store->report(name,
+                  {Source(source), Seq(seq), hash_key(key),
+                   {outcome, int16_t(fails ? 2 : 0), fails ? "bad gateway\n" : ""}, fails},
+                  now);
+  }
+  WaitStatus::Verdict verdict() const { return store->wait_status_of(value).verdict; }
+  std::string reason() const { return store->wait_status_of(value).reason; }
+
+  Time now = Time() + 1h;
+  std::optional<ResultStore> store{std::in_place};
+  AwaitedValue value{"routes", hash_key("table"), Source(0), Seq(7), Source(0), Seq(7), Seq(7)};
+};
+
+TEST_F(AwaitedTable, OnlyThatValueOrANewerOneOfItsKeyCounts) {
+  EXPECT_THAT(reason(), HasSubstr("no `apply` runs"));
+  connect();
+  report(6, kSucceeded);
+  report(8, kSucceeded, kRoutes, "other");
+  report(8, kSucceeded, kRoutes, "table", /*source=*/1);
+  EXPECT_EQ(verdict(), kWaits);
+  report(9, kSucceeded);
+  EXPECT_EQ(verdict(), kApplied);
+}
+
+TEST_F(AwaitedTable, AFailureIsFinalOnlyIfNoNewerValueIsToCome) {
+  connect();
+  report(7, kFailed);
+  EXPECT_EQ(reason(), "it has failed with exit code 2: bad gateway");
+  value.newest = Seq(9);
+  EXPECT_EQ(verdict(), kWaits);
+  report(9, kExpired);
+  EXPECT_EQ(verdict(), kUnmet);
+  EXPECT_EQ(reason(), "its key's newer value 0:9 has expired");
+}
+
+TEST_F(AwaitedTable, ASuccessOutlastsTheDaemonButNotAReboot) {
+  connect();
+  report(7, kSucceeded);
+  restart_daemon();
+  EXPECT_EQ(verdict(), kWaits);
+  connect();
+  EXPECT_EQ(verdict(), kApplied);
+
+  restart_daemon();
+  connect(kRoutes, /*run=*/2);
+  EXPECT_EQ(verdict(), kWaits);
+  restart_daemon();
+  connect(kRoutes, /*run=*/2);
+  EXPECT_EQ(verdict(), kWaits);
+  report(7, kExpired);
+  EXPECT_EQ(verdict(), kUnmet);
+  EXPECT_EQ(store->result_of({Source(0), Seq(7), "routes"}).outcome, kSucceeded);
+}
+
+TEST_F(AwaitedTable, EveryProgramMustHaveItButOneThatHasStopped) {
+  connect();
+  connect(kMirror);
+  report(7, kSucceeded);
+  EXPECT_THAT(reason(), HasSubstr("/mirror has not installed it"));
+  store->disconnect(kMirror, /*on_purpose=*/true, now);
+  store->disconnect(kRoutes, /*on_purpose=*/true, now);
+  EXPECT_EQ(verdict(), kApplied);
+  restart_daemon();
+  EXPECT_THAT(reason(), HasSubstr("has stopped"));
+}
+
+TEST_F(AwaitedTable, AfterATakeOverTheNewOwnersCopyCounts) {
+  connect();
+  value.keeper = Source(1);
+  value.keepers_first = Seq(20);
+  value.newest = Seq(21);
+  report(19, kSucceeded, kRoutes, "table", /*source=*/1);
+  report(7, kFailed);
+  EXPECT_EQ(verdict(), kWaits);
+  report(21, kSucceeded, kRoutes, "table", /*source=*/1);
+  EXPECT_EQ(verdict(), kApplied);
+}
+
+TEST_F(AwaitedTable, TheProgramsMarkStandsInForAResultThatWasDropped) {
+  connect();
+  report(7, kSucceeded);
+  for (uint64_t seq = 8; seq < 10000; ++seq) report(seq, kSucceeded, kRoutes, "busy");
+  store->note_passed(kRoutes, Source(0), {Seq(6)});
+  EXPECT_EQ(verdict(), kWaits);
+  store->note_passed(kRoutes, Source(0), {Seq(9999)});
+  EXPECT_EQ(verdict(), kApplied);
+}
+
+TEST_F(AwaitedTable, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
+  connect();
+  connect(kMirror);
+  store->note_passed(kRoutes, Source(0), {Seq(7), /*takes_all_keys=*/false});
+  store->disconnect(kMirror, /*on_purpose=*/true, now);
+  EXPECT_EQ(verdict(), kWaits);
+  store->forget(kMirror.name);
+  EXPECT_EQ(verdict(), kApplied);
+}
+
+}  // namespace
+}  // namespace toruscast::results::prerequisite_test
