@@ -13,11 +13,23 @@ namespace toruscast::client {
 //
 // An order that has been sent but does not settle, as without a quorum, is kUnknown without further
 // tries, so that the next orders do not wait. With Wait::kSettled it is tried again, as state is.
+//
+// With the sockets of several controllers it stays with one until that fails, and then sends what
+// is unanswered through the next. An order may so be in two streams, and `apply` runs it once. See
+// docs/guide/failing-over.md.
 class ReconnectingPublisher {
  public:
   explicit ReconnectingPublisher(const std::string& socket = default_socket(),
                                  std::chrono::milliseconds give_up_after = std::chrono::seconds(60),
                                  Wait wait = Wait::kUsual);
+  explicit ReconnectingPublisher(const std::vector<std::string>& sockets,
+                                 std::chrono::milliseconds give_up_after = std::chrono::seconds(60),
+                                 Wait wait = Wait::kUsual);
+  // Without this, two literals in braces would be taken for the ends of one string.
+  explicit ReconnectingPublisher(std::initializer_list<std::string> sockets,
+                                 std::chrono::milliseconds give_up_after = std::chrono::seconds(60),
+                                 Wait wait = Wait::kUsual)
+      : ReconnectingPublisher(std::vector(sockets), give_up_after, wait) {}
   ~ReconnectingPublisher();
 
   // These are as for a Publisher, but send() also blocks while the daemon is away.

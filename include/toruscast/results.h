@@ -38,7 +38,9 @@ class Reporter {
   // message with that key succeeds.
   void finished(const Delivery& delivery, int exit_code, std::string_view error = {},
                 bool will_retry = false);
-  // In place of the two above, for a message that is passed over because it has expired.
+  // The same for an order that has not run, but has the result of another with its id and content.
+  void finished_as_copy(const Delivery& delivery, int exit_code, std::string_view error = {});
+  // In place of those above, for a message that is passed over because it has expired.
   void expired(const Delivery& delivery);
   // In place of them too, for a deletion that has succeeded without a command of its own.
   void had_nothing_to_undo(const Delivery& deletion);

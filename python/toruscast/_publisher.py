@@ -247,8 +247,11 @@ class Publisher(Closeable):
                 self._unseen_failures.pop(pending, None)
         return taken
 
+    def _open(self) -> Connection:
+        return Connection(self._path)
+
     def _connect(self, timeout: float = 30) -> Connection:
-        connection = Connection(self._path)
+        connection = self._open()
         if self._wait == "early":
             connection.ask(Request.ANSWER_EARLY, b"", timeout, Reply.DONE)
         if self._max_wait is not None:

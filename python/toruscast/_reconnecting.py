@@ -8,10 +8,10 @@ import dataclasses
 import math
 import os
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal
 
-from ._connection import Connection, SocketPath, TimedOut, status
+from ._connection import Connection, SocketPath, TimedOut, socket_path, status
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged
@@ -23,12 +23,30 @@ _RETRY_EVERY = 0.1
 _MAX_KEPT_BYTES = 16 << 20
 # An id names a recent seq, and the controller cannot judge it once 65,536 other ids have followed that seq.
 _SEQ_IS_RECENT_FOR = 0.1
+# A controller that has been silent for the first time is asked for its status, and is left for the next if that
+# takes the second. One that only pushes back answers at once.
+_SUSPECT_AFTER, _HUNG_AFTER = 1, 2
 _FIRST_TRIED_AFTER_TAG = 7  # of a publish
 _NOT_ADMITTED, _ID_TOO_OLD, _UNSETTLED, _ORDER = 1, 2, 4, 8  # the flags of an Unknown
 
 
 def _pause(until: float) -> None:
     time.sleep(max(0, min(_RETRY_EVERY, until - time.monotonic())))
+
+
+class _WatchedConnection(Connection):
+    """Its waits raise Error if the daemon hangs."""
+
+    def __init__(self, path: str) -> None:
+        super().__init__(path, _HUNG_AFTER)
+        self._watched = path
+
+    def _wait(self, events: int, deadline: float) -> None:
+        while (suspect_at := time.monotonic() + _SUSPECT_AFTER) < deadline:
+            with contextlib.suppress(TimedOut):
+                return super()._wait(events, suspect_at)
+            status(self._watched, min(_HUNG_AFTER, deadline - time.monotonic()))
+        return super()._wait(events, deadline)
 
 
 @dataclasses.dataclass
@@ -44,6 +62,8 @@ class _Kept:
     may_be_admitted: bool = False
     is_unsettled: bool = False  # the last answer has said that it is sent, and lacks only that
     outcome: Outcome | None = None
+    # The `tried_after` of each other controller that may have admitted it, by its socket.
+    tried_elsewhere: dict[str, int] = dataclasses.field(default_factory=dict)
 
 
 class ReconnectingPublisher(Publisher):
@@ -54,13 +74,26 @@ class ReconnectingPublisher(Publisher):
 
     An order that has been sent but does not settle, as without a quorum, is Unknown without further tries,
     so that the next orders do not wait. With `wait="settled"` it is tried again, as state is.
+
+    `path` may be a list of several controllers' sockets. It then stays with one until that fails, and sends what is
+    unanswered through the next. An order may so be in two streams, and `apply` runs it once.
     """
 
-    def __init__(self, path: SocketPath = None, *, give_up_after: float = 60,
+    def __init__(self, path: SocketPath | Sequence[SocketPath] = None, *, give_up_after: float = 60,
                  wait: Literal["settled", "early"] | None = None) -> None:
         self._recent_seq, self._recent_at = 0, -math.inf
-        self._learn_seq(path, math.inf)
-        super().__init__(path, wait=wait)
+        paths = path if isinstance(path, Sequence) and not isinstance(path, (str, bytes)) else [path]
+        self._paths = list(dict.fromkeys(map(socket_path, paths)))
+        if not self._paths:
+            raise ValueError("the list of sockets is empty")
+        for each in self._paths:
+            try:
+                self._learn_seq(each, math.inf)
+                super().__init__(each, wait=wait)
+                break
+            except Error:
+                if each == self._paths[-1]:
+                    raise
         self._give_up_after = give_up_after
         self._kept: collections.deque[_Kept] = collections.deque()  # one for each unanswered message
         self._kept_bytes = 0
@@ -72,6 +105,21 @@ class ReconnectingPublisher(Publisher):
         self._state: Literal["lost", "probing", "open"] = "probing"
         self._has_unsettled_orders = False  # since the last acknowledgement
 
+    def _open(self) -> Connection:
+        return _WatchedConnection(self._path) if self._paths[1:] else super()._open()
+
+    def _turn_to_next(self) -> None:
+        """Call it while there is no connection."""
+        if not self._paths[1:]:
+            return
+        before, self._path = self._path, self._paths[(self._paths.index(self._path) + 1) % len(self._paths)]
+        self._recent_at = -math.inf
+        for kept in self._unwritten:
+            if kept.may_be_admitted:
+                kept.tried_elsewhere[before] = kept.tried_after
+            kept.may_be_admitted = self._path in kept.tried_elsewhere
+            kept.tried_after = kept.tried_elsewhere.pop(self._path, 0)
+
     def _connect(self, timeout: float = 30) -> Connection:
         connection = super()._connect(timeout)
         connection.ask(Request.KEEP_ORDER, b"", timeout, Reply.DONE)
@@ -79,7 +127,7 @@ class ReconnectingPublisher(Publisher):
 
     def _learn_seq(self, path: SocketPath, deadline: float) -> Error | None:
         """A recovering controller may have lost its log, so its seq is of no use. This then returns the obstacle."""
-        node = status(path, min(5, deadline - time.monotonic()))
+        node = status(path, min(_HUNG_AFTER if self._paths[1:] else 5, deadline - time.monotonic()))
         own = [source["delivered"] for source in node["sources"] if source["node"] == node["node"]]
         if not own:
             raise Refused(f"node {node['node']} is not a controller")
@@ -100,6 +148,9 @@ class ReconnectingPublisher(Publisher):
     def _write(self, request: PublishRequest, deadline: float) -> None:
         if self._is_closed:
             raise Error("the publisher has been closed")
+        # An id that names a seq would hold only for one controller.
+        if self._paths[1:] and not request.id:
+            request.id = os.urandom(16).hex()
         self._kept.append(_Kept(request))
         self._unwritten.append(self._kept[-1])
         self._kept_bytes += len(request.head) + len(request.tail)
@@ -107,6 +158,7 @@ class ReconnectingPublisher(Publisher):
             self._write_unwritten(deadline)
         except Error:
             self._disconnect()
+            self._turn_to_next()
         while self._must_wait():
             self._try_oldest(deadline, only_to_send=True)
             if self._kept[0].outcome is not None:
@@ -151,7 +203,7 @@ class ReconnectingPublisher(Publisher):
 
     def _try_oldest(self, deadline: float, only_to_send: bool = False) -> None:
         """Goes on until the oldest message has its outcome, or with `only_to_send`, until send() may return."""
-        oldest, reason = self._kept[0], ""
+        oldest, reason, failures = self._kept[0], "", 0
         while oldest.outcome is None:
             try:
                 self._write_unwritten(deadline)
@@ -165,13 +217,16 @@ class ReconnectingPublisher(Publisher):
                 if isinstance(error, Unknown) and oldest.is_unsettled:
                     self._take_all_replies(deadline)
                 self._disconnect()
+                self._turn_to_next()
                 if oldest.outcome is not None:
                     break
                 deadline = min(deadline, time.monotonic() + self._give_up_after)
                 if time.monotonic() >= deadline or isinstance(error, FileChanged) or self._is_closed:
                     raise Unknown(f"{error}{reason if isinstance(error, TimedOut) else ''}") from None
                 reason = f". The try before that failed with: {error}"
-                _pause(deadline)
+                failures += 1
+                if failures % len(self._paths) == 0:
+                    _pause(deadline)
 
     def _take_reply(self, deadline: float) -> None:
         """Reads the answer to the oldest try on this connection, and raises it if it is Unknown."""
@@ -182,6 +237,9 @@ class ReconnectingPublisher(Publisher):
                 self._state = "open"
             return
         kept = self._written.popleft()
+        if isinstance(outcome, Refused) and kept.tried_elsewhere:
+            kept.outcome = Unknown(f"another controller may have sent it, and this one refuses it: {outcome}")
+            return
         if not isinstance(outcome, Unknown):
             kept.outcome = outcome
             if not isinstance(outcome, Refused):

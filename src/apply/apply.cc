@@ -6,6 +6,7 @@
 
 #include "apply/apply.h"
 #include "apply/order_reader.h"
+#include "apply/ran_orders_file.h"
 #include "apply/stop_requests.h"
 #include "apply/unsaved_results.h"
 #include "client/failed_start.h"
@@ -41,9 +42,10 @@ constexpr int kCannotRun = 127;
 // gets a turn in it while a key is due.
 class Applier {
  public:
-  Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held)
+  Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held, RanOrdersFile& ran)
       : options_(options),
         cursor_(cursor),
+        ran_(ran),
         restore_check_(options, cursor),
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure),
@@ -71,6 +73,7 @@ class Applier {
       if (is_over() && trials_.is_at_rest()) break;
       wait();
     }
+    std::ignore = ran_.save();  // A failure is the obstacle, or loses only results of copies.
     TRY(cursor_.save());
     report_last_version();
     TRY(cursor_.save());  // with what the answer has said
@@ -280,6 +283,8 @@ class Applier {
       std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
       if (!value) return queue_.remove(run);
       run.delivery = std::move(*value);
+    } else if (take_as_copy(run)) {
+      return;
     } else if (pass_over_if_expired(run.delivery, reporter_)) {
       // Whoever means to give up a failed order must not use up the next in its place.
       counted_ +=
@@ -290,7 +295,38 @@ class Applier {
       has_unsaved_results_ = true;
       return finish(run, Exit{EX_UNAVAILABLE, run.unmet});
     }
+    if (run.print) ran_.records().put(*run.print, {run.name()});
     run.is_order() ? orders_to_launch_.push_back(&run) : launch(run);
+  }
+
+  // Of an order's copies, the first whose turn comes runs, and the others have its result. False if
+  // this one is to run.
+  bool take_as_copy(Run& run) {
+    const RanOrders::Record* record = run.print ? ran_.records().find(*run.print) : nullptr;
+    if (!record || record->first == run.name()) return false;
+    const auto [source, seq] = record->first;
+    if (const RunQueue::RunPtr first = queue_.find_running(record->first)) {
+      reporter_.began(run.delivery, /*holds_up_others=*/false);
+      queue_.join(run, first);
+      return true;
+    }
+    // An order that is due in spite of its record has not begun, or is meant to come again.
+    const auto place = cursor_.places.find(source);
+    if (!record->exit && place != cursor_.places.end() &&
+        place->second.begin == Place::Begin::kBegun && place->second.has_yet_to_pass(seq))
+      return false;
+    warn(fmt::format("the order {}:{} is a copy of {}:{}, and is not run again",
+                     run.delivery.source, run.delivery.seq, source, seq));
+    pass_copy(run.delivery,
+              record->exit.value_or(Exit{client::kInterrupted, "apply was interrupted"}));
+    queue_.remove(run);
+    return true;
+  }
+
+  void pass_copy(const Delivery& copy, const Exit& exit) {
+    reporter_.finished_as_copy(copy, exit.code, exit.error);
+    pass(copy, exit);
+    has_unsaved_results_ = true;
   }
 
   // To go on past an interrupted order would be to go on past a failure.
@@ -427,6 +463,8 @@ class Applier {
       failed_ += has_failed ? 1 : 0;
       reconciler.note_order(Source(delivery.source), delivery.message.key);
       pass(delivery, outcome);
+      if (run.print) ran_.records().put(*run.print, {run.name(), outcome});
+      for (const Delivery& copy : run.copies) pass_copy(copy, outcome);
     }
     queue_.remove(run);
   }
@@ -463,7 +501,7 @@ class Applier {
   // To exit at a failure would kill the jobs that are running.
   void save() {
     has_unsaved_results_ = false;
-    Result<> saved = cursor_.save();
+    Result<> saved = ran_.save().and_then([this] { return cursor_.save(); });
     if (saved || !obstacle_) return;
     obstacle_ = std::move(saved);
     if (!queue_.running().empty())
@@ -485,6 +523,7 @@ class Applier {
   StopRequests stops_;  // first, so that a stop takes effect last
   const ApplyOptions& options_;
   CursorFile& cursor_;
+  RanOrdersFile& ran_;
   RestoreCheck restore_check_;
   ApplyPlan plan_;
   RunQueue queue_;
@@ -544,10 +583,12 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   // Before the save, which erases the trace of an earlier release.
   Result<HeldKeys> held = HeldKeys::open(*cursor);
   TRY(held);
+  Result<RanOrdersFile> ran = RanOrdersFile::open(*cursor);
+  TRY(ran);
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
   has_started = true;
-  return Applier(options, *cursor, *held).run();
+  return Applier(options, *cursor, *held, *ran).run();
 } catch (const client::Error& error) {
   return fail("{}", error.what());
 }

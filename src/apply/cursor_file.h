@@ -64,9 +64,8 @@ struct Place {
   void finish(Seq seq);
   // Every message up to here has been dealt with.
   Seq after() const { return unfinished.empty() ? passed : unfinished.begin()->first - 1; }
-  bool has_failed(Seq seq) const {
-    return failed.contains(seq) && (seq > passed || unfinished.contains(seq));
-  }
+  bool has_yet_to_pass(Seq seq) const { return seq > passed || unfinished.contains(seq); }
+  bool has_failed(Seq seq) const { return failed.contains(seq) && has_yet_to_pass(seq); }
   // If it does not, it fits any stream.
   bool passes_over_messages() const {
     return passed > Seq() ||

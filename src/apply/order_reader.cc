@@ -1,5 +1,6 @@
 #include "apply/order_reader.h"
 
+#include "apply/ran_orders.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "command/output.h"
@@ -277,9 +278,12 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
   place.unfinished[seq] = order.message.topic;
   if (postpones(source, seq)) return {};
   const bool is_job = options_.parallel || (order.message.to && !options_.serial);
+  const std::optional<OrderPrint> print =
+      print_of(order, frame.blob.is_set() ? std::optional(frame.blob.value.sha256) : std::nullopt);
   queue_.add({.delivery = std::move(order),
               .is_serial = !is_job,
-              .check = {frame.blob.value.sha256, std::chrono::steady_clock::now()}});
+              .check = {frame.blob.value.sha256, std::chrono::steady_clock::now()},
+              .print = print});
   return {};
 }
 

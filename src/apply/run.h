@@ -7,6 +7,9 @@
 
 namespace toruscast::cli {
 
+// The same for all copies of an order that has a publish id, whichever controllers have sent them.
+using OrderPrint = std::pair<uint64_t, uint64_t>;
+
 struct Run {
   // Of a turn for a state topic, only the topic is known until it starts.
   client::Delivery delivery;
@@ -16,6 +19,9 @@ struct Run {
   std::weak_ptr<Run> same_key_before;
   bool holds_up_others = false;  // as the node was last told
   std::string unmet{};           // If an order must fail in place of its run, this is the cause.
+  std::optional<OrderPrint> print{};
+  // Copies of this order that have come while it runs, without their data. They share its result.
+  std::vector<client::Delivery> copies{};
 
   bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
   MessageName name() const { return {Source(delivery.source), Seq(delivery.seq)}; }

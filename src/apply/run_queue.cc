@@ -102,7 +102,9 @@ RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders
     // An order that waits for a job must not keep a value from the job that is sent to end that
     // one.
     if (!run->is_order()) return !only_orders && jobs == running_.size();
-    return has_slot && run->same_key_before.expired();
+    // A copy of a running job does not wait for that job, but joins it.
+    const RunPtr before = run->same_key_before.lock();
+    return before ? before->handler && run->print && run->print == before->print : has_slot;
   });
   if (next == waiting_.end()) return nullptr;
   waiting_bytes_ -= cost_of((*next)->delivery.message);
@@ -121,10 +123,28 @@ void RunQueue::remove(const Run& run) {
   running_.remove_if([&](const RunPtr& each) { return each.get() == &run; });
 }
 
+void RunQueue::join(Run& copy, const RunPtr& first) {
+  const auto hand_over = [&](std::weak_ptr<Run>& link) {
+    if (link.lock().get() == &copy) link = first;
+  };
+  for (const RunPtr& run : waiting_) hand_over(run->same_key_before);
+  const client::Message& message = copy.delivery.message;
+  if (const auto last = last_by_key_.find({message.topic, message.key}); last != last_by_key_.end())
+    hand_over(last->second);
+  first->copies.push_back({.source = copy.delivery.source,
+                           .seq = copy.delivery.seq,
+                           .message = {message.topic, message.key}});
+  remove(copy);
+}
+
 void RunQueue::set_waiting_aside() {
   for (const RunPtr& run : waiting_) {
     const std::pair id(run->delivery.source, run->delivery.seq);
-    if (run->is_order()) set_aside_[id] = {std::move(run->delivery), run->is_serial, run->check};
+    if (run->is_order())
+      set_aside_[id] = {.delivery = std::move(run->delivery),
+                        .is_serial = run->is_serial,
+                        .check = run->check,
+                        .print = run->print};
   }
   for (Run& run : gate_.set_aside()) {
     const std::pair id(run.delivery.source, run.delivery.seq);
@@ -169,9 +189,17 @@ bool RunQueue::has_state_turn(const std::string& topic) const {
 }
 
 bool RunQueue::is_running(uint32_t source, uint64_t seq) const {
+  const auto is_it = [&](const client::Delivery& each) {
+    return each.source == source && each.seq == seq;
+  };
   return std::ranges::any_of(running_, [&](const RunPtr& run) {
-    return run->delivery.source == source && run->delivery.seq == seq;
+    return is_it(run->delivery) || std::ranges::any_of(run->copies, is_it);
   });
+}
+
+RunQueue::RunPtr RunQueue::find_running(MessageName order) const {
+  const auto found = std::ranges::find(running_, order, &Run::name);
+  return found == running_.end() ? nullptr : *found;
 }
 
 }  // namespace toruscast::cli

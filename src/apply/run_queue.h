@@ -40,6 +40,8 @@ class RunQueue {
   Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.
   void remove(const Run& run);
+  // In place of a start: makes `copy` one of the copies of `first`, which is running.
+  void join(Run& copy, const RunPtr& first);
   // Nothing that waits starts until it is added again. The orders are kept meanwhile, since the log
   // may no longer have them.
   void set_waiting_aside();
@@ -52,6 +54,8 @@ class RunQueue {
   // The running jobs that an order waits for, because of its key or for a free slot.
   std::set<const Run*> awaited_jobs() const;
   bool has_state_turn(const std::string& topic) const;
+  RunPtr find_running(MessageName order) const;
+  // This is also true of a copy that has joined a running order.
   bool is_running(uint32_t source, uint64_t seq) const;
 
  private:

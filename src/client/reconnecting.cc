@@ -9,6 +9,7 @@
 
 #include "client/publish_connection.h"
 #include "client/sharing.h"
+#include "client/while_waiting.h"
 
 namespace toruscast::client {
 namespace {
@@ -22,6 +23,15 @@ constexpr size_t kMaxUnansweredBytes = 16 * MiB;
 // An id names a recent seq. The controller cannot judge it once 65,536 other ids have followed
 // that.
 constexpr Duration kSeqIsRecentFor = 100ms;
+// A controller that has been silent for the first time is asked for its status, and is left for the
+// next if that takes the second. One that only pushes back answers at once.
+constexpr Duration kSuspectAfter = 1s;
+constexpr milliseconds kHungAfter = 2s;
+
+std::string random_name() {
+  std::random_device random;
+  return std::to_string(uint64_t{random()} << 32 | random());
+}
 
 void pause(Time until) {
   std::this_thread::sleep_until(std::min(until, steady_clock::now() + kRetryEvery));
@@ -42,22 +52,46 @@ struct Kept {
   bool may_be_admitted = false;
   bool is_unsettled = false;  // the last answer has said that it is sent, and lacks only that
   std::optional<Answer> answer{};
+  // The `tried_after` of each other controller that may have admitted it, by its place in
+  // `sockets`.
+  std::map<size_t, Seq> tried_elsewhere{};
 };
 
 }  // namespace
 
 struct ReconnectingPublisher::Parts {
+  const std::string& socket() const { return sockets[current]; }
+  bool has_others() const { return sockets.size() > 1; }
+
+  // Call it while there is no connection.
+  void turn_to_next() {
+    if (!has_others()) return;
+    const size_t before = std::exchange(current, (current + 1) % sockets.size());
+    seq_learned_at = Time();
+    for (Kept* kept : unsent) {
+      if (kept->may_be_admitted) kept->tried_elsewhere[before] = kept->tried_after;
+      const auto earlier = kept->tried_elsewhere.extract(current);
+      kept->may_be_admitted = !earlier.empty();
+      if (earlier) kept->tried_after = earlier.mapped();
+    }
+  }
+
+  // The chore of every wait. It throws if the controller hangs.
+  void watch_controller() {
+    if (steady_clock::now() < heard_at + kSuspectAfter) return;
+    status(socket(), kHungAfter);
+    heard_at = steady_clock::now();
+  }
+
   // A recovering controller may have lost its log, so its seq is of no use. This then returns why
   // it is recovering.
   std::optional<std::string> learn_seq() {
-    const auto node = nlohmann::json::parse(status(socket));
+    const auto node = nlohmann::json::parse(status(socket(), has_others() ? kHungAfter : 5s));
     for (const auto& source : node.at("sources")) {
       if (source.at("node") != node.at("node")) continue;
       if (node.at("state") == "recovering") return node.at("reason").get<std::string>();
       recent_seq = Seq(source.at("delivered").get<uint64_t>());
-      std::random_device random;
-      id_prefix = "after:" + std::to_string(recent_seq.value) + ":" +
-                  std::to_string(uint64_t{random()} << 32 | random()) + "-";
+      id_prefix = "after:" + std::to_string(recent_seq.value) + ":" + random_name() + "-";
       ids_given = 0;
       seq_learned_at = steady_clock::now();
       return std::nullopt;
@@ -65,7 +99,10 @@ struct ReconnectingPublisher::Parts {
     throw Error("node " + node.at("node").dump() + " is not a controller");
   }
 
-  void connect() { connection.emplace(socket, wait).set_terms(request::KeepOrder{}); }
+  void connect() {
+    heard_at = steady_clock::now();
+    connection.emplace(socket(), wait).set_terms(request::KeepOrder{});
+  }
 
   void send(Kept& kept) {
     if (!kept.may_be_admitted) {
@@ -76,7 +113,7 @@ struct ReconnectingPublisher::Parts {
       if (!kept.has_callers_id) kept.message.id = id_prefix + std::to_string(ids_given++);
     }
     // A write to a daemon that has already gone would count as a try that may have been admitted.
-    if (!connection->is_connected()) throw Error("the connection to " + socket + " was lost");
+    if (!connection->is_connected()) throw Error("the connection to " + socket() + " was lost");
     connection->read_ahead();
     connection->append(kept.message,
                        kept.has_callers_id ? std::optional(kept.tried_after) : std::nullopt);
@@ -111,6 +148,7 @@ struct ReconnectingPublisher::Parts {
   // Reads the answer to the oldest try on this connection. If that is kUnknown, returns its reason.
   std::optional<std::string> read_answer() {
     auto [answer, flags, is_interim] = connection->next_answer();
+    heard_at = steady_clock::now();
     if (is_interim) {
       // While nothing settles, one message is enough to find out when that changes.
       pipelines = unsent.empty() || !std::ranges::all_of(unsent, &Kept::is_unsettled);
@@ -118,6 +156,11 @@ struct ReconnectingPublisher::Parts {
     }
     Kept& kept = *sent.front();
     sent.pop_front();
+    if (answer.outcome == Answer::kRefused && !kept.tried_elsewhere.empty()) {
+      kept.answer = {.error = "another controller may have sent it, and this one refuses it: " +
+                              answer.error};
+      return std::nullopt;
+    }
     if (answer.outcome != Answer::kUnknown) {
       pipelines |= answer.outcome == Answer::kAcknowledged;
       has_unsettled_orders &= answer.outcome != Answer::kAcknowledged;
@@ -150,6 +193,7 @@ struct ReconnectingPublisher::Parts {
     for (Kept& kept : unanswered) {
       if (!kept.answer) unsent.push_back(&kept);
     }
+    turn_to_next();
   }
 
   // Returns why it has failed, if it has.
@@ -168,6 +212,7 @@ struct ReconnectingPublisher::Parts {
   // With `only_to_send`, it returns without an answer once send() need not wait any more.
   void take_answer(bool only_to_send = false) {
     Kept& oldest = unanswered.front();
+    size_t failures = 0;
     for (Time give_up_at = kNever; !oldest.answer;) {
       const std::optional<std::string> failure = try_oldest();
       if (failure) disconnect();
@@ -179,7 +224,7 @@ struct ReconnectingPublisher::Parts {
         for (Kept* kept : std::exchange(unsent, {}))
           kept->answer = {.outcome = Answer::kUnknown, .error = *failure};
       }
-      pause(give_up_at);
+      if (++failures % sockets.size() == 0) pause(give_up_at);
     }
     answers.push_back(std::move(*oldest.answer));
     unanswered_bytes -= bytes_of(oldest.message);
@@ -188,6 +233,9 @@ struct ReconnectingPublisher::Parts {
 
   void submit(Message message) {
     unanswered_bytes += bytes_of(message);
+    // An id that names a seq would hold only for one controller.
+    if (has_others() && message.id.empty())
+      message.id = shared_id_prefix + std::to_string(shared_ids_given++);
     const bool has_id = !message.id.empty();
     unanswered.push_back({std::move(message), has_id});
     unsent.push_back(&unanswered.back());
@@ -199,12 +247,18 @@ struct ReconnectingPublisher::Parts {
     while (must_wait()) take_answer(/*only_to_send=*/true);
   }
 
-  std::unique_lock<std::mutex> begin_call() {
-    process.require_owner("publisher");
-    return std::unique_lock(calling);
-  }
+  struct Call {
+    explicit Call(Parts& parts) {
+      parts.process.require_owner("publisher");
+      lock = std::unique_lock(parts.calling);
+      if (parts.has_others()) watch.emplace([&parts] { parts.watch_controller(); });
+    }
+    std::unique_lock<std::mutex> lock;
+    std::optional<WhileWaiting> watch;
+  };
+  Call begin_call() { return Call(*this); }
 
-  std::string socket;
+  std::vector<std::string> sockets;
   milliseconds give_up_after{};
   Wait wait = Wait::kUsual;
   std::optional<PublishConnection> connection{};
@@ -222,14 +276,30 @@ struct ReconnectingPublisher::Parts {
   Time seq_learned_at{};
   std::string id_prefix{};
   uint32_t ids_given = 0;
+  size_t current = 0;  // among the sockets
+  Time heard_at{};
+  std::string shared_id_prefix = random_name() + random_name() + "-";
+  uint64_t shared_ids_given = 0;
   OwningProcess process{};
   std::mutex calling{};
 };
 
 ReconnectingPublisher::ReconnectingPublisher(const std::string& socket, milliseconds give_up_after,
                                              Wait wait)
-    : parts_(new Parts{socket, give_up_after, wait}) {
-  parts_->learn_seq();
+    : ReconnectingPublisher(std::vector{socket}, give_up_after, wait) {}
+
+ReconnectingPublisher::ReconnectingPublisher(const std::vector<std::string>& sockets,
+                                             milliseconds give_up_after, Wait wait)
+    : parts_(new Parts{sockets, give_up_after, wait}) {
+  if (sockets.empty()) throw Error("the list of sockets is empty");
+  for (;; ++parts_->current) {
+    try {
+      parts_->learn_seq();
+      return;
+    } catch (const Error&) {
+      if (parts_->current + 1 == sockets.size()) throw;
+    }
+  }
 }
 
 ReconnectingPublisher::~ReconnectingPublisher() = default;

@@ -47,6 +47,15 @@ request::ReportResult report_on(const Delivery& delivery, ResultGroup::Outcome o
   return report;
 }
 
+request::ReportResult report_on_exit(const Delivery& delivery, int exit_code,
+                                     std::string_view error) {
+  auto report =
+      report_on(delivery, exit_code == 0 ? ResultGroup::kSucceeded : ResultGroup::kFailed);
+  report.exit_code = static_cast<int16_t>(std::clamp(exit_code, INT16_MIN, INT16_MAX));
+  if (exit_code != 0) report.error = error.substr(0, kErrorBytes);
+  return report;
+}
+
 }  // namespace
 
 struct Reporter::Parts {
@@ -223,12 +232,16 @@ void Reporter::finished(const Delivery& delivery, int exit_code, std::string_vie
                         bool will_retry) {
   const auto lock = parts_->begin_call();
   if (parts_->has_left) return;
-  auto report =
-      report_on(delivery, exit_code == 0 ? ResultGroup::kSucceeded : ResultGroup::kFailed);
-  report.exit_code = static_cast<int16_t>(std::clamp(exit_code, INT16_MIN, INT16_MAX));
+  auto report = report_on_exit(delivery, exit_code, error);
   report.will_retry = will_retry;
-  if (exit_code != 0) report.error = error.substr(0, kErrorBytes);
   parts_->send_final(report);
+}
+
+void Reporter::finished_as_copy(const Delivery& delivery, int exit_code, std::string_view error) {
+  const auto lock = parts_->begin_call();
+  auto report = report_on_exit(delivery, exit_code, error);
+  report.holds_up_others = true;
+  if (!parts_->has_left) parts_->send_final(report);
 }
 
 void Reporter::expired(const Delivery& delivery) {

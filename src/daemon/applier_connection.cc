@@ -80,7 +80,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   const bool is_of_a_run =
       request.scope.value == kMessage || (request.scope.value == kDeletionsOfKey &&
                                           (outcome != Outcome::kFailed || request.will_retry));
-  const bool is_idle = outcome == Outcome::kSucceeded && error == kNothingToUndo;
+  const bool is_copy = outcome != Outcome::kRunning && request.holds_up_others;
+  const bool is_idle = is_copy || (outcome == Outcome::kSucceeded && error == kNothingToUndo);
   store().report(*name,
                  {request.source,
                   request.seq,

@@ -38,8 +38,10 @@ struct ReportResult {
   std::string_view key;
   uint8_t outcome = 0;
   int16_t exit_code = 0;
-  bool will_retry = false;       // after a failure
-  bool holds_up_others = false;  // while it runs
+  bool will_retry = false;  // after a failure
+  // That is its meaning while the command runs. In a final report it marks an order that has the
+  // result of another, which release 0.3.0 takes too, where it would hang up at an extension.
+  bool holds_up_others = false;
   std::string_view error;
   // A node forgets the seqs of old deletions. A report on those is for all up to `seq`.
   enum Scope : uint8_t { kMessage, kDeletionsOfKey, kOtherDeletions };

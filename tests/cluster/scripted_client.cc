@@ -23,7 +23,7 @@ Message read_message() {
 }
 
 template <class AnyPublisher>
-void publish(const std::string& socket) {
+void publish(const auto& socket) {
   AnyPublisher publisher(socket);
   say("connected");
   for (std::string call; std::cin >> call;) {
@@ -51,10 +51,11 @@ void subscribe(const std::string& socket) {
 
 }  // namespace
 
-int main(int /*argc*/, char** argv) try {
+int main(int argc, char** argv) try {
   const std::string kind = argv[1];
   if (kind == "Publisher") publish<Publisher>(argv[2]);
-  if (kind == "ReconnectingPublisher") publish<ReconnectingPublisher>(argv[2]);
+  if (kind == "ReconnectingPublisher")
+    publish<ReconnectingPublisher>(std::vector<std::string>(argv + 2, argv + argc));
   if (kind == "ReconnectingSubscriber") subscribe(argv[2]);
 } catch (const std::exception& error) {
   std::cout << "error: " << error.what() << '\n';

@@ -1,6 +1,6 @@
 """Lets a test make the same calls of the Python client, in this program, and of the C++ one, in scripted_client.cc.
 
-    scripted_client CLASS SOCKET
+    scripted_client CLASS SOCKET...
 
 A publisher takes the lines "send TOPIC KEY ID", "publish TOPIC KEY ID" and "answer", with "-" for no id. A subscriber
 follows `launch` from the start, and takes the timeout of each next() in milliseconds. Each line gets one in reply.
@@ -23,9 +23,9 @@ IN_PYTHON = [sys.executable, "-B", os.path.abspath(__file__)]
 
 
 class ScriptedClient:
-    def __init__(self, test, kind, socket):
+    def __init__(self, test, kind, *sockets):
         self.process = test.enterContext(subprocess.Popen(
-            [*test.PROGRAM, kind, socket], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+            [*test.PROGRAM, kind, *sockets], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
         test.addCleanup(self.process.kill)
         test.assertEqual(self.reply(), "connected")
 
@@ -69,6 +69,7 @@ def subscribe(socket):
 
 
 if __name__ == "__main__":
-    kind, path = sys.argv[1:]
+    kind, *paths = sys.argv[1:]
+    path = paths if paths[1:] else paths[0]
     for reply in subscribe(path) if kind == "ReconnectingSubscriber" else publish(getattr(toruscast, kind)(path)):
         print(reply, flush=True)

@@ -1,0 +1,67 @@
+#include "apply/ran_orders_file.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "command/output.h"
+#include "config/files.h"
+
+namespace toruscast::cli {
+namespace {
+
+// A window of failures with the longest errors takes 25 MiB.
+constexpr size_t kMaxGenerationBytes = 256 * MiB;
+
+}  // namespace
+
+Result<RanOrdersFile> RanOrdersFile::open(const CursorFile& cursor) {
+  RanOrdersFile ran;
+  ran.newer_path_ = cursor.path().string() + ".ids";
+  ran.older_path_ = ran.newer_path_ + ".old";
+  for (const std::string& path : {ran.older_path_, ran.newer_path_}) {
+    ran.records_.begin_generation();
+    ran.whole_bytes_ = 0;
+    if (cursor.is_new()) ::unlink(path.c_str());
+    if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) continue;
+    const Result<std::string> text = read_small_file(path, kMaxGenerationBytes);
+    TRY(text);
+    if (const size_t damaged = ran.records_.load(*text)) {
+      warn(
+          fmt::format("{} has {} damaged lines, so as many orders may run again if they are sent "
+                      "through another controller",
+                      path, damaged));
+    }
+    ran.whole_bytes_ = text->rfind('\n') + 1;
+  }
+  return ran;
+}
+
+Result<> RanOrdersFile::save() {
+  if (const std::string lines = records_.take_lines(); outcome_ && !lines.empty())
+    outcome_ = append(lines);
+  return outcome_;
+}
+
+Result<> RanOrdersFile::append(const std::string& lines) {
+  const auto failure = [this] {
+    return fail("cannot write {}: {}", newer_path_, std::strerror(errno));
+  };
+  if (!file_) {
+    file_ = Fd(::open(newer_path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+    if (!file_ || ::ftruncate(file_.get(), static_cast<off_t>(std::exchange(whole_bytes_, 0))) != 0)
+      return failure();
+    TRY(sync_path(std::filesystem::path(newer_path_).parent_path()));
+  }
+  errno = ENOSPC;  // if the write is short
+  if (::write(file_.get(), lines.data(), lines.size()) != std::ssize(lines) ||
+      ::fdatasync(file_.get()) != 0)
+    return failure();
+  if (!records_.is_full()) return {};
+  if (::rename(newer_path_.c_str(), older_path_.c_str()) != 0) return failure();
+  file_ = Fd();
+  records_.begin_generation();
+  return {};
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,30 @@
+// Keeps the RanOrders in two files beside the cursor.
+#pragma once
+
+#include "apply/cursor_file.h"
+#include "apply/ran_orders.h"
+
+namespace toruscast::cli {
+
+class RanOrdersFile {
+ public:
+  // A new cursor begins without records, since it may be for a new stream with the old one's ids.
+  static Result<RanOrdersFile> open(const CursorFile& cursor);
+
+  RanOrders& records() { return records_; }
+  // Call it before each save of the cursor, so that no order has begun without its record. It costs
+  // nothing if there is no new one. After a failure it goes on failing.
+  Result<> save();
+
+ private:
+  Result<> append(const std::string& lines);
+
+  std::string newer_path_;
+  std::string older_path_;
+  RanOrders records_;
+  Fd file_;
+  size_t whole_bytes_ = 0;  // of the newer file when it was read, up to its last whole line
+  Result<> outcome_;
+};
+
+}  // namespace toruscast::cli
