@@ -77,12 +77,11 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
     return WaitStatus{WaitStatus::kFailed, "a value that a revocation withholds has replaced it"};
 
   // The result may have been dropped for room, or the program may have had nothing to do.
-  const auto mark = passed_values.find(value.keeper);
+  const auto history = histories.find(value.keeper);
+  const auto mark = history == histories.end() ? std::nullopt : history->second.passed;
   const bool is_known = value.newest && (*value.newest > Seq() || value.is_gone);
-  if (is_known && !failing.contains(value.key) && mark != passed_values.end() &&
-      mark->second.last >= *value.newest)
-    return mark->second.takes_all_keys ? std::optional(WaitStatus{WaitStatus::kApplied})
-                                       : std::nullopt;
+  if (is_known && !failing.contains(value.key) && mark && mark->last >= *value.newest)
+    return mark->takes_all_keys ? std::optional(WaitStatus{WaitStatus::kApplied}) : std::nullopt;
   return WaitStatus{WaitStatus::kWaiting, is_connected ? "has not installed it" : "is not running"};
 }
 

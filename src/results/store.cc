@@ -65,9 +65,9 @@ std::string_view to_string(State state) {
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
-         kMaxAppliers *
-             (sizeof(Applier) + 2 * kMaxNameBytes + kMaxNameBytes + kMaxErrorBytes +
-              2 * sources * kMapNodeBytes + 4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
+         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + kMaxNameBytes + kMaxErrorBytes +
+                         sources * (kMapNodeBytes + sizeof(History::passed)) +
+                         4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
 void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
@@ -125,15 +125,17 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
 void ResultStore::Applier::note_run(uint64_t new_run) {
   if (std::exchange(run, new_run) == new_run) return;
   failing.clear();
-  passed_values.clear();
   for (History& history : histories | std::views::values) {
+    history.passed.reset();
     for (Finished& finished : history.results | std::views::values)
       finished.is_of_this_run = finished.has_expired_since = false;
   }
 }
 
 void ResultStore::note_passed(const ApplierName& name, Source source, PassedValues passed) {
-  appliers_.at(name).passed_values[source] = passed;
+  auto& histories = appliers_.at(name).histories;
+  if (histories.size() < kMaxHistories || histories.contains(source))
+    histories[source].passed = passed;
 }
 
 void ResultStore::note_overdue(const ApplierName& name, std::string_view phrase) {

@@ -149,6 +149,7 @@ class ResultStore final : public RecordStore {
     Seq forgotten;  // results up to this seq have been dropped for room
     std::map<ResultId, Finished> results;
     uint64_t arrivals = 0;
+    std::optional<PassedValues> passed;  // It does not outlast the daemon.
 
     std::optional<NodeResult> implied_result(const Order& order) const;
   };
@@ -164,7 +165,6 @@ class ResultStore final : public RecordStore {
     bool is_connected = false;
     bool was_connected = false;
     bool has_greeted = false;  // This daemon has heard from the process that `run` names.
-    std::map<Source, PassedValues> passed_values;
     std::string overdue;
     Time heard_at;
     Duration stuck_after{};

@@ -44,7 +44,7 @@ struct Publish {
   static constexpr uint8_t kType = 1;
   MessageView message;
   // True, and the hostlist of the nodes that are to act on it. The flag keeps an empty list, which
-  // is refused, from status for every node.
+  // is refused, from standing for every node.
   Extension<1, std::pair<bool, std::string_view>> to;
   // The size of a large value. Its bytes follow this frame, and the message has no data.
   Extension<4, uint64_t> value_bytes{};

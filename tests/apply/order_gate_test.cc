@@ -22,7 +22,8 @@ class Gate : public testing::Test {
              uint32_t source = 21, uint64_t expires_unix_ms = 0) {
     client::Delivery order{.source = source, .seq = seq, .message = {"launch", std::move(key)}};
     order.message.expires_unix_ms = expires_unix_ms;
-    for (const auto& name : after) order.message.after.emplace_back(name.first.value, name.second.value);
+    for (const auto& name : after)
+      order.message.after.emplace_back(name.first.value, name.second.value);
     return gate->admit({std::move(order)}, kCost, now).has_value();
   }
   // The seqs that are released.

@@ -28,8 +28,11 @@ class AwaitedTable : public testing::Test {
               std::string_view key = "table", uint32_t source = 0) {
     const bool fails = outcome == kFailed;
     store->report(name,
-                  {Source(source), Seq(seq), hash_key(key),
-                   {outcome, int16_t(fails ? 2 : 0), fails ? "bad gateway\n" : ""}, fails},
+                  {Source(source),
+                   Seq(seq),
+                   hash_key(key),
+                   {outcome, int16_t(fails ? 2 : 0), fails ? "bad gateway\n" : ""},
+                   fails},
                   now);
   }
   WaitStatus::Verdict verdict() const { return store->wait_status_of(value).verdict; }
