@@ -16,6 +16,9 @@ namespace toruscast::client {
 namespace {
 
 constexpr size_t kReadBytes = 32 * KiB;
+// A daemon that is waiting for a core reads nothing. So a socket that has once been full is widened
+// to what a controller can take at one go. The kernel doubles this, within `net.core.wmem_max`.
+constexpr int kWideSendBytes = 1 * MiB;
 // connect() waits only when a stopped daemon's backlog is full.
 constexpr timeval kConnectTimeout{.tv_sec = 5};
 
@@ -78,6 +81,8 @@ ByteSpan Connection::write_some(ByteSpan bytes, std::chrono::milliseconds patien
     } else if (errno != EAGAIN) {
       ::shutdown(fd(), SHUT_WR);  // half a frame must not be followed by another
       return {};
+    } else if (!std::exchange(is_widened_, true)) {
+      ::setsockopt(fd(), SOL_SOCKET, SO_SNDBUF, &kWideSendBytes, sizeof kWideSendBytes);
     } else if (!wait_for(POLLOUT, deadline_after(patience))) {
       break;
     }

@@ -71,6 +71,7 @@ class Connection {
   size_t begin_ = 0;  // of what is unread in buffer_
   size_t end_ = 0;
   bool ended_ = false;
+  bool is_widened_ = false;
   std::string lost_;  // why, once it is
 };
 

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <map>
 #include <queue>
+#include <thread>
 
 #include "base/operator_socket.h"
 
@@ -17,6 +18,12 @@ namespace {
 // The most that one turn does for clients. The links get theirs in between.
 constexpr size_t kAcceptsPerTurn = 16;
 constexpr size_t kPublishesPerTurn = 256;
+// Publishers count as busy once they have had this much waiting at one look. It is a quarter of
+// what a socket holds by default, and only the client can widen that.
+constexpr size_t kBusyPublishBytes = 48 * KiB;
+constexpr Duration kBusyPublishersLinger = 100ms;
+// Their sockets are then emptied this often, which lets each carry about 80 MB a second.
+constexpr Duration kBusyPublishersGap = 2500us;
 // Other requests are bounded by time, because their costs differ a thousandfold.
 constexpr Duration kOtherRequestsPerTurn = 500us;
 // Subscribers get this much work twice in each turn: once in rotation, and once by priority.
@@ -122,6 +129,24 @@ void ClientServer::counting_memory(Session& session, auto work) {
 bool ClientServer::take_publishes(Time now) {
   find_awake_sessions();
   return admit_publishes(now);
+}
+
+// The publishes only join the controller's open batch. No link is read or written, so such a look
+// costs a small part of what a turn does.
+bool ClientServer::sleep_until(Time end) {
+  bool has_taken = false;
+  Time now = std::chrono::steady_clock::now();
+  while (now < has_busy_publishers_until_ && now + kBusyPublishersGap < end) {
+    std::this_thread::sleep_for(kBusyPublishersGap);
+    now = std::chrono::steady_clock::now();
+    for (const auto& session : sessions_) {
+      if (session->profile().kind == ClientProfile::Kind::kPublisher)
+        session->socket().expect_input();
+    }
+    has_taken |= take_publishes(now);
+  }
+  std::this_thread::sleep_until(end);
+  return has_taken;
 }
 
 void ClientServer::feed_after_large_commit() {
@@ -251,6 +276,7 @@ bool ClientServer::admit_publishes(Time now) {
   for (size_t place = 0; place < awake_.size(); ++place) line_up(place);
 
   size_t taken = 0;
+  const uint64_t served_before = publishers_.served_bytes();
   std::optional<Session::Progress> obstacle;
   while (!waiting.empty() && taken < kPublishesPerTurn && !is_full()) {
     const size_t place = waiting.top().second;
@@ -267,6 +293,8 @@ bool ClientServer::admit_publishes(Time now) {
     line_up(place);
   }
   if (waiting.empty() && !obstacle) publishers_.note_idle();
+  if (publishers_.served_bytes() - served_before >= kBusyPublishBytes)
+    has_busy_publishers_until_ = now + kBusyPublishersLinger;
   return taken > 0;
 }
 

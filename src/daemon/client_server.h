@@ -24,6 +24,9 @@ class ClientServer {
 
   // Hands the controller the publishes that it has room for. False if there were none.
   bool take_publishes(Time now);
+  // For the rest of a turn that nothing may interrupt. A publisher's socket may hold less than a
+  // long turn brings, so meanwhile this goes on taking publishes. False if there were none.
+  bool sleep_until(Time end);
   // Subscribers are usually fed at the end of a turn, after the links. A turn that follows a large
   // commit is long, and pushes that commit out of the log's cache, so they get it before the turn.
   void feed_after_large_commit();
@@ -79,6 +82,7 @@ class ClientServer {
   std::vector<Session*> awake_;  // valid only within one call of a public function
   size_t held_bytes_ = 0;        // by all sessions
   FairQueue publishers_;
+  Time has_busy_publishers_until_;
   size_t next_to_ask_ = 0;
   size_t next_to_feed_ = 0;
   uint64_t delivered_bytes_ = 0;  // when the subscribers were last fed

@@ -59,6 +59,8 @@ class ClientSocket {
   void wait_for(bool input);
   // Whether the client or the daemon has used the socket since wait_for() was last called.
   bool has_news() const { return has_news_; }
+  // For a read without a word from the loop.
+  void expect_input() { has_news_ = readable_ = true; }
   // From now on its input wakes the loop from a rest.
   void make_urgent() { loop_.set_urgent(fd_.get(), true); }
 

@@ -119,7 +119,7 @@ class Daemon {
     const Duration left = pacer_.next() - steady_clock::now();
     if (left <= 0s) return 0;
     if (pacer_.allow_interruption()) return loop_.poll_urgent(left);
-    std::this_thread::sleep_for(left);
+    if (clients_.sleep_until(pacer_.next())) wake_ = Time::min();
     return 0;
   }
 

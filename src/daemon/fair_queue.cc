@@ -14,6 +14,7 @@ FairQueue::FinishTime FairQueue::enqueue(FinishTime previous, size_t bytes) {
 }
 
 void FairQueue::note_served(FinishTime finish_time, size_t bytes) {
+  served_bytes_ += bytes;
   // Time has passed this request by, as when its client was slow to send it. Counting it again
   // would keep time ahead of the flows that wait, and every newcomer would then have to wait for
   // them.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <set>
 
 namespace toruscast {
@@ -20,9 +21,11 @@ class FairQueue {
   void note_served(FinishTime finish_time, size_t bytes);
   // Nobody is kept waiting, so no flow owes another anything.
   void note_idle();
+  uint64_t served_bytes() const { return served_bytes_; }
 
  private:
   FinishTime now_ = 0;
+  uint64_t served_bytes_ = 0;
   // The last finish time of each flow that would still be in service. A flow that was served early
   // stays here even if it has gone away, or time would run ahead of those that still wait.
   std::multiset<FinishTime> active_;
