@@ -363,3 +363,7 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - `Pacer.RestsLongerOnAMachineThatIsShortOfCores` expects 10 ms in place of 2.5 for waits of 0.6 ms on a deep torus. `StarvedPacer.TakesItSoonAfterAMachineFills` keeps the old figure for a shallow one.
 - `Pacer.LeavesOutEveryOtherCommit...` is now `LeavesOutCommits...`, with three more cases. Turns of 5 ms on a deep torus commit half as often as they did.
+
+## Slow nodes hold nobody up
+
+- `ABurstThatTheNeighboursDecideSlowlyMakesThemUnready` demanded the behaviour that was the bug: a crawling stream made every node unready. With the same fault it now demands that all stay ready, that all show the lag, and that the controller says that it crawls.

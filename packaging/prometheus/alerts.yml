@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "the publishers on {{ $labels.instance }} mostly wait for slow nodes"
 
+      - alert: ToruscastCrawling
+        expr: avg_over_time(toruscast_crawling[2m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "the messages of {{ $labels.instance }} reach the torus seconds late"
+
       # A restart or a retry may mend it, so it gets two minutes.
       - alert: ToruscastApplyUnwell
         expr: toruscast_appliers_unwell > 0

@@ -132,6 +132,8 @@ struct Status {
   Duration round_trip{};  // to its neighbours, as RoundTrips has it
   Duration queueing{};
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
+  std::vector<NodeId> slow_neighbours;    // of a controller: they accept its entries seconds late
+  bool crawls = false;                    // its entries reach the torus seconds late
 
   bool has_quorum = true;  // it has heard one within kMaxReadyAge
   ManifestVersion manifest = kFirstManifest;

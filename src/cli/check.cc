@@ -130,6 +130,7 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
     warn(quorum.summary());
   }
   judge_appliers(node, judgement);
+  if (const std::string crawl = node.crawl(); !crawl.empty()) judgement.worsen(kWarning, crawl);
   if (const std::string how = node.held_back(); !how.empty()) {
     // A burst may wait for a moment although nothing is wrong.
     if (status.at("back_pressure").at("held_back_by").empty()) {

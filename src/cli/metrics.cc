@@ -34,6 +34,7 @@ constexpr Field kOfNode[] = {
     {"sentinels_working", "/quorum/working", "Those of them that have caught up."},
     {"quorum_forced", "/quorum/forced", "1 while force-quorum lets this node do without a quorum."},
     {"quorum_signature_checks_total", "/quorum/signature_checks", "Sentinels' signatures checked."},
+    {"crawling", "/crawls", "1 while this controller's messages reach the torus seconds late."},
     {"tally_bytes", "/tally_bytes", "Memory in undecided copies."},
     {"round_trip_seconds", "/round_trip_us", "The round trip to the neighbours, or 0 if idle.",
      1e-6},

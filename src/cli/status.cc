@@ -60,6 +60,11 @@ void print_summary(const NodeStatus& node) {
 void print_back_pressure(const NodeStatus& node) {
   const Json pressure = node.json.value("back_pressure", Json());
   if (pressure.is_null()) return;
+  if (const std::string crawl = node.crawl(); !crawl.empty()) {
+    fmt::print("CRAWLING: {}\n", crawl);
+  } else if (const Json slow = node.json.value("slow_neighbours", Json()); !slow.empty()) {
+    fmt::print("slow neighbours: {}\n", node.names(slow));
+  }
   if (const std::string how = node.held_back(); !how.empty()) {
     fmt::print("publishers are HELD BACK, {}; for {} since the start\n", how,
                roughly(pressure.at("held_back_ms")));

@@ -58,6 +58,14 @@ std::string NodeStatus::time_left() const {
                      roughly(left));
 }
 
+std::string NodeStatus::crawl() const {
+  if (!json.value("crawls", false)) return {};
+  const Json& slow = json.at("slow_neighbours");
+  return "this controller's messages reach the torus seconds late; " +
+         (slow.empty() ? "see `toruscast torus`"
+                       : "mend its slow neighbours, or publish elsewhere: " + names(slow));
+}
+
 std::string NodeStatus::held_back() const {
   const Json pressure = json.value("back_pressure", Json());
   if (pressure.is_null() || pressure.at("held_back") == false) return {};

@@ -26,6 +26,8 @@ struct NodeStatus {
   std::string withheld_state() const;
   // The same for the time that a node which is falling behind has left.
   std::string time_left() const;
+  // The same for a controller whose messages reach the torus seconds late.
+  std::string crawl() const;
   std::string held_back() const;             // how a controller's publishers are, if they are
   std::string names(const Json& ids) const;  // as a hostlist
 

@@ -10,6 +10,8 @@ namespace {
 // The neighbours count as slow while a proposal has been unsettled for this long, and for twice
 // a round trip across the torus: beside two faults, their trees may lead all the way round it.
 constexpr Duration kSlowToSettle = 100ms;
+// An acceptor is named as slow once it lacks a proposal that is between one and two of these old.
+constexpr Duration kSlowToDeliver = 1s;
 // An acceptor that keeps changing its proof has the certificate sent again only so often.
 constexpr Duration kRemindInterval = 50ms;
 // Each start that fails leaves its closing entry, and the acceptors' window has room for only so
@@ -179,7 +181,23 @@ std::vector<NodeId> Replicator::locked() const {
   return nodes;
 }
 
+// What they have delivered would not tell: all may be waiting for the tree of the slow one.
+std::vector<NodeId> Replicator::slow() const {
+  std::vector<NodeId> nodes;
+  for (Port port : context_.ports) {
+    const Follower& follower = followers_[port.value];
+    const Index committed = is_followed_by(port) ? follower.progress->committed : Index();
+    if (std::max(follower.accepted, committed) < overdue_)
+      nodes.push_back(context_.settings.shape.neighbour(context_.settings.self, port));
+  }
+  return nodes;
+}
+
 void Replicator::step() {
+  if (context_.now >= marked_at_ + kSlowToDeliver) {
+    overdue_ = std::exchange(marked_, head());
+    marked_at_ = context_.now;
+  }
   if (const Proposal* proposal = find(reached_by_majority(committed_on_disk)))
     durably_committed_ = std::max(durably_committed_, proposal->entry->header().last_seq());
   const Index done = std::min(settled(), stream_.next() - 1);

@@ -51,6 +51,8 @@ class Replicator final : public Flow {
   }
   // The acceptors that say they wait for a Release.
   std::vector<NodeId> locked() const;
+  // The acceptors that have not accepted what was proposed a while ago.
+  std::vector<NodeId> slow() const;
 
  private:
   // One statement, as the acceptors' proofs of it come in.
@@ -107,6 +109,10 @@ class Replicator final : public Flow {
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
   Seq durably_committed_;
+  // The last proposal as of `marked_at_`, and as of the mark before, which is over a second old.
+  Index marked_;
+  Index overdue_;
+  Time marked_at_;
   // The end of the adopted tail, for as long as nothing after it may be sent.
   std::optional<EntryId> unstaged_tail_;
   Time ask_for_tail_at_;

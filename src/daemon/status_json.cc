@@ -321,6 +321,8 @@ std::string status_json(const Core& core, Time now) {
                        {"sources", sources},
                        {"links", links},
                        {"quorum", describe_quorum(core.assembly().quorum().status(now))},
+                       {"crawls", status.crawls},
+                       {"slow_neighbours", ids_of(status.slow_neighbours)},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
                        {"owners", describe_owners(core)},

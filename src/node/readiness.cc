@@ -11,8 +11,6 @@ namespace {
 // the node has caught up.
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kReviewIntervalWhileBehind = 20ms;
-// A stream that has decided nothing for this long has stopped, and is no longer on its way.
-constexpr Duration kStoppedAfter = kMaxLag / 2;
 // If the other neighbours of a controller are up, one that has restarted catches up within this.
 constexpr Duration kCatchUpPatience = 3s;
 // A controller raises the alarm once an entry of its log has not settled for this long.
@@ -40,9 +38,9 @@ Duration Readiness::age(const Stream& stream, Time now) const {
   return age(context_.quorum->fresh_as_of(stream.source()), now);
 }
 
-// While a stream moves here, this node awaits all that the trees or the sentinels name. One that
-// has stopped here may have entries that can never come. It then awaits only those that have lately
-// spread beyond the controller's plane, since trouble within that is the controller's own.
+// A node awaits only the entries that have lately spread beyond their controller's plane, since
+// trouble within that plane is the controller's own. What the trees name does not count: behind a
+// slow neighbour of the controller, three trees name each entry long before a fourth brings it.
 Index Readiness::known_end(Track& track, Time now) const {
   const Stream& stream = *track.stream;
   const Quorum& quorum = *context_.quorum;
@@ -51,7 +49,6 @@ Index Readiness::known_end(Track& track, Time now) const {
   // planted: a-cut-off-plane-keeps-nodes-unready
   const Index spread = logged < stream.next() ? logged : quorum.logged_beyond_plane(source);
   if (spread > std::exchange(track.spread, spread)) track.spread_at = now;
-  if (stream.has_moved_since(now - kStoppedAfter)) return std::max(logged, stream.head());
   if (logged < stream.next()) return logged;
 
   // A whole quorum may have come back from a backup with this node.
@@ -231,7 +228,12 @@ void Readiness::judge_state(Status& status, std::span<const KeptState> kept) {
 void Readiness::judge_controller(Status& status, Proposer& proposer) const {
   SourceStatus& own = *std::ranges::find(status.sources, proposer.source(), &SourceStatus::source);
   const Replicator* replicator = proposer.replicator();
-  if (replicator) status.locked_neighbours = replicator->locked();
+  if (replicator) {
+    status.locked_neighbours = replicator->locked();
+    status.slow_neighbours = replicator->slow();
+    status.crawls |=
+        context_.ports.size() - status.slow_neighbours.size() < context_.settings.shape.majority();
+  }
   if (auto obstacle = proposer.obstacle()) {
     const State state = proposer.is_forked() ? State::kForked : State::kRecovering;
     if (own.state == State::kReady) own.state = state;
@@ -274,6 +276,9 @@ void Readiness::note_own_progress(Time now) {
 // Other nodes are ready without what is not settled, so only the controller can tell of that.
 void Readiness::judge_own_progress(Status& status, Time now) const {
   const Duration waited = unsettled_.empty() ? Duration() : now - unsettled_.front().since;
+  // A neighbour that lies may say that it keeps up, so the neighbours' word alone would not show
+  // it.
+  status.crawls |= status.has_quorum && waited >= kFreshFor;
   if (!status.has_quorum || waited < kSettlePatience) return;
   const Source own = own_stream_->source();
   SourceStatus& source = *std::ranges::find(status.sources, own, &SourceStatus::source);

@@ -231,6 +231,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'toruscast_crawling{instance="a"}', values: '1x5'}
+      - {series: 'toruscast_crawling{instance="b"}', values: '0 0 0 1 0 0'}
+    alert_rule_test:
+      - {alertname: ToruscastCrawling, eval_time: 1m}
+      - alertname: ToruscastCrawling
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: the messages of a reach the torus seconds late}
+
+  - interval: 1m
+    input_series:
       - {series: 'toruscast_appliers_unwell{instance="a"}', values: '1 1 1 1'}
       - {series: 'toruscast_appliers_unwell{instance="b"}', values: '1 0 0 0'}
     alert_rule_test:

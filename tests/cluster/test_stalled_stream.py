@@ -31,6 +31,8 @@ class StalledStream(FaultTest):
             client.send(raw.publish_frame(b""))
             wait_status(self.nodes[0], lambda status: "have not taken its messages" in stream(status)["stall"],
                         "it names its stream")
+            self.assertEqual(sorted(self.nodes[0].status()["slow_neighbours"]), [1, 3, 9])
+            self.assertIn(b"CRAWLING", self.nodes[0].command("status"))
 
 
 if __name__ == "__main__":

@@ -92,7 +92,7 @@ class Acknowledged : public ScriptedWorld {
 };
 
 // Each neighbour decides an entry every 200 ms, so none is ever stuck, and all keep in step.
-TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyMakesThemUnready) {
+TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyShowsAsLagAndItsControllerSaysSo) {
   constexpr int kBurst = 50;
   Index allowed = controller().store().next(kSource);
   for (NodeId node : world.neighbours(kController)) {
@@ -104,7 +104,7 @@ TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyMakesThemUnready) {
   const Index first = allowed;
   publish(kBurst);
   ASSERT_EQ(world.ledger().acknowledgements(), kBurst + 1u);
-  for (Index index = first; index < first + 8; ++index) {
+  for (Index index = first; index < first + 20; ++index) {
     allowed = index + 1;
     const EntryPtr entry = acceptor(0).store().find_staged(kSource, index)->entry;
     for (NodeId node : world.neighbours(kController)) {
@@ -114,7 +114,10 @@ TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyMakesThemUnready) {
     ASSERT_THAT(nodes_where([&](Machine& m) { return m.store().next(kSource) != allowed; }),
                 IsEmpty());
   }
-  EXPECT_THAT(nodes_where(is_ready), IsEmpty());
+  EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+  EXPECT_THAT(nodes_where([](Machine& m) { return m.status().sources[0].lag_entries == 0; }),
+              IsEmpty());
+  EXPECT_TRUE(controller().status().crawls);
   for (NodeId node : world.neighbours(kController)) {
     world.machine(node).intercept({});
     world.machine(node).kill();

@@ -174,6 +174,22 @@ TEST_F(Staleness, AControllerThatAnswersNoPingsOrStopsLeavesTheOthersReady) {
   EXPECT_EQ(ever_unready, std::set{kController.value});
 }
 
+// Every entry needs the tree of the slow neighbour, since two others are silent.
+TEST_F(Staleness, AStreamThatCrawlsLeavesTheOthersReadyAndItsControllerNamesTheCause) {
+  const std::vector bad{NodeId(1), NodeId(4), NodeId(16)};
+  world.machine(bad[0]).set_paused(true);
+  world.machine(bad[1]).set_paused(true);
+  run(3s);
+  EXPECT_FALSE(controller().status().crawls);
+  world.network().set_receive_rate(bad[2], 40'000);
+  run(10s);
+  EXPECT_GT(most_behind_ms, 3000);
+  for (const NodeId node : {kController, bad[0], bad[1], bad[2]}) ever_unready.erase(node.value);
+  EXPECT_THAT(ever_unready, IsEmpty());
+  EXPECT_TRUE(controller().status().crawls);
+  EXPECT_THAT(controller().status().slow_neighbours, testing::UnorderedElementsAreArray(bad));
+}
+
 TEST_F(Staleness, SoDoesOneThatStopsBesideASilentNeighbourOrTwoOtherNodes) {
   const auto unready_without = [&](const std::vector<NodeId>& silent) {
     for (NodeId node : world.nodes())
