@@ -13,6 +13,7 @@ constexpr auto kFloodForms = std::to_array<std::string_view>(
      "value-wanted", "value-sent", "ids-wanted", "ids-sent", "backfill-request", "backfill-reply",
      "certificate", "progress", "locked", "query", "disowned", "release", "detour", "seal-macs",
      "ping", "pong", "retract", "pull", "pulled", "poll", "recheck", "rechecked", "adopted",
+     "bulk-request", "bulk-piece",
      // Further uses of those frames, and of the links.
      "large-copy", "history", "reconnect",
      // Signed entries, which the neighbours let through at the controller's rate.

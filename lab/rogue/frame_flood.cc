@@ -183,6 +183,15 @@ FrameFlood::FrameMaker FrameFlood::broadcast_frame() {
         [=, this](Port) {
           return Pulled{any_source(), next(), 0, crowded_entry_};
         }},
+       {"bulk-request",
+        [=, this](Port) {
+          return BulkRequest{any_source(), number(), old_index(any_source()), UINT64_MAX};
+        }},
+       {"bulk-piece",
+        [=, this](Port) {
+          const auto bytes = static_cast<uint32_t>(crowded_entry_.size());
+          return BulkPiece{any_source(), number() % 64, next(), bytes, 0, crowded_entry_};
+        }},
        {"window",
         [=, this](Port) {
           const Index trailing = next() - std::min<uint64_t>(kWindowEntries, next().value - 1);

@@ -37,6 +37,7 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
       {"missign", Act::kMissign},
       {"ask-spares", Act::kAskSpares},
       {"late-shards", Act::kLateShards},
+      {"bad-runs", Act::kBadRuns},
       {"claim-slow", Act::kClaimSlow},
       {"slow-disk", Act::kSlowDisk},
       {"frame-flood", Act::kFrameFlood}};

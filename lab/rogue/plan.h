@@ -23,6 +23,7 @@ struct Act {
     kMute,             // keeps its links alive and says nothing on them
     kAskSpares,        // keeps every spare of every source open at all its neighbours
     kLateShards,       // votes at once, and sends each shard after a delay
+    kBadRuns,          // supplies false, slow or endless runs on the bulk path
     kClaimSlow,        // tells the controllers that it takes only a part of their streams
     kSlowDisk,         // is honest, but every sync of a file takes a delay
     kFalseStatements,  // lies as a sentinel, and replays and withholds the others' statements

@@ -82,6 +82,11 @@ void Rogue::send(Port port, const Frame& frame) {
     if (const Act* late = acting(Act::kLateShards, port))
       return hold_shard_back(*late, port, *copy);
   }
+  if (const auto* piece = std::get_if<BulkPiece>(&frame)) {
+    for (const Act::Kind kind : {Act::kBadRuns, Act::kLie}) {
+      if (const Act* act = acting(kind, port)) return supplier_.twist(*act, port, *piece);
+    }
+  }
   if (const auto* answer = std::get_if<RollAnswer>(&frame);
       answer && answer->question == kPositionQuestion && answer->first == 0) {
     if (const Act* slow = acting(Act::kClaimSlow, port))
@@ -124,6 +129,8 @@ Time Rogue::step(Time now) {
     if (act.kind == Act::kAskSpares) next = std::min(next, ask_spares(act, now));
     // The node inside steps after the rogue, and may hand it a shard before it sleeps.
     if (act.kind == Act::kLateShards) next = std::min(next, now + act.delay);
+    if (act.kind == Act::kBadRuns || act.kind == Act::kLie)
+      next = std::min(next, supplier_.step(now));
     if (act.kind == Act::kFrameFlood) {
       if (!flood_) flood_.emplace(act.form, settings_, store_, *node_, below_, reset_link_, now);
       next = std::min(next, flood_->step(now));

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "daemon/daemon.h"
+#include "lab/rogue/bad_supplier.h"
 #include "lab/rogue/frame_flood.h"
 #include "lab/rogue/lying_sentinel.h"
 #include "lab/rogue/plan.h"
@@ -72,6 +73,7 @@ class Rogue final : public LinkLayer {
   Links& below_;
   const ResetLink reset_link_;
   const ErasureCoder coder_;
+  BadSupplier supplier_{newest_settings_, store_, below_};
   LyingSentinel sentinel_;
   std::map<Source, Stream> streams_;
   std::optional<RogueController> own_;  // if this node is a controller

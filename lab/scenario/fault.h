@@ -25,6 +25,7 @@ struct Fault {
     kMute,
     kAskSpares,
     kLateShards,
+    kBadRuns,
     kClaimSlow,
     kFalseStatements,
     kSlowDisk,
@@ -40,11 +41,31 @@ struct Fault {
     kDelay,
     kForge,
   };
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause",     "kill",        "wipe",       "rollback",    "rot",        "lie",
-       "spray",     "mute",        "ask-spares", "late-shards", "claim-slow", "false-statements",
-       "slow-disk", "frame-flood", "equivocate", "partition",   "slow",       "flood",
-       "cap",       "cut",         "drop",       "corrupt",     "delay",      "forge"});
+  static constexpr auto kNames = std::to_array<std::string_view>({"pause",
+                                                                  "kill",
+                                                                  "wipe",
+                                                                  "rollback",
+                                                                  "rot",
+                                                                  "lie",
+                                                                  "spray",
+                                                                  "mute",
+                                                                  "ask-spares",
+                                                                  "late-shards",
+                                                                  "bad-runs",
+                                                                  "claim-slow",
+                                                                  "false-statements",
+                                                                  "slow-disk",
+                                                                  "frame-flood",
+                                                                  "equivocate",
+                                                                  "partition",
+                                                                  "slow",
+                                                                  "flood",
+                                                                  "cap",
+                                                                  "cut",
+                                                                  "drop",
+                                                                  "corrupt",
+                                                                  "delay",
+                                                                  "forge"});
 
   Kind kind = kPause;
   Interval during;

@@ -44,14 +44,15 @@ std::string describe(const Entry& entry) {
 
 const char* frame_name(size_t kind) {
   static constexpr const char* kNames[] = {
-      "Copy",          "Retract",   "Window",      "Pull",        "Pulled",
-      "RangeAdvert",   "SealMacs",  "Ping",        "Pong",        "BackfillRequest",
-      "BackfillReply", "Adopted",   "Bid",         "Prepare",     "Recheck",
-      "Fetch",         "Lead",      "Accept",      "Certificate", "Query",
-      "Release",       "Noted",     "Promise",     "Rechecked",   "Fetched",
-      "Accepted",      "Progress",  "Locked",      "Disowned",    "Detour",
-      "Poll",          "IdsWanted", "IdsSent",     "RollCall",    "RollAnswer",
-      "RowsWanted",    "RowsSent",  "ValueWanted", "ValueSent",   "ServiceFrame"};
+      "Copy",          "Retract",     "Window",      "Pull",      "Pulled",
+      "RangeAdvert",   "SealMacs",    "Ping",        "Pong",      "BackfillRequest",
+      "BackfillReply", "Adopted",     "BulkRequest", "BulkPiece", "Bid",
+      "Prepare",       "Recheck",     "Fetch",       "Lead",      "Accept",
+      "Certificate",   "Query",       "Release",     "Noted",     "Promise",
+      "Rechecked",     "Fetched",     "Accepted",    "Progress",  "Locked",
+      "Disowned",      "Detour",      "Poll",        "IdsWanted", "IdsSent",
+      "RollCall",      "RollAnswer",  "RowsWanted",  "RowsSent",  "ValueWanted",
+      "ValueSent",     "ServiceFrame"};
   static_assert(std::size(kNames) == std::variant_size_v<Frame>);
   return kNames[kind];
 }

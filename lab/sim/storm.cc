@@ -48,6 +48,8 @@ WorldOptions pick_world(Random& random, bool must_trim) {
   // These choices draw no number, so that each seed keeps its faults. Few seeds fill a link, so the
   // nodes of every third one pull entries anyway.
   options.prefer_pull = options.seed % 3 == 0;
+  // In some, a part of the nodes or all of them are on the bulk path from the start.
+  if (options.seed % 7 < 3) options.long_turns_in_four = 4 >> options.seed % 7;
   // In some, every message is also kept as state.
   if (options.seed / 3 % 8 == 0) options.state_topics = {"routes"};
   // A start scans all of the log, or its last few segments, or the very last. And the scrub runs

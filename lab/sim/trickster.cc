@@ -243,6 +243,7 @@ void Trickster::twist(Port port, Window window) {
     window.overdue = false_index(window.overdue);
     window.votes_only = random_.one_in(2);
     window.pulling = !window.votes_only;
+    if (window.vote_stride.is_set()) window.vote_stride = {static_cast<uint8_t>(random_.next())};
   }
   put(port, window);
 }
@@ -267,6 +268,18 @@ void Trickster::twist(Port port, Pulled pulled) {
                     : piece.resize(random_.below(piece.size()));
   pulled.piece = other ? other->bytes() : ByteSpan(piece);
   if (!random_.one_in(4)) put(port, pulled);
+}
+
+// It sends a rival entry with its true signature, a spoilt piece, or nothing.
+void Trickster::twist(Port port, BulkPiece piece) {
+  if (!plays(kFalseFetched) || random_.one_in(2)) return put(port, piece);
+  const EntryPtr truth = ledger_.entry(piece.source, piece.index);
+  const EntryPtr other = truth ? rival(piece.source, piece.index, truth->digest()) : nullptr;
+  Bytes spoiled(piece.bytes.begin(), piece.bytes.end());
+  spoiled[random_.below(spoiled.size())] ^= 1;
+  piece.bytes = other ? other->bytes() : ByteSpan(spoiled);
+  if (other) piece.entry_bytes = static_cast<uint32_t>(other->bytes().size());
+  if (!random_.one_in(4)) put(port, piece);
 }
 
 void Trickster::twist(Port port, Pong pong) {

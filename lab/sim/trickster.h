@@ -91,6 +91,7 @@ class Trickster final : public Links {
   void twist(Port port, Copy copy);
   void twist(Port port, Window window);
   void twist(Port port, Pulled pulled);
+  void twist(Port port, BulkPiece piece);
   void twist(Port port, Pong pong);
   void twist(Port port, RangeAdvert extent);
   void twist(Port port, Promise promise);

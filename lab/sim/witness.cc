@@ -101,6 +101,39 @@ Witness::Carriers Witness::carriers(Source source, Index index, const Digest& di
   return found == votes_.end() ? Carriers() : found->second;
 }
 
+// The carriers of the entry itself, unless it takes a later entry that leads back to it by its
+// hashes to find a majority. The source's own family counts first.
+Witness::Carriers Witness::carriers_of_proof(const Entry& entry) const {
+  const Source source = entry.source();
+  const auto is_majority = [this](const auto& ports) {
+    return 2 * ports.count() > settings_.shape.links();
+  };
+  const auto leads_back = [&](Index index, Digest digest) {
+    const std::vector<EntryPtr>& proposals = ledger_.proposals(source);
+    for (; index > entry.index(); index = index - 1) {
+      EntryPtr link = ledger_.entry(source, index);
+      if (!link || link->digest() != digest) {
+        const auto proposed = std::ranges::find(proposals, digest, &Entry::digest);
+        if (proposed == proposals.end()) return false;
+        link = *proposed;
+      }
+      digest = link->header().previous;
+    }
+    return digest == entry.digest();
+  };
+  Carriers found = carriers(source, entry.index(), entry.digest());
+  if (settings_.level < kThirdLevel || std::ranges::any_of(found, is_majority)) return found;
+  for (auto later = votes_.lower_bound({source, entry.index() + 1, {}});
+       later != votes_.end() && std::get<Source>(later->first) == source; ++later) {
+    const auto& [key, families] = *later;
+    if (std::ranges::any_of(families, is_majority) &&
+        leads_back(std::get<Index>(key), std::get<Digest>(key))) {
+      return families;
+    }
+  }
+  return found;
+}
+
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) {
     check_relay(port, *copy);
@@ -192,7 +225,7 @@ void Witness::append(EntryPtr entry) {
   }
 
   // The votes of two families never add up.
-  const Carriers families = carriers(source, entry->index(), entry->digest());
+  const Carriers families = carriers_of_proof(*entry);
   size_t trees = 0;
   for (const auto& ports : families) trees = std::max(trees, ports.count());
   if (root.node != settings_.self &&

@@ -94,6 +94,7 @@ class Witness final : public Store, public Links {
   std::optional<NodeId> root_of(const Copy& copy) const;
   bool is_vote(Port port, const Copy& copy) const;
   Carriers carriers(Source source, Index index, const Digest& digest) const;
+  Carriers carriers_of_proof(const Entry& entry) const;
   void note_staged(const Entry& entry);
   void note_possible_vote(Source source, Index index);
   bool parent_has_refused(Port asker, const BackfillReply& reply) const;

@@ -40,8 +40,10 @@ World::World(WorldOptions options)
     settings.signer =
         key == signing_keys_.end() ? nullptr : controller_signer(key->second, node, Generation());
     add_authenticators(settings);
-    machines_.push_back(std::make_unique<Machine>(settings, *site_, options_.machine, clock_,
-                                                  network_, ledger_, random.next()));
+    MachineOptions machine = options_.machine;
+    if (node.value % 4 < options_.long_turns_in_four) machine.assembly.pace = 10ms;
+    machines_.push_back(std::make_unique<Machine>(settings, *site_, machine, clock_, network_,
+                                                  ledger_, random.next()));
     if (node.value % options_.nodes_per_computer == 0) cpu = std::make_shared<Cpu>(options_.cores);
     machines_.back()->set_cpu(cpu);
     machines_.back()->start();

@@ -25,6 +25,9 @@ struct WorldOptions {
   std::vector<std::string> state_topics{};  // of each controller
   size_t tally_bytes = Settings().tally_bytes;
   bool prefer_pull = false;
+  // So many nodes of every four, by their ids, act as if they were short of cores. Their work takes
+  // no longer, but they take the bulk path.
+  uint32_t long_turns_in_four = 0;
   bool skip_gaps = false;  // unlike a daemon's, so that a skip fails a test that expects none
   uint64_t guaranteed_bytes_per_s = SourceRate().guaranteed_bytes_per_s;  // of each controller
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;

@@ -313,6 +313,7 @@ void Assembly::begin_turn(Time now, WallTime wall_time) {
   node_->set_busy(pacer_.next() > now);
   links.set_packet_wait(pacer_.packet_wait());
   links.set_interval(pacer_.long_interval());
+  node_->set_turn_interval(pacer_.interval(), now);
 }
 
 Time Assembly::step(Time now) {

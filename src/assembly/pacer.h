@@ -44,6 +44,7 @@ class Pacer {
   // The links that this turn writes. A neighbour whose turns are longer gets one packet shortly
   // before each of them, since it would pay for more packets and read them no sooner.
   PortSet ports_to_write() const { return ~held_; }
+  Duration interval() const { return interval_; }
   // How long a controller gathers messages, after a seal of so many entries.
   Duration seal_spacing(size_t entries) const;
   // A commit that no controller waits for may begin from then on.

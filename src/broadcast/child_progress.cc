@@ -13,13 +13,21 @@ void ChildProgress::move_window(const Window& window) {
   next_ = window.next;
   lane_bytes_ = window.lane_bytes;
   pulling_ = window.pulling;
-  if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {
+  const uint8_t old_stride = std::exchange(vote_stride_, window.vote_stride.value);
+  if (std::exchange(votes_only_, window.votes_only || vote_stride_ > 0) && !votes_only_) {
     // planted: bare-votes-never-get-their-shards
     for (Index index = next_; index < cursor(); ++index) offer_shard(index);
   }
-  if (is_open()) return;
+  // It starts over if the child now wants votes that were passed over, or room for the shards.
+  const bool wants_more = old_stride > 0 && (vote_stride_ == 0 || vote_stride_ % old_stride != 0);
+  if (is_open() && !wants_more) return pass_over_unwanted();
   closed_at_ = std::max(closed_at_, cursor());
   rewind(next_);
+}
+
+void ChildProgress::pass_over_unwanted() {
+  while (vote_stride_ > 1 && cursor().value % vote_stride_ != 0 && sent_.size() < kWindowEntries)
+    sent_.push_back({});
 }
 
 bool ChildProgress::has_room_for(size_t shard_bytes) {
@@ -38,11 +46,12 @@ void ChildProgress::sent(Index index, size_t shard_bytes, bool bare) {
 
   // A replacement that is larger makes the child drop copies from the far end of its lane.
   while (replaces && sent_bytes_ > lane_bytes_) forget(sent_.end() - 1, sent_.end());
+  pass_over_unwanted();
 }
 
 void ChildProgress::outdate(Index index) {
   if (index == cursor()) cursor_bytes_ = 0;
-  if (index >= next_ && index - next_ < sent_.size()) {
+  if (index >= next_ && index - next_ < sent_.size() && sent_[index - next_].units > 0) {
     Sent& sent = sent_[index - next_];
     outdated_ += !sent.outdated;
     sent.outdated = true;
@@ -61,6 +70,7 @@ Index ChildProgress::find_outdated() const {
 void ChildProgress::rewind(Index index) {
   const uint64_t kept = index < next_ ? 0 : std::min<uint64_t>(index - next_, sent_.size());
   forget(sent_.begin() + kept, sent_.end());
+  pass_over_unwanted();
 }
 
 void ChildProgress::retract(Index from) {

@@ -18,6 +18,8 @@ class ChildProgress {
   bool is_open() const { return lane_bytes_ > 0; }
   bool wants_shards() const { return is_open() && !votes_only_; }
   bool is_pulling() const { return pulling_; }
+  // See Window::vote_stride.
+  uint8_t vote_stride() const { return vote_stride_; }
   // A window never moves back while its link stays up. Closed and opened, it is sent again. If it
   // asks for shards again, the votes that went without theirs are outdated.
   void move_window(const Window& window);
@@ -58,7 +60,7 @@ class ChildProgress {
 
  private:
   struct Sent {
-    uint16_t units : 14;  // of kLaneUnitBytes
+    uint16_t units : 14;  // of kLaneUnitBytes; 0 if the child wants no vote for this entry
     bool outdated : 1;
     bool bare : 1;
 
@@ -70,6 +72,7 @@ class ChildProgress {
   static constexpr Index kNoRetraction{UINT64_MAX};
 
   Index find_outdated() const;
+  void pass_over_unwanted();
   void forget(SentList::iterator first, SentList::iterator last);
 
   Index next_{1};
@@ -84,6 +87,7 @@ class ChildProgress {
   uint32_t sent_bytes_ = 0;
   uint32_t cursor_bytes_ = 0;
   uint16_t outdated_ = 0;
+  uint8_t vote_stride_ = 0;
   bool votes_only_ = false;
   bool pulling_ = false;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "broadcast/claims.h"
+#include "broadcast/entry_run.h"
 
 namespace toruscast {
 namespace {
@@ -141,17 +142,14 @@ EntryPtr Puller::next_entry() const {
   return is_next ? requests_.front().entry : nullptr;
 }
 
-// One incarnation has one key, so a key's term that covers the newest covers them all. It names the
-// first entry of a stretch, since a MAC is kept under that index.
+// It names the first entry of a stretch, since a MAC is kept under that index.
 const Entry& Puller::newest_to_vouch_for(const Entry& entry) const {
   const Entry* newest = &entry;
   const Entry* last = &entry;
   for (const Request& request : requests_) {
     if (request.id.index <= entry.index()) continue;
     const Entry* next = request.entry.get();
-    if (!next || next->header().previous != last->digest() ||
-        next->header().incarnation != entry.header().incarnation ||
-        next->header().first_seq != last->header().next_seq() ||
+    if (!next || next->header().previous != last->digest() || !continues_term(*last, *next) ||
         next->index().value % kMostEntriesPerCheck == 0) {
       break;
     }
@@ -266,17 +264,20 @@ bool Puller::is_sharing_a_queue() const {
 }
 
 // Each vote has kept room in its lane for a shard, so what is asked for fits in the lanes of the
-// majority that voted for it.
+// majority that voted for it. Votes that the bulk path has left have not, so it counts as well.
 Time Puller::request_entries() {
   Time wake = Time::max();
   is_short_of_suppliers_ = false;
   size_t place = 0;
   size_t pending = 0;
+  size_t bytes = 0;
   for (Index index = own_.tally().next(); !is_short_of_suppliers_; ++index) {
     const bool is_known = place < requests_.size() && requests_[place].id.index == index;
     if (!is_known) {
       const auto majority = majority_for(index);
       if (!majority || (requests_.size() >= kMaxPulls && index > own_.tally().next())) break;
+      if (place > 0 && bytes > context_.settings.shape.majority() * own_.tally().lane_bytes())
+        break;
       if (index > own_.tally().next() && majority->shards >= context_.settings.shape.majority()) {
         continue;
       }
@@ -284,6 +285,7 @@ Time Puller::request_entries() {
                        {{index, majority->digest}, majority->entry_bytes, {}, context_.now});
     }
     Request& request = requests_[place++];
+    bytes += request.bytes;
     if (request.entry) continue;
     if (!request.supplier && is_sharing_a_queue() && pending >= kPullsInAQueue) break;
     ++pending;

@@ -43,6 +43,8 @@ class Puller {
 
   // Sends the requests that are due. Returns when to call it again, if nothing else happens.
   Time step();
+  // In place of a step, while the bulk path brings the entries.
+  void stand_by() { starved_since_.reset(); }
   // Whether the next entry has its majority and not its bytes.
   bool is_starved() const { return starved_since_.has_value(); }
   // The same, and the node has not yet given up on the pulls.

@@ -104,7 +104,8 @@ ByteSpan Relay::shard_for(const Tally::Vote& vote) {
 bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tree tree = routes_.out[port.value];
   const auto send_if_it_fits = [&](size_t entry_bytes, bool with_shard, auto make_copy) {
-    const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
+    const bool keeps_room = with_shard || child(port).vote_stride() == 0;
+    const size_t shard_bytes = keeps_room ? context_.coder.shard_bytes(entry_bytes) : 0;
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     if (index >= tally.next())

@@ -20,10 +20,12 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       validator_(context.settings, controller),
       lag_balancer_(context, controller),
       pull_server_(context, source()),
+      bulk_sender_(context, source()),
       heads_(context.settings),
       gaps_(context, controller, own_, heads_),
       macs_(context, controller, own_.relay()),
       puller_(context, source(), own_, spares_),
+      bulk_(context, controller, own_, spares_, heads_),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
@@ -45,6 +47,8 @@ void Stream::link_down(Port port) {
   backfill_.link_down(port);
   puller_.link_down(port);
   pull_server_.link_down(port);
+  bulk_.link_down(port);
+  bulk_sender_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port()) heads_.forget(routes().in[port.value]);
   spares_.link_down(port);
@@ -79,6 +83,15 @@ void Stream::receive(Port port, const Pulled& pulled) {
   if (puller_.receive(port, pulled)) reconsider();
 }
 
+void Stream::receive(Port port, const BulkRequest& request) {
+  bulk_sender_.receive(port, request);
+  if (bulk_sender_.has_next(port, next())) ask_for_step();
+}
+
+void Stream::receive(Port port, const BulkPiece& piece) {
+  if (bulk_.receive(port, piece)) ask_for_step();
+}
+
 // The votes that are here already may now be enough.
 void Stream::reconsider() {
   own_.reconsider();
@@ -99,11 +112,15 @@ void Stream::receive(Port port, const Window& window) {
     return stir();
   }
   ChildProgress& child = own_.relay().child(port);
-  const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling());
+  const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling(),
+                          child.vote_stride());
   child.move_window(window);
-  if (own_.has_next(port) || puller_.is_starved()) ask_for_step();
+  bulk_.note_position(port);
+  if (own_.has_next(port) || puller_.is_starved() || bulk_.awaits_bytes()) ask_for_step();
   agenda_.ask_for_tick();  // the child's extent depends on where it waits
-  if (before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling())) stir();
+  if (before !=
+      std::tuple(child.is_open(), child.wants_shards(), child.is_pulling(), child.vote_stride()))
+    stir();
 }
 
 void Stream::receive(Port port, const RangeAdvert& told) {
@@ -151,6 +168,7 @@ void Stream::set_committed(Index index) {
 
 bool Stream::has_next(Port port) const {
   return own_.has_next(port) || pull_server_.has_next(port) ||
+         bulk_sender_.has_next(port, next()) ||
          std::ranges::any_of(spares_.active(), [port](const SpareFamily* spare) {
            return spare->trees().has_next(port);
          });
@@ -167,19 +185,23 @@ bool Stream::send_next(Port port) {
     return was_sent(spare->trees().send_next(port));
   };
   return was_sent(own_.send_next(port)) || std::ranges::any_of(spares_.active(), send_spare) ||
-         was_sent(pull_server_.send_next(port, relay().child(port).next()));
+         was_sent(pull_server_.send_next(port, relay().child(port).next())) ||
+         was_sent(bulk_sender_.send_next(port, next(), relay().child(port).next()));
 }
 
 EntryPtr Stream::decide() {
   yields_ = waits_for_disk_ = false;
-  if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
+  if (!own_.tally().may_decide() && spares_.active().empty() && !bulk_.has_entries())
+    return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) return nullptr;
   // An entry whose bytes are being pulled is seen through, or the wait would count against its
   // suppliers.
   yields_ = !is_own() && !own_.tally().is_starved() && lag_balancer_.must_wait();
   if (yields_) return nullptr;
-  EntryPtr entry = decide_by(own_);
+  EntryPtr entry = bulk_.has_entries() ? decide_in_bulk() : nullptr;
+  if (entry) return entry;
+  entry = decide_by(own_);
   // A compromised controller can do this alone: its neighbours confirm only a plain copy's digest.
   if (own_.tally().false_shards() > context_.settings.fault_budget) {
     alarm_ = fmt::format(
@@ -197,7 +219,8 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
   const EntryPtr pulled = puller_.next_entry();
   const EntryPtr entry = family.majority_entry(pulled ? pulled : staged_next());
   if (!entry) return nullptr;
-  if (const Validity validity = check(*entry); validity != Validity::kValid) {
+  if (const Validity validity = check(*entry, puller_.newest_to_vouch_for(*entry));
+      validity != Validity::kValid) {
     objection_ = describe(validity);
     waits_for_manifest_ = validity == Validity::kUnknownVersion;
     // What a revoked controller left in the trees is no news, and its successor replaces it.
@@ -214,18 +237,35 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
   return entry;
 }
 
+// An entry that is not valid is left to the trees, which tell a fork from what a revocation left.
+EntryPtr Stream::decide_in_bulk() {
+  const EntryPtr entry = waits_for_manifest_ ? nullptr : bulk_.proven_entry();
+  if (!entry) return nullptr;
+  const Validity validity = check(*entry, bulk_.voucher());
+  if (validity == Validity::kValid) {
+    accept(entry, bulk_.proven_by());
+    return entry;
+  }
+  waits_for_manifest_ = validity == Validity::kUnknownVersion;
+  if (waits_for_manifest_) {
+    objection_ = describe(validity);
+  } else {
+    bulk_.give_up();
+  }
+  return nullptr;
+}
+
 bool Stream::is_contradicted() const {
   if (!of_another_history_) return false;
   const auto majority = of_another_history_->first->tally().majority_for(next());
   return majority && majority->digest == of_another_history_->second;
 }
 
-Validity Stream::check(const Entry& entry) {
+Validity Stream::check(const Entry& entry, const Entry& voucher) {
   if (entry.index() != next() || (is_after_gap() && is_past_fence()))
     return Validity::kDoesNotFollow;
-  const Entry& newest = puller_.newest_to_vouch_for(entry);
   return validator_.check_next({entry, &macs_.mac_for(entry.index())}, previous_.get(),
-                               {newest, &macs_.mac_for(newest.index())});
+                               {voucher, &macs_.mac_for(voucher.index())});
 }
 
 void Stream::accept(const EntryPtr& entry, Family by) {
@@ -289,6 +329,7 @@ void Stream::follow_store() {
     stir();
   }
   puller_.advance();
+  bulk_.advance();
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();

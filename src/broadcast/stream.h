@@ -3,6 +3,8 @@
 
 #include "broadcast/agenda.h"
 #include "broadcast/backfill.h"
+#include "broadcast/bulk_receiver.h"
+#include "broadcast/bulk_sender.h"
 #include "broadcast/entry_validator.h"
 #include "broadcast/gap_policy.h"
 #include "broadcast/head_tracker.h"
@@ -53,6 +55,8 @@ class Stream final : public Flow {
   void receive(Port port, const Window& window);
   void receive(Port port, const Pull& pull);
   void receive(Port port, const Pulled& pulled);
+  void receive(Port port, const BulkRequest& request);
+  void receive(Port port, const BulkPiece& piece);
   void receive(Port port, const RangeAdvert& told);
   void receive(Port port, const SealMacs& macs) { macs_.receive(port, macs, next()); }
   void receive(Port port, const BackfillRequest& request);
@@ -120,7 +124,8 @@ class Stream final : public Flow {
   void prefetch() const;
   void reconsider();
   EntryPtr decide_by(TreeFamily& family);
-  Validity check(const Entry& entry);
+  EntryPtr decide_in_bulk();
+  Validity check(const Entry& entry, const Entry& voucher);
   EntryPtr staged_next() const;
   void compare_with_staged(const Entry& decided);
   void follow_store();
@@ -165,8 +170,9 @@ class Stream final : public Flow {
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
-  std::pair<TreeSet, bool> demand_{TreeSet().set(), false};  // and whether it is pulling
-  bool kept_up_ = false;                                     // at the last step
+  // The arguments of TreeFamily::set_demand().
+  std::tuple<TreeSet, bool, uint8_t> demand_{TreeSet().set(), false, 0};
+  bool kept_up_ = false;  // at the last step
   Time review_at_ = Time::max();
   Index floor_at_report_;
   Index next_at_report_;
@@ -187,10 +193,12 @@ class Stream final : public Flow {
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
   PullServer pull_server_;
+  BulkSender bulk_sender_;
   HeadTracker heads_;
   GapPolicy gaps_;
   MacTree macs_;
   Puller puller_;
+  BulkReceiver bulk_;
 
   struct Advertised {
     std::optional<RangeAdvert> extent;

@@ -21,6 +21,10 @@ constexpr int kMostHeadChangesPerTick = 2;
 void Stream::report(Time now, bool tick) {
   bool in_full = agenda_.take(now) == Agenda::Need::kReview || tick;
   if (!waiting_since_ && window_open_ && !own_.tally().empty()) waiting_since_ = now;
+  const bool is_held_up = yields_ || waits_for_disk_;  // then decide() has not looked
+  agenda_.wake_by(bulk_.step({.is_allowed = window_open_ && !is_own() && !is_after_gap(),
+                              .is_held_up = is_held_up || waits_for_manifest_,
+                              .gets_entries_whole = had_it_staged_}));
   if (in_full || !kept_up_ || !keeps_up()) review(now, tick);
   const bool has_moved = std::exchange(next_at_report_, next()) != next();
   if (has_moved || !kept_up_) {
@@ -28,10 +32,10 @@ void Stream::report(Time now, bool tick) {
     in_full |= std::exchange(floor_at_report_, floor) != floor;
   }
   const bool demand_has_changed = choose_demand();
-  const bool is_held_up = yields_ || waits_for_disk_;  // then decide() has not looked
   if (is_held_up) ask_for_step();
   if (window_open_) {
-    agenda_.wake_by(spares_.open_lanes(is_held_up || waits_for_manifest_,
+    // On the bulk path the bytes come unasked, so a node that lacks them is not short of votes.
+    agenda_.wake_by(spares_.open_lanes(is_held_up || waits_for_manifest_ || bulk_.awaits_bytes(),
                                        !kept_up_ && puller_.awaits_bytes(), now));
   }
   agenda_.wake_by(review_at_);
@@ -80,7 +84,11 @@ void Stream::review(Time now, bool tick) {
   const bool lags = lag_balancer_.lag() >= kMaxLag || heads_.head() >= next() + kWindowEntries;
   stats_.note_lag(now, lags ? lag_entries() : 0);
   if (is_outpaced()) puller_.fall_behind();
-  review_by(puller_.step());
+  if (bulk_.is_active()) {
+    puller_.stand_by();
+  } else {
+    review_by(puller_.step());
+  }
   kept_up_ = keeps_up();
 }
 
@@ -92,9 +100,9 @@ void Stream::report_windows(Port port, bool tick) {
   const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
   report_window(own_, port, urgent);
   // A node that is short of room may open the spares in vain, so it takes only their votes.
-  const TreeSet for_spares = demand_.first.all() ? demand_.first : TreeSet();
+  const TreeSet for_spares = std::get<TreeSet>(demand_).all() ? TreeSet().set() : TreeSet();
   for (SpareFamily* spare : spares_.active()) {
-    spare->trees().set_demand(for_spares, /*is_pulling=*/false);
+    spare->trees().set_demand(for_spares, /*is_pulling=*/false, bulk_.is_active() ? 1 : 0);
     report_window(spare->trees(), port, urgent, spare->overdue(port));
   }
 }
@@ -113,9 +121,14 @@ bool Stream::is_outpaced() const {
 bool Stream::choose_demand() {
   const bool needs_news = !is_outpaced() || lag_balancer_.lag() < kLagPastTicks;
   // The neighbours may have skipped too, and then none of them has the entry for a pull.
-  const std::pair demand(is_after_gap() ? TreeSet().set() : puller_.wanted_shards(had_it_staged_),
-                         puller_.is_pulling() && needs_news);
-  own_.set_demand(demand.first, demand.second);
+  TreeSet shards = is_after_gap() ? TreeSet().set() : puller_.wanted_shards(had_it_staged_);
+  bool is_pulling = puller_.is_pulling() && needs_news;
+  if (bulk_.is_active()) {
+    shards.reset();
+    is_pulling = bulk_.vote_stride() == 1 && !had_it_staged_ && needs_news;
+  }
+  own_.set_demand(shards, is_pulling, bulk_.vote_stride());
+  const std::tuple demand(shards, is_pulling, bulk_.vote_stride());
   return std::exchange(demand_, demand) != demand;
 }
 
@@ -260,6 +273,7 @@ bool Stream::consent_to_skip() {
 
 void Stream::note_pause(Time now, Duration pause) {
   gaps_.note_pause(now, pause);
+  bulk_.restart_timers();
   stir();
 }
 

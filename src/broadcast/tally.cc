@@ -70,7 +70,9 @@ void Tally::release_places() {
 
 Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified) {
   if (copy.index < next_) return Verdict::kLate;
-  const auto shard_bytes = static_cast<uint32_t>(coder.shard_bytes(copy.entry_bytes));
+  const bool takes_room = keeps_room_ || !copy.shard.empty();
+  const auto shard_bytes =
+      static_cast<uint32_t>(takes_room ? coder.shard_bytes(copy.entry_bytes) : 0);
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
       (!copy.shard.empty() && copy.shard.size() != shard_bytes)) {

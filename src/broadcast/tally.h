@@ -21,7 +21,7 @@ class Tally {
     Digest digest;
     ShardPool::Handle shard_data;  // null for a bare vote
     uint32_t entry_bytes;
-    uint32_t shard_bytes;  // even for a bare vote, which keeps room for its shard
+    uint32_t shard_bytes;  // even for a bare vote, if that keeps room for its shard
     Tree tree;
     bool certified;  // this node's own vote as an acceptor, and not a parent's copy
     bool proven;     // an entry with this digest has been rebuilt from this very shard
@@ -51,6 +51,11 @@ class Tally {
   void clear(Tree tree, Index from = {});
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
+  // On the bulk path a bare vote keeps no room for its shard, so the votes can run far ahead.
+  void keep_room_for_shards(bool keeps) {
+    narrowed_ |= keeps && !keeps_room_;
+    keeps_room_ = keeps;
+  }
 
   Verdict add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified = false);
   // The result is valid until the tally changes.
@@ -122,6 +127,7 @@ class Tally {
   bool narrowed_ = false;  // ever, so that a parent may not have heard yet
   bool news_ = false;      // about next_
   bool starved_ = false;
+  bool keeps_room_ = true;
   uint8_t false_shards_ = 0;
   std::array<Lane, kMaxLinks> lanes_;  // by tree
 };

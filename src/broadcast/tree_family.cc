@@ -1,5 +1,7 @@
 #include "broadcast/tree_family.h"
 
+#include <numeric>
+
 namespace toruscast {
 namespace {
 
@@ -87,7 +89,10 @@ bool TreeFamily::add_certified_vote(const Entry& entry) {
   if (has_stopped_voting_) return false;
   if (entry.index() > last_certified_.index) last_certified_ = entry.id();
   const Tree tree = routes_.in[root_port()->value];
-  return count(tree, copy_of(entry, id_, tree, context_), /*certified=*/true) ==
+  // The relay can cut the shard of a staged entry for a child that wants it.
+  const StagedEntry* staged = context_.store.find_staged(source_, entry.index());
+  const bool is_bare = vote_stride_ > 0 && staged && staged->entry->digest() == entry.digest();
+  return count(tree, copy_of(entry, id_, tree, context_, !is_bare), /*certified=*/true) ==
          Tally::Verdict::kCounted;
 }
 
@@ -148,10 +153,28 @@ size_t TreeFamily::unreported_limit() const {
                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)));
 }
 
+// A node also takes the votes that its children in that tree need from it. Two nodes that waited
+// for votes on different entries could otherwise each wait for the other to decide. A child that is
+// further ahead has decided what this node waits for, and goes round it.
+uint8_t TreeFamily::vote_stride_for(Port parent) const {
+  const uint64_t stride_reach = 2 * uint64_t{vote_stride_};
+  uint8_t stride = vote_stride_;
+  for (Port port; stride > 1 && port.value < context_.ports.size(); ++port) {
+    const ChildProgress& child = relay_.child(port);
+    if (child.is_open() && routes_.out[port.value] == routes_.in[parent.value] &&
+        child.next() < tally_.next() + stride_reach &&
+        tally_.next() < child.next() + stride_reach) {
+      stride = std::gcd(stride, std::max<uint8_t>(child.vote_stride(), 1));
+    }
+  }
+  return stride;
+}
+
 Window TreeFamily::window_for(Port port, Index overdue) const {
   const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
   const bool votes_only = !wanted_shards_[routes_.in[port.value].value];
-  return {source_, tally_.next(), lane_bytes, id_, overdue, votes_only, is_pulling_};
+  return {source_, tally_.next(), lane_bytes,  id_,
+          overdue, votes_only,    is_pulling_, {vote_stride_for(port)}};
 }
 
 bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
@@ -162,7 +185,8 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
 
   const Window window = window_for(port, overdue);
   if (told.lane_bytes != window.lane_bytes || told.overdue != window.overdue ||
-      told.votes_only != window.votes_only || told.pulling != window.pulling) {
+      told.votes_only != window.votes_only || told.pulling != window.pulling ||
+      told.vote_stride != window.vote_stride) {
     return true;
   }
   if (told.next == window.next) return false;

@@ -25,9 +25,12 @@ class TreeFamily {
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
   // It asks the parents in the other trees for votes only.
-  void set_demand(TreeSet shards, bool is_pulling) {
+  // See Window for the other two.
+  void set_demand(TreeSet shards, bool is_pulling, uint8_t vote_stride) {
     wanted_shards_ = shards;
     is_pulling_ = is_pulling;
+    vote_stride_ = vote_stride;
+    tally_.keep_room_for_shards(vote_stride == 0);
   }
   void link_down(Port port);
   // Forgets the undecided copies of the parent on this port, from this index on, and has the nodes
@@ -79,6 +82,7 @@ class TreeFamily {
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
   size_t unreported_limit() const;
+  uint8_t vote_stride_for(Port parent) const;
   Window window_for(Port port, Index overdue) const;
 
   Context& context_;
@@ -91,6 +95,7 @@ class TreeFamily {
   uint64_t decided_bytes_ = 0;
   TreeSet wanted_shards_ = TreeSet().set();
   bool is_pulling_ = false;
+  uint8_t vote_stride_ = 0;
   bool has_stopped_voting_ = false;
   EntryId last_certified_;
 };

@@ -52,6 +52,7 @@ class TracedMesh final : public Mesh, private LinkListener {
   Result<> adopt(const MeshOptions& options, PortSet cut_off) override {
     return mesh_->adopt(options, cut_off);
   }
+  Duration path_round_trip(Port port) const override { return mesh_->path_round_trip(port); }
   LinkStatus status(Port port) const override { return mesh_->status(port); }
 
  private:

@@ -7,6 +7,7 @@
 #include "net/event_loop.h"
 #include "net/frame_decoder.h"
 #include "net/send_pool.h"
+#include "net/socket.h"
 #include "net/tls.h"
 #include "net/work_account.h"
 #include "wire/frames.h"
@@ -64,6 +65,9 @@ class Channel {
   void read();
   // Frees buffers that a busy spell has grown.
   void release_memory();
+
+  // See Links::path_round_trip().
+  Duration path_round_trip() const { return least_round_trip(socket_.get()); }
 
   void close(std::string reason);
   bool is_open() const { return static_cast<bool>(socket_); }

@@ -107,6 +107,11 @@ class TlsMesh final : public Mesh {
     return connection && connection->channel->has_room();
   }
 
+  Duration path_round_trip(Port port) const override {
+    const Connection* connection = links_[port.value].current;
+    return connection ? connection->channel->path_round_trip() : Duration();
+  }
+
   void reset(Port port) override {
     if (Connection* connection = links_[port.value].current)
       connection->channel->close("this end reset the link");

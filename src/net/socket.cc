@@ -1,8 +1,8 @@
 #include "net/socket.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <cstring>
 #include <thread>
@@ -73,6 +73,14 @@ Result<Fd> listen_on(const std::string& address) {
     error = errno;
   }
   return fail("cannot listen on {}: {}", address, std::strerror(error));
+}
+
+Duration least_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  const bool is_known = getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+                        info.tcpi_min_rtt != UINT32_MAX;
+  return is_known ? 1us * info.tcpi_min_rtt : Duration();
 }
 
 Destination::Destination(std::string address)

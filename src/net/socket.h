@@ -21,6 +21,10 @@ struct SocketAddress {
 // `address` is "host:port" or "[v6]:port". May block on the name.
 Result<Fd> listen_on(const std::string& address);
 
+// The kernel times its own acknowledgements, so the two programs' turns are not in this figure. It
+// is 0 if there is none yet.
+Duration least_round_trip(int socket);
+
 // A neighbour's address. Only the constructor may block: a name that stops leading anywhere is
 // looked up again on another thread.
 class Destination {

@@ -29,8 +29,8 @@ Duration price_of_read(size_t bytes, size_t records) {
 
 Duration price_of_frame(ByteSpan frame) {
   if (is_frame<Window, RangeAdvert, SealMacs>(frame)) return kPerFrame;  // the usual ones
-  if (is_frame<Copy, Accept, Promise, Fetched, BackfillReply, IdsSent, RowsSent, ValueSent, Pulled>(
-          frame)) {
+  if (is_frame<Copy, Accept, Promise, Fetched, BackfillReply, IdsSent, RowsSent, ValueSent, Pulled,
+               BulkPiece>(frame)) {
     return kPerFrame + for_bytes(frame.size());
   }
   if (is_frame<Certificate, Release, Query, BackfillRequest>(frame)) return kPerCheck;

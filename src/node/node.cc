@@ -20,6 +20,13 @@ namespace {
 // A step this much later than asked for means that the node was paused. It always asks for one.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
+// A node with such turns is short of cores, and takes the bulk path. Each change of path costs
+// frames, so it stays there for a while.
+constexpr Duration kLongTurn = 10ms;
+constexpr Duration kLongTurnsLinger = 2s;
+// A link is distant if its path takes this many times as long as the quickest, and this much more.
+constexpr int kDistantFactor = 2;
+constexpr Duration kDistantExcess = 30us;
 
 template <class Part, class Kind>
 concept Receives = requires(Part part, Port port, Kind frame) {
@@ -36,6 +43,7 @@ struct Node::Parts {
   void agree_on_version(Port port);
   void announce_version();
   void begin_step(Time now);
+  void find_distant_links();
   Stream* find(Source source);
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
@@ -70,6 +78,10 @@ struct Node::Parts {
   size_t tally_room = 0;    // when the tallies were last added up
   bool wake_again = false;  // a stream has news that it may have been passed over for
   Time wake_at;
+  Time long_turns_until;
+  const Links& bare_links;
+  Time last_link_up;
+  Time next_path_check;
   uint64_t damage_events = 0;  // of the store, as of the last step
 
   // The log had written this much at that time. The two move on once it is durable.
@@ -98,7 +110,8 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
       agenda(now),
       shares(context.settings.controllers.size(), context.settings.least_lane_bytes(),
              context.settings.tally_bytes / context.ports.size()),
-      wake_at(now) {
+      wake_at(now),
+      bare_links(links) {
   std::vector<Source> sources;
   for (const Controller& controller : context.settings.controllers)
     sources.push_back(controller.source);
@@ -188,7 +201,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     if (stream && stream->is_shared_with(port)) stream->receive(port, frame);
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
-           std::is_same_v<Kind, SealMacs>;
+           std::is_same_v<Kind, SealMacs> || std::is_same_v<Kind, BulkRequest>;
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     const Stream* stream = streams_by_port[port.value];
     if (stream && stream->is_shared_with(port)) acceptors.wake(*stream)->receive(frame);
@@ -281,10 +294,26 @@ Time Node::Parts::step_streams(Time now) {
 void Node::Parts::begin_step(Time now) {
   context.now = now;
   if (owes_version) announce_version();
+  if (now >= next_path_check) find_distant_links();
   for (ReadBudget& budget : context.reads) budget.renew(now);
   context.links.set_most_window(context.settings.most_bytes_under_way());
   context.links.collect_credit(now);
   context.round_trips.step();
+}
+
+// The figures settle soon after a link has come up, so they are read ever less often.
+void Node::Parts::find_distant_links() {
+  next_path_check = context.now + std::max<Duration>(kLongestRest, context.now - last_link_up);
+  std::array<Duration, kMaxLinks> times{};
+  Duration least = Duration::max();
+  for (Port port : context.ports) {
+    times[port.value] = bare_links.path_round_trip(port);
+    if (times[port.value] > 0s) least = std::min(least, times[port.value]);
+  }
+  for (Port port : context.ports) {
+    context.distant_links[port.value] =
+        (times[port.value] - kDistantExcess) / kDistantFactor > least;
+  }
 }
 
 void Node::Parts::send_flows() {
@@ -376,6 +405,7 @@ void Node::link_up(Port port) {
   parts_->owes_version = true;
   parts_->context.port_status[port.value].up = true;
   parts_->context.links.link_up(port);
+  parts_->next_path_check = parts_->last_link_up = parts_->context.now;
   for (auto& stream : parts_->streams) stream->stir();
 }
 
@@ -536,6 +566,14 @@ Result<> Node::force_recovery(std::optional<Source> source) {
 void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
 LinkScheduler& Node::link_scheduler() { return parts_->context.links; }
+
+void Node::set_turn_interval(Duration interval, Time now) {
+  Parts& parts = *parts_;
+  if (interval >= kLongTurn) parts.long_turns_until = now + kLongTurnsLinger;
+  const bool are_long = now < parts.long_turns_until;
+  if (std::exchange(parts.context.has_long_turns, are_long) == are_long) return;
+  for (Stream* stream : parts.streams) stream->stir();
+}
 
 StoppedAcceptor* Node::stopped_acceptor(Source source) {
   Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(source));

@@ -99,6 +99,8 @@ class Node final : public LinkListener {
   void set_busy(bool is_busy);
   // It is told the length of this node's turns, and knows that of the neighbours'.
   LinkScheduler& link_scheduler();
+  // How long it rests between two turns while it is busy.
+  void set_turn_interval(Duration interval, Time now);
   // Whether its links are full, at a rate below that of a storm.
   bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.

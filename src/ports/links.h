@@ -29,6 +29,8 @@ class Links {
   // The same for a large answer about old history, state or publish ids, which may also have to
   // wait for the link's credit. A step follows when that returns.
   virtual bool has_room_for_repair(Port port) { return has_room(port); }
+  // The least time that a packet has taken to the neighbour's host and back, or 0 if not known.
+  virtual Duration path_round_trip(Port) const { return {}; }
 };
 
 // The way in.

@@ -42,7 +42,12 @@ struct Window {
   Index overdue;
   bool votes_only = false;  // leave the shards out
   bool pulling = false;     // I pull entries, so tell me at once of each that you decide
-  auto fields() { return std::tie(source, family, next, lane_bytes, overdue, votes_only, pulling); }
+  // If not 0, I am on the bulk path, which takes level 3. Vote only for the entries whose indexes
+  // are multiples of this, and count no room for a shard that you leave out.
+  Extension<1, uint8_t> vote_stride{};
+  auto fields() {
+    return std::tie(source, family, next, lane_bytes, overdue, votes_only, pulling, vote_stride);
+  }
 };
 
 // To a neighbour that has decided this entry: I have its majority, so send me these of its bytes.
@@ -152,8 +157,36 @@ struct Adopted {
   auto fields() { return std::tie(version); }
 };
 
+// What an entry counts for in a BulkRequest's credit: its bytes, and all that it takes to keep
+// them.
+constexpr size_t bulk_cost(size_t entry_bytes) { return entry_bytes + 640; }
+
+// To any neighbour, at level 3: send me your entries in order, as you decide them, until they come
+// to `credit`. A new session begins at `from`, and ends the last. The same one only adds credit.
+struct BulkRequest {
+  static constexpr uint8_t kType = 14;
+  Source source;
+  uint32_t session = 0;
+  Index from{};
+  uint64_t credit = 0;
+  auto fields() { return std::tie(source, session, from, credit); }
+};
+
+// The answer to BulkRequest: an entry, or a part of it. I leave out what your window has passed.
+struct BulkPiece {
+  static constexpr uint8_t kType = 15;
+  Source source;
+  uint32_t session = 0;
+  Index index;
+  uint32_t entry_bytes = 0;
+  uint32_t offset = 0;
+  ByteSpan bytes;
+  auto fields() { return std::tie(source, session, index, entry_bytes, offset, bytes); }
+};
+
 // Type 12 is retired.
-using BroadcastFrames = FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert,
-                                 SealMacs, Ping, Pong, BackfillRequest, BackfillReply, Adopted>;
+using BroadcastFrames =
+    FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert, SealMacs, Ping,
+             Pong, BackfillRequest, BackfillReply, Adopted, BulkRequest, BulkPiece>;
 
 }  // namespace toruscast

@@ -52,7 +52,8 @@ Settings choose_settings(Choices& choose) {
           .tally_bytes = MiB,
           .prefer_pull = choose.flag(),
           .skip_gaps = choose.flag(),
-          .signer = self == kController ? key : nullptr};
+          .signer = self == kController ? key : nullptr,
+          .level = choose.flag() ? kThirdLevel : kSecondLevel};
 }
 
 class Siege final : public Links {
@@ -72,6 +73,7 @@ class Siege final : public Links {
     if (const auto* recheck = std::get_if<Recheck>(&frame)) rechecked_ = *recheck;
     if (const auto* lead = std::get_if<Lead>(&frame)) prepared_.incarnation = lead->incarnation;
     if (const auto* wanted = std::get_if<IdsWanted>(&frame)) ids_wanted_ = wanted->number;
+    if (const auto* request = std::get_if<BulkRequest>(&frame)) session_ = request->session;
     if (const auto* ping = std::get_if<Ping>(&frame)) pinged_[port.value] = ping->number;
     if (const auto* stage = std::get_if<Accept>(&frame); stage && port == Port{0}) {
       entries_.push_back(copy_of(stage->entry));
@@ -108,6 +110,9 @@ class Siege final : public Links {
         break;
       case 9:
         choose_.flag() ? decide_by_pull() : grant_credit();
+        break;
+      case 10:
+        decide_in_bulk();
         break;
       default:
         attack(choose_.below(std::variant_size_v<Frame>));
@@ -273,6 +278,30 @@ class Siege final : public Links {
     deliver(Pulled{kSource, entry->index(), choose_.near(cut), rest}, *entry, 0);
   }
 
+  // The votes are for the last entry of a short run, which every neighbour offers.
+  void decide_in_bulk() {
+    node_->set_turn_interval(choose_.rarely() ? 1ms : 10ms, now_);
+    std::vector<EntryPtr> run;
+    for (size_t left = 1 + choose_.below(3); left > 0; --left) {
+      const EntryPtr before = run.empty() ? log_->newest(kSource) : run.back();
+      run.push_back(entries_.emplace_back(sealed(header_after(kSource, before), 1, 8)));
+    }
+    const Entry& last = *run.back();
+    tell_all(
+        Copy{kSource, last.index(), choose_.near(last.digest()), uint32_t(last.bytes().size())});
+    tell_all(Window{kSource, last.index() + 1, 128 * KiB});
+    node_->step(now_);
+    for (const EntryPtr& entry : run) {
+      const ByteSpan bytes = entry->bytes();
+      const uint32_t size = choose_.near(uint32_t(bytes.size()));
+      const uint32_t cut = 1 + choose_.below(bytes.size() - 1);
+      tell_all(BulkPiece{kSource, session_, entry->index(), size, 0, bytes.first(cut)});
+      if (choose_.rarely()) disturb();
+      const Bytes rest = choose_.near(bytes.subspan(cut));
+      tell_all(BulkPiece{kSource, session_, entry->index(), size, choose_.near(cut), rest});
+    }
+  }
+
   // Without answers to its pings a node soon stops sending entries.
   void grant_credit() {
     for (Port port; port.value < links(); ++port) tell(port, Pong{pinged_[port.value]});
@@ -413,7 +442,17 @@ class Siege final : public Links {
                       family(),
                       choose_.flag() ? choose_.near(index) : Index(),
                       choose_.flag(),
-                      choose_.flag()};
+                      choose_.flag(),
+                      {choose_.flag() ? choose_.near(uint8_t{1}) : uint8_t{0}}};
+      case kKind<BulkRequest>:
+        return BulkRequest{source, choose_.near(uint32_t{1}), index, choose_.near(uint64_t{MiB})};
+      case kKind<BulkPiece>:
+        return BulkPiece{source,
+                         choose_.near(session_),
+                         index,
+                         choose_.near(uint32_t(bytes.size())),
+                         choose_.near(uint32_t{0}),
+                         bytes};
       case kKind<Pull>:
         return Pull{source, index};
       case kKind<Pulled>:
@@ -496,6 +535,7 @@ class Siege final : public Links {
   }
 
   Choices& choose_;
+  uint32_t session_ = 0;
   const Settings settings_;
   SimDisk disk_{1};
   uint64_t salt_ = 0;

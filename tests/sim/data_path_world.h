@@ -16,8 +16,8 @@ class DataPathWorld : public ScriptedWorld {
   struct Received {
     size_t shards = 0;
     size_t bare_votes = 0;
-    size_t pulled_pieces = 0;
-    size_t entry_bytes = 0;  // in shards and in pieces
+    size_t pulled_pieces = 0;  // also on the bulk path
+    size_t entry_bytes = 0;    // in shards and in pieces
   };
 
   using ScriptedWorld::ScriptedWorld;
@@ -40,6 +40,9 @@ class DataPathWorld : public ScriptedWorld {
       } else if (const Pulled* pulled = std::get_if<Pulled>(&frame)) {
         ++counts.pulled_pieces;
         counts.entry_bytes += pulled->piece.size();
+      } else if (const BulkPiece* piece = std::get_if<BulkPiece>(&frame)) {
+        ++counts.pulled_pieces;
+        counts.entry_bytes += piece->bytes.size();
       }
       return true;
     }});

@@ -130,7 +130,7 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
   EXPECT_THAT(nodes_that_pulled(), testing::Contains(far.value));
 }
 
-// No neighbour answers its pulls or sends it spare copies, so the entry can come only as the shards
+// No neighbour supplies it or sends it spare copies, so the entry can come only as the shards
 // that it had declined.
 TEST_F(Shards, FollowBareVotesOnceANodeAsksForThemAgain) {
   const std::vector<NodeId> parents = world.neighbours(far);
@@ -140,7 +140,9 @@ TEST_F(Shards, FollowBareVotesOnceANodeAsksForThemAgain) {
     std::erase(healthy, parent);
     world.machine(parent).intercept({.on_send = [](Port, const Frame& frame) {
       const Copy* copy = std::get_if<Copy>(&frame);
-      return copy ? copy->family == kOwnFamily : !std::holds_alternative<Pulled>(frame);
+      return copy ? copy->family == kOwnFamily
+                  : !std::holds_alternative<Pulled>(frame) &&
+                        !std::holds_alternative<BulkPiece>(frame);
     }});
   }
   deliver(1, 0ms, kCatchUpBound);

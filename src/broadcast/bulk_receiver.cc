@@ -1,0 +1,333 @@
+#include "broadcast/bulk_receiver.h"
+
+#include <bit>
+
+#include "broadcast/claims.h"
+
+namespace toruscast {
+namespace {
+
+// A node that lacks this many entries is behind, and counts as such for kBulkHold afterwards.
+constexpr uint64_t kBulkLagEntries = kWindowEntries / 4;
+constexpr Duration kBulkHold = 1s;
+// A run takes the place of the shards, which fill four lanes. A longer one would gain nothing.
+constexpr size_t kMostRunBytes = 2 * MiB;
+constexpr size_t kLargestEntryCost = bulk_cost(kMaxEntryBytes);
+// A supplier may trail another neighbour by this many round trips, and at least by this time.
+constexpr int kTrialRoundTrips = 3;
+constexpr Duration kShortestTrial = 30ms;
+// Nodes that share a machine fall behind together. If each then turned to a neighbour outside, the
+// machine would take every byte many times. So a distant neighbour must lead by this much more.
+constexpr int kTrialsForDistance = 8;
+// A supplier is passed over for this long, doubled at each further failure up to four times.
+constexpr Duration kShunOfSlow = 500ms;
+constexpr Duration kShunOfFalse = 10s;
+constexpr uint8_t kMostDoublings = 4;
+// If no entry comes for this long, the node leaves the bulk path for kBulkAbsence.
+constexpr Duration kLongestStall = 1s;
+constexpr Duration kBulkAbsence = 3s;
+
+uint32_t hops_between(const Shape& shape, NodeId one, NodeId other) {
+  uint32_t hops = 0;
+  for (size_t axis = 0; axis < shape.axes(); ++axis) {
+    const auto [low, high] =
+        std::minmax({shape.coordinates(one)[axis], shape.coordinates(other)[axis]});
+    hops += std::min(high - low, shape.side(axis) - (high - low));
+  }
+  return hops;
+}
+
+}  // namespace
+
+BulkReceiver::BulkReceiver(Context& context, const Controller& controller, const TreeFamily& own,
+                           const SpareTrees& spares, const HeadTracker& heads)
+    : context_(context),
+      controller_(controller),
+      own_(own),
+      spares_(spares),
+      heads_(heads),
+      run_(controller.source, next()) {
+  const Shape& shape = context.settings.shape;
+  const NodeId self = context.settings.self;
+  for (Port port : context.ports) {
+    // The controller has enough to send, so it supplies only where nobody else does.
+    neighbours_[port.value].is_upstream =
+        port != own.root_port() &&
+        hops_between(shape, controller.node, shape.neighbour(self, port)) <
+            hops_between(shape, controller.node, self);
+  }
+}
+
+size_t BulkReceiver::budget_bytes() const {
+  const size_t lanes = context_.settings.shape.majority() * own_.tally().lane_bytes();
+  return std::clamp(lanes, 2 * kLargestEntryCost, kMostRunBytes);
+}
+
+// Liars cannot lengthen it, since it leaves out as many of the slowest links as may lie. Once more
+// suppliers than that have failed in a row, it must have been too short.
+Duration BulkReceiver::patience() const {
+  Claims<Duration> round_trips;
+  for (Port port : context_.ports) round_trips.add(context_.links.credit(port).last_round_trip());
+  const size_t rank = context_.settings.fault_budget + 1;
+  const Duration round_trip =
+      std::max(round_trips.reached_by(rank), context_.round_trips.round_trip());
+  return std::max(kShortestTrial, kTrialRoundTrips * round_trip) * (1 + slow_suppliers_ / rank);
+}
+
+bool BulkReceiver::receive(Port port, const BulkPiece& piece) {
+  if (port != supplier_ || piece.session != session_) return false;
+  if (piece.offset == 0) received_ += bulk_cost(piece.entry_bytes);
+  const Index end = run_.end();
+  // planted: a-run-has-no-end
+  if (received_ > credit_ || !run_.add(piece)) {
+    ++context_.port_status[port.value].bad_frames;
+    shun_supplier(kShunOfFalse);
+    return true;
+  }
+  if (run_.end() == end) return piece.index < next();  // It may be owed credit.
+  context_.bulk_bytes[port.value] += bulk_cost(piece.entry_bytes);
+  return true;
+}
+
+void BulkReceiver::note_position(Port port) {
+  if (!supplier_ || position(port) <= next() || !can_supply(port)) return;
+  auto its = rank(port);
+  auto best = rank(better_supplier_.value_or(*supplier_));
+  std::get<3>(its) = std::get<3>(best) = 0;  // The tie-break is not worth a change.
+  if (its < best) better_supplier_ = port;
+}
+
+void BulkReceiver::link_down(Port port) {
+  if (port == supplier_) set_supplier(std::nullopt);
+  to_cancel_.reset(port.value);
+}
+
+EntryPtr BulkReceiver::proven_entry() {
+  const auto try_family = [this](const TreeFamily& family) {
+    if (run_.first_proven()) return;
+    proven_by_ = family.id();
+    if (run_.prove(family.tally())) return;
+    ++context_.port_status[supplier_->value].bad_copies;
+    shun_supplier(kShunOfFalse);
+  };
+  try_family(own_);
+  for (const SpareFamily* spare : spares_.active()) try_family(spare->trees());
+  return run_.first_proven();
+}
+
+void BulkReceiver::advance() {
+  run_.advance(next());
+  stalled_since_.reset();
+}
+
+void BulkReceiver::give_up() {
+  given_up_until_ = context_.now + kBulkAbsence;
+  run_.clear();
+  set_supplier(std::nullopt);
+}
+
+void BulkReceiver::restart_timers() {
+  trials_ = {};
+  stalled_since_.reset();
+}
+
+// Where the links are what is full, the Puller does better, since it uses all of them at once.
+bool BulkReceiver::is_wanted() {
+  const Time now = context_.now;
+  if (context_.settings.level < kThirdLevel || now < given_up_until_) return false;
+  const Index far_ahead = next() + kBulkLagEntries;
+  const auto is_far_ahead = [&](Port port) { return own_.relay().child(port).next() >= far_ahead; };
+  // Inside a block that is behind, the neighbours are no further, and pass on only votes.
+  if ((heads_.head() >= far_ahead && (is_active_ || own_.tally().is_starved())) ||
+      size_t(std::ranges::count_if(context_.ports, is_far_ahead)) >
+          context_.settings.fault_budget) {
+    behind_until_ = now + kBulkHold;
+  }
+  return context_.has_long_turns || (now < behind_until_ && !context_.is_congested());
+}
+
+// The run up to the next vote must fit into the credit, even if all its entries are the largest.
+void BulkReceiver::choose_stride() {
+  const uint64_t widest = std::bit_floor(budget_bytes() * 3 / 4 / kLargestEntryCost);
+  const uint64_t least_lag = stride_ > 1 ? 2 * widest : kBulkLagEntries;
+  stride_ = heads_.head() >= next() + least_lag ? static_cast<uint8_t>(widest) : 1;
+}
+
+bool BulkReceiver::has_majority_past_run() const {
+  const Index end = run_.end();
+  const Index voted((end.value + stride_ - 1) / stride_ * stride_);
+  return own_.tally().majority_for(voted) ||
+         std::ranges::any_of(spares_.active(), [end](const SpareFamily* spare) {
+           return spare->trees().tally().majority_for(end).has_value();
+         });
+}
+
+// The first entry that the neighbour has not decided, by its own word. A controller has no window.
+Index BulkReceiver::position(Port port) const {
+  return port == own_.root_port() ? heads_.head(own_.routes().in[port.value]) + 1
+                                  : own_.relay().child(port).next();
+}
+
+bool BulkReceiver::can_supply(Port port) const {
+  return context_.port_status[port.value].up && context_.shares(port, controller_) &&
+         heads_.start(own_.routes().in[port.value]) <= run_.end();
+}
+
+// The last part spreads the sources, and the nodes, evenly over links that are equally good.
+BulkReceiver::Rank BulkReceiver::rank(Port port) const {
+  const Neighbour& neighbour = neighbours_[port.value];
+  const uint64_t mixed = (uint64_t{controller_.source.value} * 8191 + context_.settings.self.value +
+                          uint64_t{port.value} * 131071) *
+                         0x9e3779b97f4a7c15;
+  const auto spread = static_cast<uint32_t>((mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 >> 33);
+  return {context_.now < neighbour.shunned_until, context_.distant_links[port.value],
+          !neighbour.is_upstream, port == own_.root_port() ? UINT32_MAX : spread};
+}
+
+std::optional<Port> BulkReceiver::best_of(const auto& is_candidate) const {
+  std::optional<Port> best;
+  for (Port port : context_.ports) {
+    if (port == supplier_ || !is_candidate(port) || !can_supply(port)) continue;
+    if (!best || rank(port) < rank(*best)) best = port;
+  }
+  return best;
+}
+
+Time BulkReceiver::step(Situation situation) {
+  const bool was_active = std::exchange(is_active_, situation.is_allowed && is_wanted());
+  if (!is_active_) {
+    if (was_active) {
+      run_.clear();
+      set_supplier(std::nullopt);
+      restart_timers();
+      stride_ = 0;
+      slow_suppliers_ = 0;
+      awaits_bytes_ = false;
+    }
+    return to_cancel_.none() || send_requests() ? Time::max() : context_.now + kShortestTrial;
+  }
+
+  choose_stride();
+  Time wake = context_.has_long_turns ? Time::max() : behind_until_;
+  if (const auto better = std::exchange(better_supplier_, std::nullopt);
+      better && can_supply(*better)) {
+    set_supplier(better);
+  }
+  awaits_bytes_ = has_majority_past_run();
+  if (situation.is_held_up) {
+    restart_timers();
+  } else {
+    wake = std::min({wake, judge_supplier(), watch_for_stall()});
+    if (context_.now < given_up_until_) return step(situation);
+  }
+
+  if (situation.gets_entries_whole && !awaits_bytes_ && context_.now >= behind_until_) {
+    set_supplier(std::nullopt);
+  } else if (!supplier_) {
+    const auto is_ahead = [this](Port port) { return position(port) > run_.end(); };
+    const auto is_upstream = [this](Port port) {
+      const Neighbour& neighbour = neighbours_[port.value];
+      return neighbour.is_upstream && context_.now >= neighbour.shunned_until;
+    };
+    set_supplier(awaits_bytes_ && best_of(is_ahead) ? best_of(is_ahead) : best_of(is_upstream));
+  }
+  return send_requests() ? wake : std::min(wake, context_.now + kShortestTrial);
+}
+
+// A wait for bytes is no fault of the supplier's unless another neighbour has them. The supplier
+// must then draw level with that neighbour in time, or keep its link busy. One that lets an entry
+// go just before each timeout does neither.
+Time BulkReceiver::judge_supplier() {
+  const bool has_credit = run_.bytes() + kLargestEntryCost <= budget_bytes() * 3 / 4;
+  if (!supplier_ || !awaits_bytes_ || !has_credit) {
+    trials_ = {};
+    if (!awaits_bytes_) slow_suppliers_ = 0;
+    return Time::max();
+  }
+  const uint64_t link_bytes = context_.bulk_bytes[supplier_->value];
+  const PortSet further = context_.distant_links[supplier_->value] ? 0 : context_.distant_links;
+  Time wake = Time::max();
+  for (const bool is_further : {false, true}) {
+    std::optional<Trial>& trial = trials_[is_further];
+    if (trial &&
+        (run_.end() >= trial->goal ||
+         (run_.end() > trial->began_at && link_bytes >= trial->link_bytes + budget_bytes() / 2))) {
+      trial.reset();
+      slow_suppliers_ = 0;
+    }
+    const std::optional<Port> rival = best_of([&](Port port) {
+      return further[port.value] == is_further && position(port) > run_.end();
+    });
+    if (!rival) continue;
+    if (!trial) trial = {position(*rival), run_.end(), link_bytes, context_.now};
+    // One that has failed lately may only be claiming to have the entries.
+    const bool is_doubtful = is_further || context_.now < neighbours_[rival->value].shunned_until;
+    // planted: a-slow-supplier-is-kept
+    const Time due = trial->since + patience() * (is_doubtful ? kTrialsForDistance : 1);
+    if (context_.now < due) {
+      wake = std::min(wake, due);
+      continue;
+    }
+    slow_suppliers_ += position(*supplier_) >= trial->goal;
+    shun_supplier(kShunOfSlow);
+    set_supplier(rival);
+    if (slow_suppliers_ > context_.ports.size()) give_up();
+    return context_.now;
+  }
+  return wake;
+}
+
+// Votes for a later entry may never come although those for the next would, as when the controller
+// has died. And it may be that no neighbour has the bytes, although the trees could bring them.
+Time BulkReceiver::watch_for_stall() {
+  if (stride_ == 1 && !awaits_bytes_) {
+    stalled_since_.reset();
+    return Time::max();
+  }
+  if (!stalled_since_) stalled_since_ = context_.now;
+  // planted: the-bulk-path-is-never-left
+  const Time due = *stalled_since_ + kLongestStall + patience() * context_.ports.size();
+  if (context_.now >= due) give_up();
+  return due;
+}
+
+void BulkReceiver::shun_supplier(Duration least) {
+  Neighbour& neighbour = neighbours_[supplier_->value];
+  if (context_.now > neighbour.shunned_until + least * (1 << kMostDoublings))
+    neighbour.failures = 0;
+  neighbour.shunned_until = context_.now + least * (1 << neighbour.failures);
+  neighbour.failures = std::min<uint8_t>(neighbour.failures + 1, kMostDoublings);
+  set_supplier(std::nullopt);
+}
+
+// What is not proven goes with its supplier, so that nobody is blamed for another's entries.
+void BulkReceiver::set_supplier(std::optional<Port> port) {
+  if (port == supplier_) return;
+  if (supplier_ && credit_ > 0) to_cancel_.set(supplier_->value);
+  supplier_ = port;
+  better_supplier_.reset();
+  run_.drop_unproven();
+  trials_ = {};
+  received_ = credit_ = 0;
+  if (port) session_ = ++context_.bulk_sessions;
+}
+
+// Returns false if a link had no room.
+bool BulkReceiver::send_requests() {
+  for (Port port; to_cancel_.any() && port.value < context_.ports.size(); ++port) {
+    if (!to_cancel_[port.value] || !context_.can_send(port)) continue;
+    context_.links.send(port, BulkRequest{controller_.source});
+    to_cancel_.reset(port.value);
+  }
+  if (!supplier_) return to_cancel_.none();
+  const size_t budget = budget_bytes();
+  const uint64_t credit = received_ + budget - std::min(budget, run_.bytes());
+  if (credit >= credit_ + budget / 4) {
+    if (to_cancel_[supplier_->value] || !context_.can_send(*supplier_)) return false;
+    credit_ = credit;
+    context_.links.send(*supplier_, BulkRequest{controller_.source, session_, run_.end(), credit});
+  }
+  return to_cancel_.none();
+}
+
+}  // namespace toruscast

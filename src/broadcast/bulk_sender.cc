@@ -1,0 +1,57 @@
+#include "broadcast/bulk_sender.h"
+
+#include "broadcast/pull_server.h"
+
+namespace toruscast {
+
+void BulkSender::receive(Port port, const BulkRequest& request) {
+  Follower& follower = followers_[port.value];
+  if (request.session != follower.session)
+    follower = {.session = request.session, .cursor = request.from};
+  follower.credit = request.credit;
+}
+
+Sending BulkSender::send_next(Port port, Index next, Index child_next) {
+  Follower& follower = followers_[port.value];
+  if (follower.cursor < child_next) {
+    follower.cursor = child_next;
+    follower.offset = 0;
+    follower.needed = follower.spent;
+  }
+  if (!has_next(port, next)) return Sending::kNothing;
+  if (!context_.may_read_for(port, source_, follower.cursor)) return Sending::kLater;
+  const EntryPtr entry = context_.store.read(source_, follower.cursor);
+  if (!entry) {
+    // The entry is trimmed or damaged, so the neighbour will turn to another supplier.
+    follower.cursor = Index(UINT64_MAX);
+    return Sending::kNothing;
+  }
+
+  // An entry that the log does not keep in memory goes in one piece, or it would be read again.
+  const bool is_cached = entry.use_count() > 1;
+  const ByteSpan bytes = entry->bytes();
+  if (follower.offset == 0) {
+    const uint64_t spent = follower.spent + bulk_cost(bytes.size());
+    if (spent > follower.credit) {
+      context_.reads[port.value].spend(is_cached ? 0 : bytes.size());
+      follower.needed = spent - 1;
+      return Sending::kNothing;
+    }
+    follower.needed = follower.spent = spent;
+  }
+  const size_t most =
+      std::max(PullServer::kLeastPieceBytes, context_.links.credit(port).window_bytes() / 2);
+  const ByteSpan rest = bytes.subspan(follower.offset);
+  const ByteSpan piece = is_cached ? rest.first(std::min(rest.size(), most)) : rest;
+  context_.reads[port.value].spend(is_cached ? piece.size() : bytes.size());
+  context_.links.send(port, BulkPiece{source_, follower.session, follower.cursor,
+                                      static_cast<uint32_t>(bytes.size()), follower.offset, piece});
+  follower.offset += piece.size();
+  if (follower.offset == bytes.size()) {
+    follower.offset = 0;
+    ++follower.cursor;
+  }
+  return Sending::kSent;
+}
+
+}  // namespace toruscast
