@@ -367,3 +367,8 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 ## Slow nodes hold nobody up
 
 - `ABurstThatTheNeighboursDecideSlowlyMakesThemUnready` demanded the behaviour that was the bug: a crawling stream made every node unready. With the same fault it now demands that all stay ready, that all show the lag, and that the controller says that it crawls.
+
+## Acks in place of interim statements
+
+- `interim_test.cc` is now `settling_orders_test.cc`, and three of its limits are tighter. Every node, and not only the median, checks one statement of each sentinel a second. Beside two paused neighbours an answer takes under 20 ms, where 400 were allowed. The serial publisher must get its 75 answers a second, which was expected to fail.
+- `KnownIssueOfSlowBlocks` compared the busiest controller's wait with that of one quiet controller. With acks that one happens to be held back too, by 20 s against 29, while four others do not wait at all. It now compares with the shortest wait, so it still shows the issue, and asks more of a fix.

@@ -18,4 +18,4 @@ A statement has no room for a new field, and a relay could falsify a mark outsid
 That gave 34% over the test's four seconds, and about 60% in the last two, but the test asks for 50% over all four. In the first 1.4 s the pause never began, since it was timed from a statement's date, and all came late from a queue.
 The patch now also times it from the arrival. That last change has not been compiled, and no other test has been run with the patch.
 
-**Test.** `SlowNode`, `SlowBlock`, `Overload` and `FullLinks` in `tests/sim` now run with the default answer. `tests/quorum/interim_test.cc` counts the signature checks.
+**Test.** `SlowNode`, `SlowBlock`, `Overload` and `FullLinks` in `tests/sim` now run with the default answer. `tests/quorum/settling_orders_test.cc` counts the signature checks.

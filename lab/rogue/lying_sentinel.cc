@@ -15,6 +15,8 @@ std::vector<Bytes> LyingSentinel::twist(ByteSpan frame) {
     choices_.at(statement->sentinel) = heard->ballot.choice;
   if (is_own) {
     frames.push_back(forge(*statement));
+  } else if (const auto acks = decode_as<quorum::Acks>(frame); acks && random_() % 4 != 0) {
+    frames.push_back(forge(*acks));
   } else if (random_() % 4 != 0) {
     frames.emplace_back(frame.begin(), frame.end());
   }
@@ -59,6 +61,25 @@ Bytes LyingSentinel::forge(const quorum::SignedStatement& own) {
   const Bytes signature =
       settings_.node_signer->sign(quorum::signed_text(settings_, own.sentinel, bytes));
   return encode_as_frame(quorum::SignedStatement{own.sentinel, bytes, signature});
+}
+
+// Each ack claims the newest entry, and all that came before it. The liar's own gets a true MAC,
+// and may instead claim so short a run that it helps to settle entries and to acknowledge none.
+Bytes LyingSentinel::forge(const quorum::Acks& acks) {
+  Bytes lies;
+  for (Reader in(acks.acks); !in.rest().empty();) {
+    quorum::Ack ack = quorum::read_ack(in);
+    const EntryPtr newest = newest_(ack.source);
+    const Controller* controller = settings_.controller(ack.source);
+    if (!newest || !controller) continue;
+    ack.index = newest->index();
+    ack.run_start = random_() % 4 == 0 ? newest->header().next_seq() : Seq(1);
+    ack.has_state = true;
+    if (settings_.sentinels[ack.sentinel].node == settings_.self)
+      ack.mac = quorum::mac_of(ack, newest->digest(), *controller, settings_).value_or(ack.mac);
+    quorum::append_ack(lies, ack);
+  }
+  return encode_as_frame(quorum::Acks{lies});
 }
 
 }  // namespace toruscast::lab

@@ -1,10 +1,10 @@
-// What a compromised node can do to the quorum: sign false statements if it is a sentinel, and
-// replay or withhold those of the others.
+// What a compromised node can do to the quorum: make false statements and acks if it is a sentinel,
+// and replay or withhold those of the others.
 #pragma once
 
 #include <random>
 
-#include "quorum/statement.h"
+#include "quorum/ack.h"
 
 namespace toruscast::lab {
 
@@ -16,11 +16,15 @@ class LyingSentinel {
   LyingSentinel(const Settings& settings, Newest newest, uint64_t seed)
       : settings_(settings), newest_(std::move(newest)), random_(seed) {}
 
+  static bool twists(ByteSpan frame) {
+    return kQuorumRange.contains(frame[0]) || is_frame<quorum::Acks>(frame);
+  }
   // What to send in place of a frame of the quorum. Each neighbour is told a different lie.
   std::vector<Bytes> twist(ByteSpan frame);
 
  private:
   Bytes forge(const quorum::SignedStatement& own);
+  Bytes forge(const quorum::Acks& acks);
 
   const Settings& settings_;
   Newest newest_;

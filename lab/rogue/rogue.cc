@@ -93,7 +93,7 @@ void Rogue::send(Port port, const Frame& frame) {
       return claim_to_be_slow(*slow, port, *answer);
   }
   if (const auto* other = std::get_if<ServiceFrame>(&frame);
-      other && kQuorumRange.contains(other->bytes[0]) && acting(Act::kFalseStatements, port)) {
+      other && LyingSentinel::twists(other->bytes) && acting(Act::kFalseStatements, port)) {
     for (const Bytes& lie : sentinel_.twist(other->bytes)) below_.send(port, ServiceFrame{lie});
     return;
   }

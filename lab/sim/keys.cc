@@ -89,6 +89,13 @@ void add_shared_keys(Settings& settings, const std::function<uint32_t(NodeId)>& 
   settings.mac_keys = nullptr;
   for (Controller& controller : settings.controllers) {
     add_mac_keys(settings, controller);
+    controller.ack_keys.clear();
+    for (const Sentinel& sentinel : settings.sentinels) {
+      if (sentinel.node != settings.self && controller.node != settings.self) continue;
+      const FixedBuffer<20> names(controller.source, controller.node, edition_of(controller.node),
+                                  sentinel.node, edition_of(sentinel.node));
+      controller.ack_keys[sentinel.node] = mac_key_from(sha256(names.bytes()));
+    }
     controller.authenticator = nullptr;
     if (!settings.port_to(controller.node)) continue;
     std::vector<std::vector<Digest>> keys;

@@ -145,7 +145,7 @@ void Trickster::gossip_falsely(Port port) {
 }
 
 void Trickster::twist(Port port, ServiceFrame frame) {
-  if (!plays(kFalseStatements) || !kQuorumRange.contains(frame.bytes[0])) return put(port, frame);
+  if (!plays(kFalseStatements) || !LyingSentinel::twists(frame.bytes)) return put(port, frame);
   for (const Bytes& lie : sentinel_->twist(frame.bytes)) put(port, ServiceFrame{lie});
 }
 

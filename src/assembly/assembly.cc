@@ -155,7 +155,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
                                                     quorum_options_, now);
   node_->set_quorum(*quorum_);
+  node_->on_sealed(std::bind_front(&quorum::QuorumService::note_sealed, quorum_.get()));
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
+  router_->add(quorum_->ack_service(), Router::Order::kBeforeProtocol);
   if (manifests_) {
     const auto logged_end = [this](const Revocation& revocation) {
       return logged_stream_end(revocation, settings_, *log_, *keeper_);

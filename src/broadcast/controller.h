@@ -94,6 +94,8 @@ struct Controller {
   // `former_host` is the node that it ran on, if that is still in the torus with its key.
   bool is_retired = false;
   std::optional<NodeId> former_host{};
+  // What it shares with each sentinel for acks, by the sentinel's node. Only those two know a key.
+  std::map<NodeId, MacKey> ack_keys{};
 
   // The node that an attacker of this controller has in hand.
   std::optional<NodeId> host() const { return is_retired ? former_host : node; }

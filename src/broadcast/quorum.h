@@ -27,7 +27,8 @@ class Quorum {
 
   // A quorum of the sentinels have stated that they hold this entry of this node's log, by digest,
   // and all before it. It never falls, and is 0 until something is known to be settled. The entry
-  // is decided here, but need not be on this node's disk yet.
+  // is decided here, but need not be on this node's disk yet. Its controller learns it first, from
+  // the sentinels' acks.
   virtual Index settled(Source) const = 0;
   // The last seq up to that entry.
   virtual Seq settled_seq(Source) const = 0;

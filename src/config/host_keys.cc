@@ -39,6 +39,19 @@ std::optional<MacKey> agree_mac_key(const Manifest& manifest, const NodeKeyBytes
   return key ? std::optional(mac_key_from(*key)) : std::nullopt;
 }
 
+// This node's secret, and the other end's public key.
+using KeyHalves = std::pair<NodeKeyBytes, NodeKeyBytes>;
+
+std::optional<MacKey> agree_ack_key(const Manifest& manifest, const std::vector<KeyHalves>& pairs) {
+  Bytes secrets;
+  for (const auto& [mine, theirs] : pairs) {
+    const Result<Digest> secret = shared_key(mine, theirs, "toruscast acks of " + manifest.cluster);
+    if (!secret) return std::nullopt;
+    Writer{secrets}(*secret);
+  }
+  return mac_key_from(sha256(secrets));
+}
+
 std::vector<NodeKeyBytes> keys_around(NodeId center, const Manifest& manifest) {
   const Shape& shape = manifest.topology.shape;
   std::vector<NodeKeyBytes> keys;
@@ -113,6 +126,7 @@ void HostKeys::add_secrets(Settings& settings, const ManifestPtr& manifest) {
   }
   add_shared_keys(settings, *manifest, has_new_node_key);
   add_signer(settings, *manifest, has_new_node_key);
+  add_ack_keys(settings, *manifest);
   last_ = manifest;
 }
 
@@ -181,6 +195,30 @@ void HostKeys::add_shared_keys(Settings& settings, const Manifest& manifest,
     if (has_new_node_key || !controller.authenticator ||
         peers != keys_around(controller.node, *last_)) {
       controller.authenticator = authenticator_for(node_secret_, peers);
+    }
+  }
+}
+
+// A key for acks takes both of the controller's secrets, as its entries do. So a thief of only one
+// of them cannot make it believe that a sentinel has an entry.
+void HostKeys::add_ack_keys(Settings& settings, const Manifest& manifest) const {
+  for (Controller& controller : settings.controllers) {
+    controller.ack_keys.clear();
+    if (!controller.is_running()) continue;
+    const bool is_own = controller.node == settings.self;
+    if (is_own && signing_secret_.empty()) continue;
+    const std::optional<NodeKeyBytes> exchange_key =
+        public_exchange_key(manifest.controller(controller.source)->policy.signing_key);
+    for (const Sentinel& sentinel : settings.sentinels) {
+      if (!is_own && sentinel.node != settings.self) continue;
+      const NodeKeyBytes& theirs = manifest.node_keys[is_own ? sentinel.node : controller.node];
+      std::vector<KeyHalves> pairs{{node_secret_, theirs}};
+      if (exchange_key) {
+        pairs.push_back(is_own ? KeyHalves{secret_exchange_key(signing_secret_), theirs}
+                               : KeyHalves{node_secret_, *exchange_key});
+      }
+      if (const std::optional<MacKey> key = agree_ack_key(manifest, pairs))
+        controller.ack_keys[sentinel.node] = *key;
     }
   }
 }

@@ -69,6 +69,7 @@ struct Node::Parts {
   std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
   std::unique_ptr<Proposer> proposer;                // if this node is one
   std::function<void()> on_stepping_down;
+  std::function<void(const Entry&, Time)> on_sealed = [](const Entry&, Time) {};
   // A job that is out when its proposer ends is dropped when it comes back.
   enum class Seal { kNone, kOut, kOrphaned } seal = Seal::kNone;
   std::list<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
@@ -502,8 +503,13 @@ std::unique_ptr<SealJob> Node::begin_seal(Time now) {
 }
 
 void Node::finish_seal(const SealJob& job) {
-  if (std::exchange(parts_->seal, Parts::Seal::kNone) == Parts::Seal::kOut)
-    parts_->proposer->finish_seal(job);
+  if (std::exchange(parts_->seal, Parts::Seal::kNone) != Parts::Seal::kOut) return;
+  for (const EntryPtr& entry : job.entries()) parts_->on_sealed(*entry, parts_->context.now);
+  parts_->proposer->finish_seal(job);
+}
+
+void Node::on_sealed(std::function<void(const Entry&, Time)> callback) {
+  parts_->on_sealed = std::move(callback);
 }
 
 void Node::set_quorum(const Quorum& quorum) { parts_->context.quorum = &quorum; }

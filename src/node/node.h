@@ -73,6 +73,8 @@ class Node final : public LinkListener {
   // the next. Null if there is none to begin.
   std::unique_ptr<SealJob> begin_seal(Time now);
   void finish_seal(const SealJob& job);
+  // It is shown each entry of those jobs, with a time at which that had not yet left the node.
+  void on_sealed(std::function<void(const Entry&, Time)> callback);
   // Before the first step(). It must outlive every later call.
   void set_quorum(const Quorum& quorum);
   // Before the first step(), on a controller that keeps state.

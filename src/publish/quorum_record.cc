@@ -4,6 +4,8 @@ namespace toruscast::publish {
 
 void QuorumRecord::step(Time now) {
   if (!has_resumed_) return;
+  // Acks raise no doubts. Where they show a break, the statements say what lies in it.
+  accounted_ = std::max(accounted_, parts_.quorum.acked_whole_from(parts_.own, accounted_ + 1));
   if (are_runs_stated()) {
     follow_runs();
   } else {
@@ -77,7 +79,7 @@ void QuorumRecord::follow_runs() {
   const Source own = parts_.own;
   UnsettledTrims& trims = parts_.trims;
   if (trims.outage_after(own)) trims.set_outage_after(own, std::nullopt);
-  if (const Seq settled = parts_.quorum.settled_seq(own); settled > accounted_) {
+  if (const Seq settled = parts_.quorum.settled_by_statements(own); settled > accounted_) {
     trims.add(own, accounted_ + 1, settled);
     accounted_ = settled;
   }
@@ -91,7 +93,7 @@ void QuorumRecord::follow_trims(Time now) {
   const Source own = parts_.own;
   UnsettledTrims& trims = parts_.trims;
   const Seq committed = parts_.node.acknowledgeable();
-  const Seq settled = std::max(accounted_, parts_.quorum.settled_seq(own));
+  const Seq settled = std::max(accounted_, parts_.quorum.settled_by_statements(own));
   if (settled < committed && watch_.obstacle(kFreshFor, now)) {
     watched_ = std::max(watched_, committed);
     if (!trims.outage_after(own)) trims.set_outage_after(own, accounted_);

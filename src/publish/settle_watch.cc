@@ -27,7 +27,7 @@ void SettleWatch::step(Time now) {
   if (now > committed_at_ + kAwayAfter) away_at_ = now;
 
   if (recent_.empty() || now >= recent_.back().at + 1s)
-    recent_.push_back({now, committed_, parts_.quorum.settled_seq(parts_.own)});
+    recent_.push_back({now, committed_, parts_.quorum.settled_by_statements(parts_.own)});
   for (; now >= recent_.front().at + kLongestLag; recent_.pop_front()) overdue_ = recent_.front();
 }
 

@@ -168,12 +168,12 @@ Time Gossip::send(const Needs& needs, Time now) {
   for (Port port; port.value < peers_.size(); ++port) {
     Peer& peer = peers_[port.value];
     if (!peer.up) continue;
-    const SentinelSet wanted = peer.feeds | needs.overdue | needs.overdue_interim | without_feeder_;
+    const SentinelSet wanted = peer.feeds | needs.overdue | without_feeder_;
     SentinelSet interim = needs.interim;
     for (const Peer& other : peers_) {
       if (&other != &peer) interim |= other.wants_interim;
     }
-    interim = (interim & (peer.feeds | without_feeder_)) | needs.overdue_interim;
+    interim &= peer.feeds | without_feeder_;
     const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
     if (peer.must_subscribe || (wanted & ~peer.asked).any() || interim != peer.asked_interim ||
         (may_shrink && wanted != peer.asked)) {

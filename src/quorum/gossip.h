@@ -14,7 +14,7 @@ namespace toruscast::quorum {
 // them, which makes it a flood.
 //
 // A node takes interim statements only while it waits for them, or feeds a neighbour that takes
-// them. So they travel only along the paths from the sentinels to the controllers that wait.
+// them. That happens only if a response has lost its enclosure on the way.
 class Gossip {
  public:
   struct News {
@@ -63,9 +63,8 @@ class Gossip {
 
   // What this node wants for itself.
   struct Needs {
-    SentinelSet overdue;          // It asks all its neighbours for their news.
-    SentinelSet interim;          // It takes their interim statements too,
-    SentinelSet overdue_interim;  // and asks all its neighbours for those.
+    SentinelSet overdue;  // It asks all its neighbours for their news.
+    SentinelSet interim;  // It takes their interim statements too.
   };
   // Returns when to call it again, which is `now` if it waits for room on a link.
   Time send(const Needs& needs, Time now);

@@ -94,7 +94,7 @@ void Issuer::end_doubt(Source source) {
   must_speak_ = true;
 }
 
-bool Issuer::refresh(Position& position, Time now) {
+void Issuer::refresh(Position& position, Time now) {
   const Position before = position;
   const Source source = position.source;
   // planted: a-sentinel-states-what-is-not-on-disk
@@ -126,23 +126,56 @@ bool Issuer::refresh(Position& position, Time now) {
     // planted: a-sentinel-vouches-for-state-that-it-lacks
     position.lacks_state = lacks_state_ && lacks_state_(source);
   }
-  return position != before;
+  has_news_ |= position != before;
+  const auto awaited = awaited_.find(source);
+  must_speak_ |= awaited != awaited_.end() &&
+                 before.last.index < std::min(awaited->second, position.last.index);
 }
 
 bool Issuer::refresh_all(Time now) {
-  bool has_changed = has_caught_up_ != gossip_.statement(self_).has_caught_up;
-  for (auto& [source, position] : positions_) has_changed |= refresh(position, now);
-  return has_changed;
+  // planted: a-heartbeat-hides-what-was-acked
+  for (auto& [source, position] : positions_) refresh(position, now);
+  return has_news_ || has_caught_up_ != gossip_.statement(self_).has_caught_up;
 }
 
-bool Issuer::has_awaited_entry(Time now) {
-  std::erase_if(awaited_, [this](const auto& each) {
-    return each.second <= positions_.at(each.first).last.index;
-  });
-  return std::ranges::any_of(awaited_, [&](const auto& each) {
-    Position& position = positions_.at(each.first);
-    return store_.durable_next(each.first) > position.last.index + 1 && refresh(position, now);
-  });
+void Issuer::refresh_awaited(Time now) {
+  for (auto each = awaited_.begin(); each != awaited_.end();) {
+    const auto [source, index] = *each;
+    Position& position = positions_.at(source);
+    if (!must_speak_ && index > position.last.index &&
+        store_.durable_next(source) > position.last.index + 1) {
+      refresh(position, now);
+    }
+    each = index <= position.last.index ? awaited_.erase(each) : std::next(each);
+  }
+}
+
+void Issuer::owe_ack(const Controller& controller, Index index) {
+  const auto owed = std::ranges::find(owed_acks_, &controller, &OwedAck::controller);
+  if (owed == owed_acks_.end()) return owed_acks_.push_back({&controller, index - 1, index});
+  owed->awaited = index;
+}
+
+// An ack is made from the position that the next statement will name.
+void Issuer::make_acks(const std::function<void(const Ack&)>& send, Time now) {
+  for (OwedAck& owed : owed_acks_) {
+    const Source source = owed.controller->source;
+    if (store_.durable_next(source) <= owed.acked + 1) continue;
+    Position& position = positions_.at(source);
+    refresh(position, now);
+    if (position.last.index <= owed.acked) continue;
+    owed.acked = position.last.index;
+    const bool names_run = position.run_start > Seq();
+    Ack ack{source, self_, position.last.index, names_run ? position.run_start : run_start(source),
+            names_run && !position.lacks_state};
+    const std::optional<SealMac> mac =
+        mac_of(ack, position.last.digest, *owed.controller, settings_);
+    // planted: an-ack-settles-a-hole
+    if (!mac || position.held < position.last.index) continue;
+    ack.mac = *mac;
+    send(ack);
+  }
+  std::erase_if(owed_acks_, [](const OwedAck& owed) { return owed.acked >= owed.awaited; });
 }
 
 Time Issuer::step(Time now) {
@@ -152,18 +185,12 @@ Time Issuer::step(Time now) {
     version_.era = shown.era + 1;
     must_speak_ = true;
   }
-  owes_interim_ = owes_interim_ || (!must_speak_ && has_awaited_entry(now));
-  must_speak_ |= owes_interim_ && !awaited_by_all_.empty();
-  const bool is_due = must_speak_ || now >= next_heartbeat_;
-  if (!is_due && !owes_interim_) return next_heartbeat_;
+  refresh_awaited(now);
+  if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
   if (now < allowance_.available_at()) return allowance_.available_at();
-  if (!is_due) {
-    issue_interim(now);
-    return next_heartbeat_;
-  }
 
   // Most nodes have not had the news of an interim statement.
-  if (refresh_all(now) || is_interim_ || owes_interim_) must_speak_ = true;
+  if (refresh_all(now) || is_interim_) must_speak_ = true;
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
   const bool changes_phase = (next_heartbeat_ - issued_at_) % kHeartbeatInterval != 0s;
   const std::optional<Beat>& beat = settings_.beat;
@@ -186,46 +213,29 @@ Time Issuer::step(Time now) {
 
 void Issuer::issue(Time now) {
   must_speak_ = is_interim_ = false;
-  std::erase_if(awaited_by_all_, [this](const auto& each) {
-    return each.second <= positions_.at(each.first).last.index;
-  });
   version_.number = std::max(series_of(version_.number) + kSeriesLength, kFirstSeries);
   issued_at_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
   chain_seed_ = secrets_.next();
-  announce(hash_repeatedly(chain_seed_, kHeartbeatsPerStatement), now);
-}
-
-// It needs no heartbeats, since a general statement takes the place of the next.
-void Issuer::begin_interim() {
-  is_interim_ = true;
-  ++version_.number;
-}
-
-void Issuer::issue_interim(Time now) {
-  refresh_all(now);
-  if (must_speak_) return issue(now);
-  begin_interim();
-  announce(ShortDigest(), now);
-}
-
-// The pace of the responses bounds these. They take nothing from the allowance, or a liar's
-// challenges would delay the answers to publishers.
-void Issuer::state_for_response(Time now) {
-  if (!refresh_all(now)) return;
-  if (must_speak_) return issue(now);
-  begin_interim();
-  gossip_.keep(self_, make_statement(ShortDigest(), now));
-}
-
-void Issuer::announce(const ShortDigest& anchor, Time now) {
   allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
                    now);
-  owes_interim_ = false;
+  const ShortDigest anchor = hash_repeatedly(chain_seed_, kHeartbeatsPerStatement);
   gossip_.publish(self_, make_statement(anchor, now));
 }
 
-Statement Issuer::make_statement(const ShortDigest& anchor, Time now) const {
+// The pace of the responses bounds these. They take nothing from the allowance, or a liar's
+// challenges would delay the news of state. They need no heartbeats, since a general statement
+// takes the place of the next.
+void Issuer::state_for_response(Time now) {
+  if (!refresh_all(now)) return;
+  if (must_speak_) return issue(now);
+  is_interim_ = true;
+  ++version_.number;
+  gossip_.keep(self_, make_statement(ShortDigest(), now));
+}
+
+Statement Issuer::make_statement(const ShortDigest& anchor, Time now) {
+  has_news_ = false;
   Statement statement{version_, time_us(now), manifest_id(settings_), anchor};
   for (const auto& [source, position] : positions_) {
     if (position != Position{.source = source}) statement.positions.push_back(position);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "ports/store.h"
+#include "quorum/ack.h"
 #include "quorum/gossip.h"
 
 namespace toruscast::quorum {
@@ -15,6 +16,9 @@ using LacksState = std::function<bool(Source)>;
 
 // Once in each heartbeat interval it signs a statement if its disk has more than the last one said,
 // and otherwise reveals the next link of that statement's hash chain.
+//
+// No statement, heartbeat or response says less than an earlier ack. So a node that is fresh has
+// every entry that acks have settled.
 class Issuer {
  public:
   // `era` should differ from start to start, and rise.
@@ -28,20 +32,22 @@ class Issuer {
   bool set_ballot(const Ballot& ballot);
   // Show it each entry that is appended to the log, or restored.
   void note_logged(const Entry& entry);
-  // Somebody waits for this entry, so it is stated as soon as it is on disk.
-  // Unless it `concerns_all` nodes, an interim statement will do.
-  void hurry(Source source, Index index, bool concerns_all) {
-    if (concerns_all) awaited_by_all_[source] = std::max(awaited_by_all_[source], index);
+  // Any node may wait for this entry, so it is stated as soon as it is on disk.
+  void hurry(Source source, Index index) {
     awaited_[source] = std::max(awaited_[source], index);
     ++awaited_entries_;
   }
+  // The entry's controller waits for it. It is the newest of its stream.
+  void owe_ack(const Controller& controller, Index index);
+  // Makes one ack for each such stream of which the disk has gained something.
+  void make_acks(const std::function<void(const Ack&)>& send, Time now);
   // States what the disk has gained, if anything, in an interim statement that is sent to nobody.
   // The response to a challenge encloses it. Call it after a step, unless is_about_to_speak().
   void state_for_response(Time now);
   // It says so in place of its next heartbeat, or when it is challenged.
   void note_caught_up() { has_caught_up_ = true; }
   // After a step: it has something to state, and waits for its allowance.
-  bool is_about_to_speak() const { return must_speak_ || owes_interim_; }
+  bool is_about_to_speak() const { return must_speak_; }
   // Whether its newest statement is one that most nodes do not get.
   bool is_interim() const { return is_interim_; }
   // Whether it needs a step when the log's durable end moves.
@@ -65,18 +71,20 @@ class Issuer {
     Index next;
   };
 
+  struct OwedAck {
+    const Controller* controller;
+    Index acked;
+    Index awaited;
+  };
+
   Seq run_start(Source source);
   void add_streams(bool has_lost_disk, const std::set<Source>& intact = {});
-  bool has_awaited_entry(Time now);
-  // Returns whether the position has changed.
-  bool refresh(Position& position, Time now);
+  void refresh_awaited(Time now);
+  void refresh(Position& position, Time now);
   // Returns whether the newest statement is out of date.
   bool refresh_all(Time now);
   void issue(Time now);
-  void issue_interim(Time now);
-  void begin_interim();
-  void announce(const ShortDigest& anchor, Time now);
-  Statement make_statement(const ShortDigest& anchor, Time now) const;
+  Statement make_statement(const ShortDigest& anchor, Time now);
 
   const SentinelId self_;
   Store& store_;
@@ -93,10 +101,10 @@ class Issuer {
   Ballot ballot_;
   ManifestVersion manifest_ = settings_.manifest;  // whose successor the ballot is about
   std::map<Source, Index> awaited_;
-  std::map<Source, Index> awaited_by_all_;  // and not yet in a general statement
-  size_t awaited_entries_ = 0;              // since the last statement
+  size_t awaited_entries_ = 0;  // since the last general statement
+  std::vector<OwedAck> owed_acks_;
   bool must_speak_ = true;
-  bool owes_interim_ = false;
+  bool has_news_ = false;  // A position has changed since the newest statement.
   bool is_interim_ = false;
   bool has_caught_up_ = false;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);

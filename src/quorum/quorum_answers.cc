@@ -3,19 +3,39 @@
 
 namespace toruscast::quorum {
 
-Index QuorumService::settled(Source source) const {
-  const std::optional<Stream>* stream = streams_.find(source);
-  return stream ? (*stream)->tracker.settled() : Index();
+const AckTally* QuorumService::acks_of(Source source) const {
+  return ack_tally_ && ack_tally_->source() == source ? ack_tally_.get() : nullptr;
 }
 
-Seq QuorumService::settled_seq(Source source) const {
+// The trackers know nothing of the acks. Only a statement can order an entry against another
+// stream's, so an ack there could lose a write in a take-over.
+StreamTracker::Mark QuorumService::settled_mark(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  if (!stream) return {};
+  const StreamTracker::Mark stated{(*stream)->tracker.settled(), (*stream)->tracker.settled_seq()};
+  const AckTally* acks = acks_of(source);
+  return acks ? std::max(stated, acks->settled()) : stated;
+}
+
+Index QuorumService::settled(Source source) const { return settled_mark(source).index; }
+
+Seq QuorumService::settled_seq(Source source) const { return settled_mark(source).seq; }
+
+Seq QuorumService::settled_by_statements(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
   return stream ? (*stream)->tracker.settled_seq() : Seq();
 }
 
 QuorumHolds QuorumService::holds(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
-  return stream ? (*stream)->tracker.holds() : QuorumHolds();
+  QuorumHolds holds = stream ? (*stream)->tracker.holds() : QuorumHolds();
+  if (const AckTally* acks = acks_of(source)) holds.state = std::max(holds.state, acks->state());
+  return holds;
+}
+
+Seq QuorumService::acked_whole_from(Source source, Seq first) const {
+  const AckTally* acks = acks_of(source);
+  return acks ? acks->whole_from(first) : Seq();
 }
 
 std::optional<Time> QuorumService::quorum_time(const SentinelTimes& times) const {

@@ -19,12 +19,12 @@ std::vector<SentinelSet> planes_through(const Settings& settings, NodeId node) {
 }
 
 // A reader on any node may wait for state to settle, or for an entry of toruscast's own.
-bool has_only_orders(const Entry& entry, const Controller* controller) {
-  if (!controller || entry.header().count == 0) return false;
+bool has_only_orders(const Entry& entry, const Controller& controller) {
+  if (entry.header().count == 0) return false;
   bool has_others = false;
   for (const StoredMessage& message : entry.messages()) {
     has_others |= message.topic.starts_with("toruscast.") ||
-                  std::ranges::count(controller->state_topics, message.topic) > 0;
+                  std::ranges::count(controller.state_topics, message.topic) > 0;
   }
   return !has_others;
 }
@@ -38,7 +38,8 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
       started_(now),
       checker_(settings),
       nonces_(settings, "nonces"),
-      gossip_(settings, links, checker_) {
+      gossip_(settings, links, checker_),
+      ack_relay_(settings, links, std::bind_front(&QuorumService::take_ack, this)) {
   INVARIANT(settings.sentinel_quorum > 0 && settings.sentinel_quorum <= settings.sentinels.size() &&
             settings.sentinels.size() <= kMaxSentinels && settings.node_signer);
   checker_.set_time(now);
@@ -79,6 +80,7 @@ void QuorumService::adopt(Time now) {
   checker_.forget_failures();
   gossip_.adopt_keys();
   if (issuer_) issuer_->adopt();
+  if (ack_tally_) ack_tally_->adopt();
   has_work_ = true;
 }
 
@@ -104,6 +106,16 @@ bool QuorumService::receive(Port port, ByteSpan frame) {
       return true;
     }
   });
+}
+
+void QuorumService::note_sealed(const Entry& entry, Time now) {
+  if (!acks_of(entry.source()))
+    ack_tally_ = std::make_unique<AckTally>(settings_, *settings_.controller(entry.source()));
+  ack_tally_->note_sealed(entry, now + suspended_);
+}
+
+void QuorumService::take_ack(const Ack& ack) {
+  if (acks_of(ack.source)) ack_tally_->take(ack);
 }
 
 void QuorumService::take_response(Port port, const Response& response) {
@@ -133,6 +145,7 @@ void QuorumService::note_logged(const Entry& entry) {
   if (!found) return;
   Stream& stream = **found;
   if (issuer_) issuer_->note_logged(entry);
+  if (acks_of(entry.source())) ack_tally_->note_logged(entry);
   if (stream.tracker.waits_for(entry.index())) {
     to_update_.insert(entry.source());
     has_work_ = true;
@@ -141,22 +154,19 @@ void QuorumService::note_logged(const Entry& entry) {
   // and cannot count that statement. It therefore speaks at once until it has drawn level, unless
   // a quorum are ahead of it and do without its word.
   if (issuer_ && entry.index() > stream.next && entry.index() > held_by_quorum(entry.source())) {
-    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())),
-                   /*concerns_all=*/true);
+    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())));
     has_work_ = true;
   }
+  const bool is_newest = entry.index() >= stream.next;
   stream.next = std::max(stream.next, entry.index() + 1);
   if (!entry.is_awaited() || entry.index() <= stream.awaited) return;
-  const Controller* controller = settings_.controller(entry.source());
-  const bool concerns_all = !has_only_orders(entry, controller);
-  if (concerns_all) {
-    stream.awaited = entry.index();
-    waits_.try_emplace(entry.source(), Wait{entry.index()});
-  } else {
-    stream.awaited_order = std::max(stream.awaited_order, entry.index());
-  }
-  if (issuer_) issuer_->hurry(entry.source(), entry.index(), concerns_all);
-  has_work_ |= concerns_all || issuer_ || controller == settings_.running_controller();
+  const Controller& controller = *settings_.controller(entry.source());
+  if (issuer_ && is_newest) issuer_->owe_ack(controller, entry.index());
+  if (has_only_orders(entry, controller)) return;
+  stream.awaited = entry.index();
+  waits_.try_emplace(entry.source(), Wait{entry.index()});
+  if (issuer_) issuer_->hurry(entry.source(), entry.index());
+  has_work_ = true;
 }
 
 void QuorumService::note_suspension(Duration length) {
@@ -179,10 +189,12 @@ void QuorumService::challenge_older_than(Time time) {
 Time QuorumService::step(Time now) {
   now += suspended_;
   checker_.set_time(now);
-  if (issuer_ && issuer_->is_hurried()) {
-    has_work_ |= std::exchange(durable_, store_.durable()) != store_.durable();
+  if (issuer_ && std::exchange(durable_, store_.durable()) != store_.durable()) {
+    issuer_->make_acks([this](const Ack& ack) { ack_relay_.send(ack); }, now);
+    has_work_ |= issuer_->is_hurried() || issuer_->is_about_to_speak();
   }
   if (has_work_ || now >= wake_at_) wake_at_ = work(now);
+  if (ack_tally_) ack_tally_->update(quorum(), now);
   date_own_statement(now);
   return wake_at_ - suspended_;
 }
@@ -366,34 +378,10 @@ Time QuorumService::spread(Time now) {
   // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
     needs.interim[sentinel] = remotes_[sentinel].dating.awaits_interim();
-  wake = std::min(wake, await_own_orders(needs, now));
   // A step follows anyway when a full link drains.
   const Time sending = gossip_.send(needs, now);
   has_work_ |= sending == now;
   return sending == now ? wake : std::min(wake, sending);
-}
-
-// Returns when the needs may change by themselves.
-Time QuorumService::await_own_orders(Gossip::Needs& needs, Time now) {
-  const Controller* own = settings_.running_controller();
-  if (!own) return Time::max();
-  const Stream& stream = **streams_.find(own->source);
-  const Index settled = stream.tracker.settled();
-  if (own_wait_.index <= settled || own_wait_.index > stream.awaited_order)
-    own_wait_ = {stream.awaited_order, now};
-  const bool waits = own_wait_.index > settled;
-  if (waits) takes_interim_until_ = now + kInterimLinger;
-  if (now >= takes_interim_until_) return Time::max();
-
-  needs.interim.set();
-  Time wake = takes_interim_until_;
-  for (SentinelId sentinel = 0; waits && sentinel < remotes_.size(); ++sentinel) {
-    if (sentinel == self_ || stream.tracker.held(sentinel).index >= own_wait_.index) continue;
-    const Time due = std::max(*own_wait_.since, remotes_[sentinel].heard_at) + kOrderSettleTimeout;
-    needs.overdue_interim[sentinel] = due <= now;
-    if (due > now) wake = std::min(wake, due);
-  }
-  return wake;
 }
 
 // A node that has just started must learn of all that this disk had by then. That news goes only

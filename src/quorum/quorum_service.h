@@ -5,6 +5,8 @@
 
 #include "base/source_map.h"
 #include "broadcast/service.h"
+#include "quorum/ack_relay.h"
+#include "quorum/ack_tally.h"
 #include "quorum/issuer.h"
 #include "quorum/sentinel_dating.h"
 #include "quorum/stream_tracker.h"
@@ -62,6 +64,11 @@ class QuorumService final : public Service, public Quorum {
   void link_down(Port port) override;
   Time step(Time now) override;
 
+  // It has frames of its own, and must be stepped after this.
+  Service& ack_service() { return ack_relay_; }
+  // On a controller: show it each entry that this run has sealed, before that leaves the node.
+  void note_sealed(const Entry& entry, Time now);
+
   // The settings have changed in place: they may have more streams, and other sentinels' keys.
   void adopt(Time now);
   // Show it each entry that is appended to the log, or restored.
@@ -95,7 +102,11 @@ class QuorumService final : public Service, public Quorum {
   // The same, but it spares the sentinels whose newest word is known to have stood at this time.
   void challenge_older_than(Time time);
 
+  // As settled_seq(), but without the acks, which may be a second ahead.
+  Seq settled_by_statements(Source source) const;
   QuorumHolds holds(Source source) const;
+  // By the acks, the runs of a quorum contain every message from `first` up to the result.
+  Seq acked_whole_from(Source source, Seq first) const;
 
   // Brings it up to date with the newest statements. The settings have all its streams.
   void advance(Uncontested& progress, Time now);
@@ -143,7 +154,6 @@ class QuorumService final : public Service, public Quorum {
     ManifestVersion first_version;
     Index next;                            // of this node's log
     Index awaited;                         // the last entry that any node may wait for
-    Index awaited_order;                   // the last that only its controller waits for
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
     int reviews_without_progress = 0;
@@ -156,6 +166,8 @@ class QuorumService final : public Service, public Quorum {
   };
 
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
+  const AckTally* acks_of(Source source) const;
+  StreamTracker::Mark settled_mark(Source source) const;
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
   SentinelTimes times_of(const Agreement& agreement) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
@@ -166,6 +178,7 @@ class QuorumService final : public Service, public Quorum {
   SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
+  void take_ack(const Ack& ack);
   void take_response(Port port, const Response& response);
   Time work(Time now);
   void take_news(Time now);
@@ -182,7 +195,6 @@ class QuorumService final : public Service, public Quorum {
   Time step_relays(Time now);
   SentinelSet yet_to_state(Source source, Index index) const;
   Time spread(Time now);
-  Time await_own_orders(Gossip::Needs& needs, Time now);
   void check_caught_up(Time now);
   void review(Time now);
 
@@ -195,7 +207,7 @@ class QuorumService final : public Service, public Quorum {
   Duration suspended_{};
   bool has_work_ = true;
   Time wake_at_;
-  Lsn durable_;  // as of the last work
+  Lsn durable_;  // as of the last step
   // Until when each sentinel's newest statement is known to have been its newest.
   SentinelTimes newest_as_of_ = no_times();
   SentinelTimes earlier_as_of_ = no_times();  // the same for those before it
@@ -206,13 +218,13 @@ class QuorumService final : public Service, public Quorum {
   std::vector<Remote> remotes_;  // by sentinel
   SentinelSet busy_relays_;
   std::optional<Issuer> issuer_;
+  AckRelay ack_relay_;
+  std::unique_ptr<AckTally> ack_tally_;  // once this node's controller has sealed an entry
 
   SourceMap<std::optional<Stream>> streams_;
   std::set<Source> to_update_;
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
-  Wait own_wait_;  // for an order of this node's controller
-  Time takes_interim_until_ = Time::min();
   Agreement has_manifest_;           // This node has the sentinel's version.
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`
   SentinelSet amnesiacs_;  // They are in doubt about all streams, and so about the version too.

@@ -9,13 +9,12 @@ namespace toruscast::quorum {
 // therefore costs every node one signature check a minute.
 constexpr uint8_t kHeartbeatsPerStatement = 60;
 
-// How often a sentinel speaks for entries that somebody waits for. Each statement costs the nodes
-// that it reaches a signature check, and a publisher that waits for each answer gets this many a
-// second.
+// How often a sentinel speaks for entries that any node may wait for, as for state. Each statement
+// costs every node a signature check.
 constexpr int kStatementsPerS = 50;
 constexpr int kStatementBurst = 24;
-// A statement that covers so many such entries counts as several. Their publishers do not wait for
-// each answer, so they lose no rate by that, and a steady load of them costs a third as much.
+// A statement that covers so many such entries counts as several. A steady load of them then costs
+// a third as much.
 constexpr size_t kPipelinedEntries = 2;
 constexpr int kPipelinedCost = 3;
 // A statement may name this many streams more than this node's config has. The bound is on memory.
@@ -34,11 +33,9 @@ constexpr int kBadSignatureBurst = 4;
 constexpr Duration kOverdueAfter = kHeartbeatInterval + 400ms;
 // It also asks them all while an entry that somebody waits for has been unsettled for this long.
 constexpr Duration kSettleTimeout = 60ms;
-// For an order only its controller does so, and only for a sentinel that has been silent for this
-// long. That is twice the time between the statements of a busy one.
-constexpr Duration kOrderSettleTimeout = 2 * kPipelinedCost * Duration(1s) / kStatementsPerS;
-// A controller takes interim statements for this long after it last waited for an order.
-constexpr Duration kInterimLinger = kHeartbeatInterval;
+// A controller takes acks for no more than this many of its newest entries, which bounds its
+// memory.
+constexpr size_t kMaxAckedEntries = 1024;
 // No challenge is sent towards a sentinel that has been silent for this long.
 constexpr Duration kSilentAfter = 3 * kHeartbeatInterval;
 

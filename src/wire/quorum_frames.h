@@ -80,4 +80,15 @@ struct Response {
 using Frames =
     FrameSet<kQuorumRange, SignedStatement, Heartbeat, Subscription, Challenge, Response>;
 
+// To a parent in the controllers' trees: acks, end to end. See quorum/ack.h.
+struct Acks {
+  static constexpr uint8_t kType = 192;
+  ByteSpan acks;
+  auto fields() { return std::tie(acks); }
+};
+
+// A node of release 0.3.0 drops these, and the statements then do their work.
+constexpr FrameRange kAcksRange{kIgnorableRange.first, 195};
+using AckFrames = FrameSet<kAcksRange, Acks>;
+
 }  // namespace toruscast::quorum

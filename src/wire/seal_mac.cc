@@ -17,10 +17,18 @@ MacKey mac_key_from(const Digest& shared_secret) {
   return key;
 }
 
-SealMac seal_mac(const MacKey& key, const Digest& seal_digest) {
+SealMac short_mac(const MacKey& key, ByteSpan text) {
   SealMac mac;
-  crypto_shorthash_siphash24(mac.data(), seal_digest.data(), seal_digest.size(), key.data());
+  crypto_shorthash_siphash24(mac.data(), text.data(), text.size(), key.data());
   return mac;
+}
+
+bool is_same_mac(const SealMac& one, const SealMac& other) {
+  return sodium_memcmp(one.data(), other.data(), one.size()) == 0;
+}
+
+SealMac seal_mac(const MacKey& key, const Digest& seal_digest) {
+  return short_mac(key, seal_digest);
 }
 
 Bytes seal_macs(std::span<const MacKey> keys, const Digest& seal_digest) {
@@ -31,7 +39,7 @@ Bytes seal_macs(std::span<const MacKey> keys, const Digest& seal_digest) {
 }
 
 bool is_seal_mac(const SealMac& mac, const MacKey& key, const Digest& seal_digest) {
-  return sodium_memcmp(mac.data(), seal_mac(key, seal_digest).data(), mac.size()) == 0;
+  return is_same_mac(mac, seal_mac(key, seal_digest));
 }
 
 }  // namespace toruscast

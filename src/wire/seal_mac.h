@@ -11,6 +11,9 @@ using MacKey = std::array<uint8_t, 16>;
 using SealMac = std::array<uint8_t, 8>;
 
 MacKey mac_key_from(const Digest& shared_secret);
+SealMac short_mac(const MacKey& key, ByteSpan text);
+// It takes the same time wherever they differ.
+bool is_same_mac(const SealMac& one, const SealMac& other);
 SealMac seal_mac(const MacKey& key, const Digest& seal_digest);
 // One for each key, end to end.
 Bytes seal_macs(std::span<const MacKey> keys, const Digest& seal_digest);

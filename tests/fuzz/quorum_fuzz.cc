@@ -1,5 +1,5 @@
-// A node is sent statements, heartbeats, challenges and responses that are nearly right, under the
-// sentinels' own keys. Nothing is settled or fresh on fewer of them than a quorum.
+// A node is sent statements, heartbeats, challenges, responses and acks that are nearly right,
+// under the sentinels' own keys. Nothing is settled or fresh on fewer of them than a quorum.
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
 #include "quorum/quorum_service.h"
@@ -18,7 +18,9 @@ struct Neighbours final : Links {
   void send(Port /*port*/, const Frame& frame) override {
     const ByteSpan bytes = std::get<ServiceFrame>(frame).bytes;
     INVARIANT(bytes.size() <= kMaxFrameBytes);
-    INVARIANT(Frames::dispatch(bytes, [](const auto&) { return true; }));
+    const auto take = [](const auto&) { return true; };
+    INVARIANT(is_frame<Acks>(bytes) ? AckFrames::dispatch(bytes, take)
+                                    : Frames::dispatch(bytes, take));
     if (const auto challenge = decode_as<Challenge>(bytes)) {
       tokens[challenge->sentinel] = challenge->token;
     }
@@ -64,6 +66,16 @@ struct Sentinels {
     return encode_as_frame(response);
   }
 
+  Bytes acks(fuzz::Choices& choose, const Entry& entry) {
+    Ack ack{kSource, static_cast<SentinelId>(choose.below(kSentinels)), choose.near(entry.index()),
+            choose.near(Seq(1)), choose.flag()};
+    ack.mac = mac_of(ack, entry.digest(), settings.controllers.front(), settings).value();
+    held[ack.sentinel] = std::max(held[ack.sentinel], ack.index);
+    Bytes bytes;
+    append_ack(bytes, ack);
+    return encode_as_frame(Acks{choose.near(bytes)});
+  }
+
   Bytes frame(fuzz::Choices& choose, const Entry& entry, const Neighbours& neighbours) {
     const auto sentinel = static_cast<SentinelId>(choose.below(kSentinels));
     const auto count = static_cast<uint8_t>(choose.below(kHeartbeatsPerStatement + 1));
@@ -93,7 +105,10 @@ Settings make_settings(NodeId self) {
   const auto key = std::make_shared<fuzz::HashKey>();
   Settings settings{.shape = *Shape::parse("3x3"), .self = self, .fault_budget = 1};
   settings.controllers.push_back({kSource, NodeId(0)});
-  for (NodeId node; node.value < kSentinels; ++node) settings.sentinels.push_back({node, {key}});
+  for (NodeId node; node.value < kSentinels; ++node) {
+    settings.sentinels.push_back({node, {key}});
+    settings.controllers.front().ack_keys[node] = {static_cast<uint8_t>(node.value)};
+  }
   settings.sentinel_quorum = kQuorum;
   settings.node_signer = key;
   return settings;
@@ -114,7 +129,10 @@ FUZZ(input) {
   Neighbours neighbours;
   Time now(1h);
   QuorumService service(settings, *log, neighbours, {.has_lost_disk = choose.flag()}, now);
-  for (Port port; port.value < 4; ++port) service.link_up(port);
+  for (Port port; port.value < 4; ++port) {
+    service.link_up(port);
+    service.ack_service().link_up(port);
+  }
   Sentinels sentinels{settings};
   sentinels.responded[0] = is_sentinel;
   EntryPtr next = fuzz::sealed(fuzz::header_after(kSource, nullptr), 1, 1);
@@ -123,7 +141,9 @@ FUZZ(input) {
     const Port port(choose.below(4));
     const EntryPtr named = log->newest(kSource) && choose.flag() ? log->newest(kSource) : next;
     service.receive(port, choose.near(sentinels.frame(choose, *named, neighbours)));
+    if (choose.flag()) service.ack_service().receive(port, sentinels.acks(choose, *named));
     if (choose.rarely()) {
+      if (is_sentinel) service.note_sealed(*next, now);
       log->append(next);
       service.note_logged(*next);
       while (auto commit = log->begin_commit({})) {
@@ -141,6 +161,7 @@ FUZZ(input) {
     const Duration elapsed = choose.below(8) * 50ms;
     sentinels.time_us += elapsed / 1us;
     INVARIANT(service.step(now += elapsed) >= now);
+    service.ack_service().step(now);
 
     INVARIANT(service.settled(kSource) < log->next(kSource));
     INVARIANT(service.settled(kSource) <= reached_by(kQuorum, sentinels.held));

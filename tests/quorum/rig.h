@@ -64,6 +64,7 @@ class Rig {
     // A node whose clock is fast is stepped at every hop, since its timers are in its own time.
     void step() {
       const Time wake = service->step(rig.now + (clock_lead += clock_gain_per_hop));
+      service->ack_service().step(rig.now);
       wake_at = clock_lead > 0s ? rig.now : wake;
     }
     // Of what it knows of the stream. Duration::max() if it has never been fresh.
@@ -137,7 +138,8 @@ class Rig {
         const Flight& flight = in_flight_.front();
         Node& node = nodes[flight.to.value];
         if (!node.up[flight.port.value]) continue;
-        node.bad_frames += !node.service->receive(flight.port, flight.frame);
+        Service& owner = is_frame<Acks>(flight.frame) ? node.service->ack_service() : *node.service;
+        node.bad_frames += !owner.receive(flight.port, flight.frame);
         node.wake_at = now;
       }
       for (Node& node : nodes) {
@@ -183,7 +185,8 @@ class Rig {
         const bool is_up = peer.service && keeps_(node.settings.self, peer.settings.self);
         if (is_up == node.up[port.value]) continue;
         node.up[port.value] = is_up;
-        is_up ? node.service->link_up(port) : node.service->link_down(port);
+        for (Service* each : {static_cast<Service*>(&*node.service), &node.service->ack_service()})
+          is_up ? each->link_up(port) : each->link_down(port);
         node.wake_at = now;
       }
     }

@@ -1,7 +1,5 @@
 // An order's publisher learns at once that it has settled, and the other nodes pay nothing for
 // that.
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/scripted_world.h"
 #include "torus/sentinels.h"
 
@@ -43,10 +41,10 @@ TEST_F(SettlingOrders, ALoneOneIsAcknowledgedWithinAFewRoundTrips) {
   }
 }
 
-TEST_F(SettlingOrders, MostNodesCheckOneStatementOfEachSentinelASecond) {
+TEST_F(SettlingOrders, EveryNodeChecksOneStatementOfEachSentinelASecond) {
   world.run_for(3s);
   const std::vector<uint64_t> checks = checks_during_two_seconds_of_orders();
-  EXPECT_LE(checks[checks.size() / 2], 3 * 16);
+  EXPECT_LE(checks.back(), 3 * 16);
   world.run_for(100ms);
   EXPECT_TRUE(controller().publisher()->idle());
   world.run_for(kHeartbeatInterval);
@@ -59,7 +57,7 @@ TEST_F(SettlingOrders, TheirNewsGoesRoundTwoPausedNeighbours) {
   world.run_for(3s);
   acceptor(0).set_paused(true);
   acceptor(2).set_paused(true);
-  EXPECT_LT(slowest_of(100), 400);
+  EXPECT_LT(slowest_of(100), 20);
 }
 
 TEST_F(SettlingOrders, WithoutAQuorumOnlyTheEarlyAnswerComes) {
@@ -75,8 +73,8 @@ TEST_F(SettlingOrders, WithoutAQuorumOnlyTheEarlyAnswerComes) {
   EXPECT_EQ(acceptor(0).delivered(kSource), Seq(3));
 }
 
-// See journal/pace-of-settling.md. Another controller sends 500 orders a second meanwhile.
-TEST(KnownIssueOfSerialPublishers, TheyGetFewerAnswersThanAControllersMeanLoad) {
+// Another controller sends 500 orders a second meanwhile.
+TEST(SerialPublishers, GetMoreAnswersThanAControllersMeanLoad) {
   World world({.shape = *Shape::parse("4x4x3"), .controllers = {NodeId(0), NodeId(21)}});
   ASSERT_TRUE(world.settle(kCatchUpBound));
   const auto publish = [&](uint32_t source) {
@@ -88,12 +86,11 @@ TEST(KnownIssueOfSerialPublishers, TheyGetFewerAnswersThanAControllersMeanLoad) 
     publish(21);
     world.run_for(2ms);
     if (!world.ledger().acknowledged_at(awaited)) continue;
-    answers_per_s += time >= 1s;  // The first second uses up the sentinels' burst.
+    answers_per_s += time >= 1s;
     awaited = publish(0);
   }
   RecordProperty("answers_per_s", answers_per_s);
-  EXPECT_GE(answers_per_s, 15);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(answers_per_s, 75), "answers_per_s");
+  EXPECT_GE(answers_per_s, 75);
 }
 
 }  // namespace
