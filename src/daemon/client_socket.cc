@@ -116,8 +116,6 @@ void ClientSocket::move_input_to_buffer_of(size_t capacity) {
   consumed_ = 0;
 }
 
-void ClientSocket::reserve_queue() { output_.reserve(kClientQueueBytes + kMaxRequestBytes); }
-
 void ClientSocket::queue(const Reply& reply) {
   if (output_.empty()) output_.reserve(1 * KiB);  // or it would double from one byte at every turn
   append_reply(output_, reply);
@@ -148,6 +146,13 @@ bool ClientSocket::has_room() const {
   return output_.size() < kClientQueueBytes && !is_full() && !gone_;
 }
 
+size_t ClientSocket::room_bytes() const {
+  if (!has_room()) return 0;
+  const size_t taken = unread_bytes_ + charge_for(output_.size() + kMaxRequestBytes);
+  const size_t free = send_buffer_bytes_ - std::min(taken, send_buffer_bytes_);
+  return std::max(free / 9 * 8, kClientQueueBytes - output_.size());  // see charge_for()
+}
+
 // The kernel calls a socket writable once it is down to a quarter. However small the buffer is, it
 // must not count as full then, or the loop would spin.
 bool ClientSocket::is_full() const {
@@ -174,6 +179,31 @@ void ClientSocket::flush(Time now) {
       last_active_ = now;
     }
   }
+  if (is_full()) measure_unread();
+}
+
+void ClientSocket::write(std::span<const iovec> pieces, Time now) {
+  has_news_ |= !pieces.empty();
+  if (!output_.empty()) flush(now);
+  size_t sent = 0;
+  if (output_.empty() && !pieces.empty()) {
+    const msghdr message{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
+    const ssize_t taken = ::sendmsg(fd_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (taken < 0 && errno != EAGAIN) gone_ = true;
+    if (taken > 0) {
+      sent = taken;
+      unread_bytes_ += charge_for(sent);
+      last_active_ = now;
+    }
+  }
+  const size_t queued = output_.size();
+  for (const iovec& piece : pieces) {
+    const ByteSpan bytes(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len);
+    const size_t skipped = std::min(sent, bytes.size());
+    sent -= skipped;
+    if (!gone_) output_.insert(output_.end(), bytes.begin() + skipped, bytes.end());
+  }
+  if (output_.size() > queued) output_.shrink_to_fit();
   if (is_full()) measure_unread();
 }
 

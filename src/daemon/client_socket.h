@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include "base/fd.h"
 #include "daemon/passed_descriptors.h"
 #include "net/event_loop.h"
@@ -35,9 +37,6 @@ class ClientSocket {
   bool has_large_input() const { return input_capacity_ > kReadAheadBytes; }
   bool input_ended() const { return input_ended_; }
 
-  // For many replies in a row, which a queue that grew by doubling would each move once more. The
-  // room counts in buffer_bytes() until flush() gives it back.
-  void reserve_queue();
   // Call it only while has_room(), or as a last word. Otherwise the reply has to wait in memory.
   void queue(const Reply& reply);
   // Sends a short reply at once, and passes the file with it. Nothing may be queued.
@@ -45,6 +44,10 @@ class ClientSocket {
   size_t queued_bytes() const { return output_.size(); }
   // Whether the socket can take what is queued, and the largest message after it.
   bool has_room() const;
+  // So many bytes may be written, and the largest message after them. It is 0 unless has_room().
+  size_t room_bytes() const;
+  // Writes the queue and then these replies, and queues whatever the socket does not take.
+  void write(std::span<const iovec> pieces, Time now);
   // Whether the client has left more than a few replies unread. It may ask the kernel.
   bool is_backed_up();
   // Writes the queue, and asks the kernel whether a socket that seemed full has been read since.

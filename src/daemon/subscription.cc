@@ -31,6 +31,12 @@ constexpr size_t kWorkPerWrite = 4 * KiB;
 constexpr size_t kWorkPerEntry = 512;
 constexpr size_t kWorkPerMessage = 32;
 
+// Only the thread that has the loop feeds subscribers, and only one at a time.
+ReplyBatch& shared_batch() {
+  thread_local ReplyBatch batch;
+  return batch;
+}
+
 // The log may hold a retired controller's stream, and nothing yet of a new one's.
 std::set<Source> all_sources(const Core& core) {
   const std::vector<Source> logged = core.log().sources();
@@ -108,36 +114,40 @@ std::vector<std::pair<Source, Seq>> Subscription::after() const {
 }
 
 size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket, Time now) {
-  size_t work = 0;
-  if (!socket.has_room()) socket.flush(now);
+  ReplyBatch& batch = shared_batch();
+  batch.begin(socket, now);
   find_sources_with_news(core);
-  pass_gaps_at_the_end(core, socket);
+  pass_gaps_at_the_end(core, batch);
   waits_for_disk_ = false;
-  while (work < budget && socket.has_room() && may_have_more(core) && !waits_for_disk_) {
-    const NextEntry next = core.log().try_read_next(behind_);
+  size_t work = 0;
+  while (work + batch.total_bytes() < budget && may_have_more(core) && !waits_for_disk_ &&
+         batch.make_room()) {
+    NextEntry next = core.log().try_read_next(behind_);
     work += kWorkPerEntry;
     waits_for_disk_ = next.waits_for_disk;
-    if (next.entry) {
-      if (next.is_from_disk) work += next.entry->bytes().size();
-      work += queue_messages(*next.entry, core, socket, now);
+    const Entry* entry = next.entry.get();
+    if (entry) {
+      if (next.is_from_disk) work += entry->bytes().size();
+      batch.borrow_from(std::move(next.entry));
+      work += queue_messages(*entry, core, batch);
+    } else {
+      pass_gaps_at_the_end(core, batch);
     }
-    if (!next.entry) pass_gaps_at_the_end(core, socket);
-    const bool is_at_end = next.entry ? behind_.empty() : !waits_for_disk_ && socket.has_room();
+    const bool is_at_end = entry ? behind_.empty() : !waits_for_disk_ && batch.make_room();
     if (is_at_end) ended_at_version_ = core.log_version();
   }
-  if (socket.queued_bytes() > 0) work += kWorkPerWrite;
-  socket.flush(now);
+  batch.end();
+  if (batch.total_bytes() > 0) work += batch.total_bytes() + kWorkPerWrite;
   if (!may_have_more(core)) behind_since_.reset();
   return work;
 }
 
-// If the socket fills, the cursor stays inside the entry. Returns the work.
-size_t Subscription::queue_messages(const Entry& entry, const Core& core, ClientSocket& socket,
-                                    Time now) {
+// If the socket fills, the cursor stays inside the entry. Returns the work, apart from the bytes.
+size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyBatch& batch) {
   const Source source = entry.source();
   Position& position = *find(source);
   Seq seq = entry.header().first_seq;
-  if (seq > position.next) pass_gap(position, seq, core, socket);
+  if (seq > position.next) pass_gap(position, seq, core, batch);
 
   size_t work = 0;
   bool waits_for_value = false;
@@ -160,30 +170,27 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
     if (seq >= position.next && wants(message.topic) && !is_hidden(message)) {
-      if (!socket.has_room()) break;
+      if (!batch.make_room()) break;
       position.next = seq;
-      const size_t before = socket.queued_bytes();
       const Addressee whom =
           addressee(message.targets, core.settings().epoch, core.settings().self);
       if (must_withhold(message.topic)) {
         // Only the fence tells whether the value is good.
         waits_for_value = controller->is_being_revoked();
         if (waits_for_value) break;
-        pass_gap(position, seq + 1, core, socket, /*is_of_earlier_epoch=*/false,
+        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false,
                  state::explain_withholding(*controller, "this message"));
       } else if (whom == Addressee::kThisNode || has(kAllTargets)) {
         const int flags = (has(kAttributes) && is_state(message.topic)
                                ? state_flags(entry, seq, message.topic, core)
                                : 0) |
                           (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
-        waits_for_value = !queue_delivery(position, entry, message, flags, core, socket);
+        waits_for_value = !queue_delivery(position, entry, message, flags, core, batch);
         if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {
         // It may have been for this host, so it must not vanish in silence.
-        pass_gap(position, seq + 1, core, socket, /*is_of_earlier_epoch=*/true);
+        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/true);
       }
-      work += socket.queued_bytes() - before;
-      if (!socket.has_room()) socket.flush(now);
     }
     ++seq;
   }
@@ -200,7 +207,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
 
 // The message is the one at the position.
 bool Subscription::queue_delivery(Position& position, const Entry& entry, StoredMessage message,
-                                  uint8_t flags, const Core& core, ClientSocket& socket) {
+                                  uint8_t flags, const Core& core, ReplyBatch& batch) {
   if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0)) {
     message.data = {};
     message.blob = {};
@@ -211,16 +218,15 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
         has(kLargeValues) ? ValueAvailability::of(entry, position.next, *blob, core)
                           : ValueAvailability{ValueAvailability::kMissing, kNeedsNewerClient};
     if (kind == ValueAvailability::kMissing)
-      pass_gap(position, position.next + 1, core, socket, /*is_of_earlier_epoch=*/false, reason);
+      pass_gap(position, position.next + 1, core, batch, /*is_of_earlier_epoch=*/false, reason);
     if (kind != ValueAvailability::kHere) return kind == ValueAvailability::kMissing;
   }
-  queue_progress(position, core, socket);
+  if (has(kProgress)) batch.queue(progress_of(position, core));
   // A subscriber that decodes for itself takes that work off the loop, and two thirds of the bytes
   // off its socket. See journal/cost-of-a-delivery.md.
   const bool stays_compressed = has(kCompressedData) && message.data.is_compressed();
   const uint32_t decoded_size = stays_compressed ? message.data.size : 0;
   if (stays_compressed) message.data = StoredData::uncompressed(message.data.stored);
-  if (!message.data.stored.empty()) socket.reserve_queue();
   thread_local Bytes scratch;  // kept, so that it is not allocated and cleared for each message
   reply::Delivery delivery{
       .source = position.source,
@@ -239,16 +245,13 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   if (message.change.is_deletion)
     delivery.flags.value |= reply::Delivery::kState | reply::Delivery::kDeletion;
   if (blob) delivery.blob.value = *blob;
-  socket.queue(delivery);
+  batch.queue(delivery);
   return true;
 }
 
-void Subscription::queue_progress(const Position& position, const Core& core,
-                                  ClientSocket& socket) const {
-  if (!has(kProgress)) return;
+reply::Progress Subscription::progress_of(const Position& position, const Core& core) {
   const EntryPtr newest = core.log().newest(position.source);
-  socket.queue(
-      reply::Progress{position.source, position.next - 1, newest ? newest->id() : EntryId{}});
+  return {position.source, position.next - 1, newest ? newest->id() : EntryId{}};
 }
 
 Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time now) {
@@ -257,7 +260,7 @@ Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time 
   // These reports must not take the room that a busy subscriber's deliveries need.
   if (socket.is_backed_up()) return next_progress_at_ = now + kProgressEvery;
   for (Position& position : positions_) {
-    if (std::exchange(position.has_moved, false)) queue_progress(position, core, socket);
+    if (std::exchange(position.has_moved, false)) socket.queue(progress_of(position, core));
   }
   socket.flush(now);
   owes_progress_ = false;
@@ -265,29 +268,29 @@ Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time 
   return Time::max();
 }
 
-void Subscription::pass_gap(Position& position, Seq end, const Core& core, ClientSocket& socket,
+void Subscription::pass_gap(Position& position, Seq end, const Core& core, ReplyBatch& batch,
                             bool is_of_earlier_epoch, std::string_view missing_value) const {
-  queue_progress(position, core, socket);
+  if (has(kProgress)) batch.queue(progress_of(position, core));
   if (announces_gaps_) {
-    socket.queue(reply::Gap{position.source,
-                            position.next,
-                            end - 1,
-                            {has(kAttributes) && is_of_earlier_epoch},
-                            {has(kLargeValues) ? missing_value : ""}});
+    batch.queue(reply::Gap{position.source,
+                           position.next,
+                           end - 1,
+                           {has(kAttributes) && is_of_earlier_epoch},
+                           {has(kLargeValues) ? missing_value : ""}});
   }
   position.gap += end - position.next;
   position.next = end;
 }
 
 // No later message would show these, for as long as their controller is quiet.
-void Subscription::pass_gaps_at_the_end(const Core& core, ClientSocket& socket) {
-  for (auto cursor = behind_.begin(); cursor != behind_.end() && socket.has_room();) {
+void Subscription::pass_gaps_at_the_end(const Core& core, ReplyBatch& batch) {
+  for (auto cursor = behind_.begin(); cursor != behind_.end() && batch.make_room();) {
     if (!core.log().lacks_all_from(*cursor)) {
       ++cursor;
       continue;
     }
     Position& position = *find(cursor->source);
-    pass_gap(position, core.log().delivered(position.source) + 1, core, socket);
+    pass_gap(position, core.log().delivered(position.source) + 1, core, batch);
     position.is_behind = false;
     cursor = behind_.erase(cursor);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/client_socket.h"
 #include "daemon/core.h"
+#include "daemon/reply_batch.h"
 
 namespace toruscast {
 
@@ -47,16 +47,16 @@ class Subscription {
   };
   static_assert(sizeof(Position) + sizeof(Cursor) <= kBytesPerSource);
 
-  size_t queue_messages(const Entry& entry, const Core& core, ClientSocket& socket, Time now);
+  size_t queue_messages(const Entry& entry, const Core& core, ReplyBatch& batch);
   // False if the message has to wait for its large value.
   bool queue_delivery(Position& position, const Entry& entry, StoredMessage message, uint8_t flags,
-                      const Core& core, ClientSocket& socket);
-  void queue_progress(const Position& position, const Core& core, ClientSocket& socket) const;
-  void pass_gap(Position& position, Seq end, const Core& core, ClientSocket& socket,
+                      const Core& core, ReplyBatch& batch);
+  static reply::Progress progress_of(const Position& position, const Core& core);
+  void pass_gap(Position& position, Seq end, const Core& core, ReplyBatch& batch,
                 bool is_of_earlier_epoch = false, std::string_view missing_value = {}) const;
   // Whether the subscriber has asked for this one of the request's options.
   bool has(uint8_t option) const { return (options_ & option) != 0; }
-  void pass_gaps_at_the_end(const Core& core, ClientSocket& socket);
+  void pass_gaps_at_the_end(const Core& core, ReplyBatch& batch);
   void find_sources_with_news(const Core& core);
   void add(Source source);
   void add_new_sources(const Core& core);

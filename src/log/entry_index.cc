@@ -49,7 +49,7 @@ EntryIndex::Run EntryIndex::Run::part(Index from, Index to) const {
 }
 
 void EntryIndex::add(const EntryLabel& label, Location location) {
-  if (holds(label.index)) return;
+  if (label.index <= highest() && holds(label.index)) return;
   auto run = runs_.begin() + (run_for(label.index) - runs_.cbegin());
   if (run != runs_.begin() &&
       std::prev(run)->can_take(

@@ -140,6 +140,8 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
   if (count == 0 || !options_.keep_from) return count;
   for (const auto& [source, stream] : streams_) {
     const Index kept = options_.keep_from(source);
+    // Every commit asks, and most sources have no unsaved state, so they are spared the search.
+    if (kept > stream.held().highest()) continue;
     while (count > 0 &&
            stream.held().highest_in_segments_before(segments_[count - 1].number + 1) >= kept) {
       --count;
