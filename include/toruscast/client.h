@@ -59,6 +59,8 @@ struct Message {
   // For an order: each node's `apply` holds it until that node has applied these messages, or newer
   // values of their keys. Each is a source and a seq, and there may be 16.
   std::vector<std::pair<uint32_t, uint64_t>> after{};
+  // On a topic that needs approvals: the text of each, as from read_approvals() in approvals.h.
+  std::vector<std::string> approvals{};
 
   uint64_t size() const { return file ? file->size() : data.size(); }
 };

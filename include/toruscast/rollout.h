@@ -36,6 +36,8 @@ struct RolloutPlan {
   // Both are called on the caller's thread. The second is polled, and true withdraws the value.
   std::function<void(const RolloutProgress&)> on_progress;
   std::function<bool()> is_cancelled;
+  // As in a Message, and beside any that the value has. A rollback needs new ones.
+  std::vector<std::string> approvals{};
 };
 
 struct RolloutResult {

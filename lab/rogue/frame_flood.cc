@@ -5,9 +5,9 @@
 
 #include "lab/rogue/flood_forms.h"
 #include "rollcall/report.h"
-#include "state/stamp.h"
 #include "state/value.h"
 #include "wire/codec.h"
+#include "wire/stamp.h"
 
 namespace toruscast::lab {
 namespace {

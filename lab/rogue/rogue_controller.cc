@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/rogue/forger.h"
-#include "state/stamp.h"
+#include "wire/stamp.h"
 
 namespace toruscast::lab {
 namespace {

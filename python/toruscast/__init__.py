@@ -13,6 +13,7 @@ Threads may share a publisher, whose calls then take turns, and after a fork the
 A subscriber raises Error if two threads call it at once. A subscriber or a Reporter raises Error in a child.
 """
 
+from ._approvals import approve
 from ._connection import default_socket, status
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
@@ -32,5 +33,6 @@ __all__ = [
     "get", "get_many", "get_prefix", "list_keys", "Snapshot",
     "applied", "Results", "ResultGroup", "Reporter", "forget_applier", "prerequisites", "Prerequisite",
     "rollout", "rollback", "history", "RolloutResult", "Version",
+    "approve",
     "take_over", "Takeover",
 ]

@@ -14,6 +14,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, Optional, Union
 
+from ._approvals import Approvals, approvals_text
 from ._connection import Closeable, Connection, SocketPath, deadline_after, socket_path
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged, Upload, Value, open_upload
@@ -29,7 +30,7 @@ Outcome = Union[tuple[int, int, bytes], Error]  # the source, the seq and a warn
 
 MAX_UNANSWERED = 8192
 _TARGETS_TAG, _VALUE_SIZE_TAG, _TRANSACTION_TAG, _IF_SOURCE_TAG = 1, 4, 5, 6  # of a publish
-_AFTER_TAG = 8
+_AFTER_TAG, _APPROVALS_TAG = 8, 12
 _WARNING_TAG = 2  # of its acknowledgement
 _FLAGS_TAG = 1  # of an Unknown
 
@@ -68,7 +69,8 @@ def _after(after: After) -> bytes:
 
 
 def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 0, to: Targets = None,
-             only_if: Conditions = None, upload: Upload | None = None, after: After = None) -> PublishRequest:
+             only_if: Conditions = None, upload: Upload | None = None, after: After = None,
+             approvals: Approvals = ()) -> PublishRequest:
     tail = U64.pack(expires_unix_ms) + sized(data)
     if to is not None:
         tail += extension(_TARGETS_TAG, b"\1" + sized(to if isinstance(to, (str, bytes)) else ",".join(map(str, to))))
@@ -76,7 +78,9 @@ def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 
         tail += extension(_VALUE_SIZE_TAG, U64.pack(upload.size))
     if only_if:
         tail += _transaction(None, only_if)
-    return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data), end=_after(after))
+    text = approvals_text(approvals) if approvals else b""
+    end = _after(after) + (extension(_APPROVALS_TAG, text) if text else b"")
+    return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data), end=end)
 
 
 class Pending:
@@ -145,7 +149,8 @@ class Publisher(Closeable):
         self._connection = self._connect()
 
     def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
-                timeout: float | None = None, only_if: Conditions = None, after: After = None) -> tuple[int, int]:
+                timeout: float | None = None, only_if: Conditions = None, after: After = None,
+                approvals: Approvals = ()) -> tuple[int, int]:
         """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
 
         `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
@@ -153,17 +158,19 @@ class Publisher(Closeable):
 
         On a state topic, it is refused unless each key in `only_if` has that seq, or with 0, no value.
         If the topic has standbys, give (source, seq) in place of the seq.
+        If it needs approvals, give the text or the path of each in `approvals`.
 
         Each node's `apply` holds an order until that node has applied the messages in `after`, or newer
         values of their keys.
         """
         deadline = deadline_after(timeout)
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after, approvals=approvals)
         return self._submit(request, deadline, waits=True)._result()
 
     def publish_large(self, topic: str, key: str, value: Value, *, id: str = "", expires_unix_ms: int = 0,
                       to: Targets = None, timeout: float | None = None, only_if: Conditions = None,
-                      on_progress: OnProgress = None, after: After = None) -> tuple[int, int]:
+                      on_progress: OnProgress = None, after: After = None,
+                      approvals: Approvals = ()) -> tuple[int, int]:
         """As publish(), for up to 1 GiB: bytes, a str, a pathlib.Path, or what is left of a binary file.
 
         While a value of over 64 KiB spreads, `on_progress` is called with the bytes sent and its size.
@@ -171,14 +178,16 @@ class Publisher(Closeable):
         deadline = deadline_after(timeout)
         with open_upload(value) as upload:
             if upload.size <= MAX_DATA_BYTES:
-                request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if, after=after)
+                request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if, after=after,
+                                   approvals=approvals)
             else:
-                request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload, after)
+                request = _request(topic, key, b"", id, expires_unix_ms, to, only_if, upload, after, approvals)
             request.on_progress = on_progress
             return self._submit(request, deadline, waits=True)._result()
 
     def transact(self, topic: str, put: Mapping[str, Data] | None = None, delete: str | Iterable[str] = (), *,
-                 only_if: Conditions = None, id: str = "", timeout: float | None = None) -> tuple[int, int]:
+                 only_if: Conditions = None, id: str = "", timeout: float | None = None,
+                 approvals: Approvals = ()) -> tuple[int, int]:
         """Puts and deletes up to 64 keys of a state topic, together or not at all. Otherwise it is as publish().
 
         The seq that it returns is the last of theirs, and stands for them all in applied().
@@ -186,17 +195,19 @@ class Publisher(Closeable):
         deadline = deadline_after(timeout)
         operations = [b"\1" + sized(key) + sized(b"") for key in ([delete] if isinstance(delete, str) else delete)]
         operations += [b"\0" + sized(key) + sized(data) for key, data in (put or {}).items()]
-        request = _request(topic, "", b"", id)
+        request = _request(topic, "", b"", id, approvals=approvals)
         request.tail += _transaction(operations, only_if)
         return self._submit(request, deadline, waits=True)._result()
 
-    def delete(self, topic: str, *keys: str, id: str = "", timeout: float | None = None) -> tuple[int, int]:
-        return self.transact(topic, delete=keys, id=id, timeout=timeout)
+    def delete(self, topic: str, *keys: str, id: str = "", timeout: float | None = None,
+               approvals: Approvals = ()) -> tuple[int, int]:
+        return self.transact(topic, delete=keys, id=id, timeout=timeout, approvals=approvals)
 
     def send(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0, to: Targets = None,
-             timeout: float | None = None, only_if: Conditions = None, after: After = None) -> Pending:
+             timeout: float | None = None, only_if: Conditions = None, after: After = None,
+             approvals: Approvals = ()) -> Pending:
         """As publish(), but it does not wait for the answer. It blocks only while the cluster pushes back."""
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after, approvals=approvals)
         return self._submit(request, deadline_after(timeout), waits=False)
 
     def flush(self, timeout: float | None = None) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import subprocess
@@ -9,6 +10,7 @@ import tempfile
 from collections.abc import Callable, Iterable
 from typing import IO, Any, Literal, NamedTuple, Optional
 
+from ._approvals import Approvals, approvals_text
 from ._connection import SocketPath, socket_path
 from ._errors import Error
 from ._large_values import Value, open_upload
@@ -62,10 +64,15 @@ def _run_command(words: list[str], path: SocketPath, stdin: IO[bytes] | int = su
 
 
 def _run_rollout(words: list[str], path: SocketPath, stdin: IO[bytes] | int, stages: Iterable[str], exclude: str,
-                 timeout: float, soak: float, on_progress: OnProgress) -> RolloutResult:
+                 timeout: float, soak: float, on_progress: OnProgress, approvals: Approvals) -> RolloutResult:
     options = [f"--stage={stage}" for stage in ([stages] if isinstance(stages, str) else stages)]
     options += ["--jsonl", f"--exclude={exclude}", f"--timeout={timeout}", f"--soak={soak}"]
-    result = _run_command([words[0], *options, "--", *words[1:]], path, stdin, on_progress)
+    with contextlib.ExitStack() as files:
+        if text := approvals_text(approvals):
+            file = files.enter_context(tempfile.NamedTemporaryFile(buffering=0))
+            file.write(text)
+            options.append(f"--approval={file.name}")
+        result = _run_command([words[0], *options, "--", *words[1:]], path, stdin, on_progress)
     for name in "failures", "left_out", "unconfirmed":
         result[name] = [ResultGroup(group["outcome"], group["exit_code"] or 0, group["error"], group["hostlist"],
                                     tuple(group["nodes"])) for group in result[name]]
@@ -73,7 +80,8 @@ def _run_rollout(words: list[str], path: SocketPath, stdin: IO[bytes] | int, sta
 
 
 def rollout(topic: str, key: str, data: Value, path: SocketPath = None, *, stages: Iterable[str] = (),
-            exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: OnProgress = None) -> RolloutResult:
+            exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: OnProgress = None,
+            approvals: Approvals = ()) -> RolloutResult:
     """Tries `data` as the key's value in stages, each a hostlist or a share such as "5%", and then on all nodes.
 
     `data` is as for publish_large(). A value that fails raises nothing: look at the outcome.
@@ -85,14 +93,16 @@ def rollout(topic: str, key: str, data: Value, path: SocketPath = None, *, stage
                 file.writelines(upload.pieces())
             file.flush()
             os.lseek(file.fileno(), 0, os.SEEK_SET)
-        return _run_rollout(["rollout", topic, key, "-"], path, file, stages, exclude, timeout, soak, on_progress)
+        words = ["rollout", topic, key, "-"]
+        return _run_rollout(words, path, file, stages, exclude, timeout, soak, on_progress, approvals)
 
 
 def rollback(topic: str, key: str, path: SocketPath = None, *, seq: int | None = None, stages: Iterable[str] = (),
-             exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: OnProgress = None) -> RolloutResult:
+             exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: OnProgress = None,
+             approvals: Approvals = ()) -> RolloutResult:
     """Restores the value `seq`. Without one it withdraws an open trial, or else restores the value before this."""
     words = ["rollback", topic, key, *([] if seq is None else [str(seq)])]
-    return _run_rollout(words, path, subprocess.DEVNULL, stages, exclude, timeout, soak, on_progress)
+    return _run_rollout(words, path, subprocess.DEVNULL, stages, exclude, timeout, soak, on_progress, approvals)
 
 
 def history(topic: str, key: str, path: SocketPath = None, *, source: int | None = None) -> list[Version]:

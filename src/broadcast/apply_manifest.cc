@@ -207,6 +207,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
       std::max(settings.most_state_value_bytes_ever, settings.max_state_value_bytes);
   follow_sentinels(settings, parent, manifest, make_verifier);
   follow_standby_groups(settings.standby_groups, parent, manifest);
+  const bool has_new_approvers = settings.approved_topics.follow(manifest);
 
   // Only a renumbering at level 1 drops a controller, and no node runs then.
   for (const Controller& each : settings.controllers) {
@@ -222,7 +223,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
     }
     const bool has_new_formats =
         settings.notes_since == version || settings.third_level_since == version;
-    if (has_new_limits || has_new_formats) controller.terms_since = version;
+    if (has_new_limits || has_new_formats || has_new_approvers) controller.terms_since = version;
     if (parent) follow_former_host(controller, *parent, manifest);
     follow_policy(controller, *record, settings.epoch);
     follow_topics(controller, *record, version, settings.standby_groups);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "broadcast/approval_rules.h"
 #include "wire/end_of_epoch.h"
 
 namespace toruscast {
@@ -52,6 +53,8 @@ std::string_view describe(Validity validity) {
       return "it follows the epoch's end";
     case kBeliesReceipt:
       return "it reaches the seq of the `receipt`, and does not end the earlier epoch";
+    case kUnapproved:
+      return "it changes a topic without the approvals that the manifest requires";
   }
   return "it is valid";
 }
@@ -59,7 +62,7 @@ std::string_view describe(Validity validity) {
 Validity EntryValidator::check(const Entry& entry) {
   if (const Validity seal = check_seal({entry}); seal != kValid) return seal;
   if (!entry.is_within_room(settings_.is_at_third_level(entry.header()))) return kTooLarge;
-  return has_allowed_topics(entry) ? kValid : kForbiddenTopic;
+  return check_messages(entry);
 }
 
 Validity EntryValidator::check_tip(const Entry& entry) {
@@ -73,6 +76,7 @@ Validity EntryValidator::check_next(Sealed next, const Entry* previous, Sealed d
   const bool is_after_gap = !previous && entry.index() > Index(1);
   if (!is_after_gap && !entry.follows(previous)) return kDoesNotFollow;
   if (const Validity validity = check_ancestor(entry); validity != kValid) return validity;
+  if (!continues_approvals(entry, previous, controller_, settings_)) return kUnapproved;
   if (controller_.has_ended(settings_.epoch, previous)) return kPastEndOfEpoch;
   if (belies_receipt(is_after_gap ? entry.header().first_seq : seq_after(previous), entry))
     return kBeliesReceipt;
@@ -88,7 +92,12 @@ Validity EntryValidator::check_next(Sealed next, const Entry* previous, Sealed d
 
 Validity EntryValidator::check_ancestor(const Entry& entry) const {
   if (const Validity origin = check_origin(entry); origin != kValid) return origin;
-  return has_allowed_topics(entry) ? kValid : kForbiddenTopic;
+  return check_messages(entry);
+}
+
+Validity EntryValidator::check_messages(const Entry& entry) const {
+  if (!has_allowed_topics(entry)) return kForbiddenTopic;
+  return has_approvals(entry, controller_, settings_) ? kValid : kUnapproved;
 }
 
 Validity EntryValidator::check_origin(const Entry& entry) const {

@@ -20,6 +20,7 @@ enum class Validity : uint8_t {
   kDoesNotFollow,
   kPastEndOfEpoch,
   kBeliesReceipt,
+  kUnapproved,
 };
 
 // A clause about the entry, such as "it does not continue the stream".
@@ -50,7 +51,7 @@ class EntryValidator {
   // stream and after a gap. `descendant` is this entry or a later one whose hashes lead back to it,
   // so that one signature can serve for many entries.
   Validity check_next(Sealed next, const Entry* previous, Sealed descendant);
-  // Only the topics, for an entry to which the hashes of a valid one lead back.
+  // Only the messages, for an entry to which the hashes of a valid one lead back.
   Validity check_ancestor(const Entry& entry) const;
 
   // Whether the entry is the controller's, whatever else is wrong with it.
@@ -62,6 +63,7 @@ class EntryValidator {
 
  private:
   Validity check_origin(const Entry& entry) const;
+  Validity check_messages(const Entry& entry) const;
   Validity check_seal(Sealed sealed);
   bool has_good_seal(Sealed sealed);
   bool is_countersigned(const Entry& entry) const;

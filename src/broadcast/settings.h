@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/beat.h"
+#include "broadcast/approved_topics.h"
 #include "broadcast/controller.h"
 #include "broadcast/standby_group.h"
 #include "manifest/manifest.h"
@@ -76,6 +77,7 @@ struct Settings {
   size_t most_state_keys_ever = 0;
   uint64_t most_state_value_bytes_ever = 0;
   StandbyGroups standby_groups{};
+  ApprovedTopics approved_topics{};
   // Nothing may be sent or written in the format of a higher level. By the time that it rises, the
   // data folder is marked with it, and no link leads to a release that lacks it. Under a manifest
   // whose level this release has dropped, it is the oldest level that the release supports.

@@ -24,9 +24,10 @@ struct PublishOptions {
   std::optional<double> timeout_s;
   bool progress = false;
   std::optional<double> max_wait_s;
-  double expires_in_s = 0;         // 0: never
-  std::optional<std::string> to;   // a hostlist
-  std::vector<std::string> after;  // "SOURCE:SEQ"
+  double expires_in_s = 0;             // 0: never
+  std::optional<std::string> to;       // a hostlist
+  std::vector<std::string> after;      // "SOURCE:SEQ"
+  std::vector<std::string> approvals;  // files
 };
 Result<> publish(const PublishOptions& options);
 

@@ -94,6 +94,12 @@ OrderedJson as_json(const Manifest& manifest) {
           {"max_state_value_bytes", site.max_state_value_bytes}};
 }
 
+OrderedJson as_json(const ApprovalPolicy& policy) {
+  OrderedJson approvers = OrderedJson::array();
+  for (const NodeKeyBytes& key : policy.approvers) approvers.push_back(node_key_text(key));
+  return {{"topic", policy.topic}, {"approvers", approvers}, {"needed", policy.needed}};
+}
+
 // Iterating over a single value gives that value.
 void print_fields(const OrderedJson& object) {
   for (const auto& [name, value] : object.items()) {
@@ -121,11 +127,17 @@ Result<> config_show(const ConfigShowOptions& options) {
       print_line("");
       print_fields(as_json(*record));
     }
+    for (const ApprovalPolicy& policy : manifest.site.approvals) {
+      print_line("");
+      print_fields(as_json(policy));
+    }
     return {};
   }
   whole["confirmed"] = read->is_confirmed;
   whole["controllers"] = OrderedJson::array();
   for (const auto& record : manifest.controllers) whole["controllers"].push_back(as_json(*record));
+  whole["approvals"] = OrderedJson::array();
+  for (const auto& policy : manifest.site.approvals) whole["approvals"].push_back(as_json(policy));
   for (NodeId node; node.value < manifest.node_keys.size(); ++node) {
     const NodeKeyBytes& key = manifest.node_keys[node];
     whole["node_keys"].push_back(key == kNoNodeKey ? "" : node_key_text(key));

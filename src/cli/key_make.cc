@@ -13,8 +13,9 @@ Result<> key_make(const KeyMakeOptions& options) {
   if (options.use != "signing" && *algorithm != Algorithm::kEd25519)
     return fail("a {} key is always ed25519", options.use);
   const std::filesystem::path file = std::filesystem::absolute(options.file);
-  if (options.use == "site" && std::filesystem::exists(file))
-    return fail("{} exists; give each site key a file of its own", options.file);
+  const bool is_personal = options.use == "site" || options.use == "approver";
+  if (is_personal && std::filesystem::exists(file))
+    return fail("{} exists; give each {} key a file of its own", options.file, options.use);
 
   SigningKeyPair pair;
   if (options.use == "signing") {
@@ -26,8 +27,8 @@ Result<> key_make(const KeyMakeOptions& options) {
   TRY(add_secret_key(file, pair.secret_key));
   TRY(sync_path(file));
   TRY(sync_path(file.parent_path()));
-  print_line(options.use == "site" ? pair.public_key
-                                   : fmt::format(R"({} = "{}")", options.use, pair.public_key));
+  print_line(is_personal ? pair.public_key
+                         : fmt::format(R"({} = "{}")", options.use, pair.public_key));
   return {};
 }
 

@@ -26,6 +26,6 @@ struct TransactionOptions {
 Result<> transact(const TransactionOptions& options);
 
 // What `publish` does once it has its message.
-Result<> publish_message(PublishOptions options, const client::Message& message);
+Result<> publish_message(PublishOptions options, client::Message message);
 
 }  // namespace toruscast::cli

@@ -6,6 +6,7 @@
 #include "base/fd.h"
 #include "base/parse_number.h"
 #include "cli/applied.h"
+#include "cli/approve.h"
 #include "cli/batches.h"
 #include "cli/commands.h"
 #include "cli/config_commands.h"
@@ -109,7 +110,22 @@ void add_timeout(CLI::App* command, double& seconds, const std::string& help) {
   add_seconds(command, "--timeout", seconds, help)->capture_default_str();
 }
 
+// As a list, CLI11 would split a word in brackets into several.
+void add_repeated(CLI::App* command, const char* name, std::vector<std::string>& words,
+                  const char* form, const char* help) {
+  command
+      ->add_option_function<std::string>(
+          name, [&words](const std::string& word) { words.push_back(word); }, help)
+      ->trigger_on_parse()
+      ->type_name(form);
+}
+
+void add_approvals(CLI::App* command, std::vector<std::string>& files) {
+  add_repeated(command, "--approval", files, "FILE", "From `approve`. May be repeated");
+}
+
 void add_id_and_waits(CLI::App* command, PublishOptions& options) {
+  add_approvals(command, options.approvals);
   command->add_option("--id", options.id, "A retry with the same id is not sent twice");
   command
       ->add_option(
@@ -159,6 +175,7 @@ void define_publish(CLI::App& app, Commands& commands) {
                  R"("expires_unix_ms"?, "to"?, "after"?}, and answer each)")
       ->excludes(expiry, topic, key, to, after, progress)
       ->excludes("--timeout")
+      ->excludes("--approval")
       ->excludes("--id");
 }
 
@@ -261,6 +278,7 @@ void add_stages(CLI::App* command, RolloutOptions& options) {
           "Try it on these nodes, or this share of all, before the rest. May be repeated")
       ->trigger_on_parse()
       ->type_name("HOSTLIST|N%");
+  add_approvals(command, options.approvals);
   command->add_option("--exclude", options.exclude, "These get the value only once it is kept")
       ->type_name("HOSTLIST");
   add_seconds(command, "--soak", options.soak_s, "How long each stage must stay well")
@@ -385,7 +403,7 @@ void define_key(CLI::App& app, Commands& commands) {
   auto* command = group->add_subcommand("make", "Add a secret to a file, and print its public key");
   auto& options = commands.bind(command, key_make);
   command->add_option("use", options.use, "What the key is for")
-      ->check(CLI::IsMember({"node", "signing", "site"}))
+      ->check(CLI::IsMember({"node", "signing", "site", "approver"}))
       ->required();
   command->add_option("file", options.file, "It is made if it is missing")->required();
   command->add_option("--algorithm", options.algorithm, "Of a signing key: ed25519 or rsa");
@@ -446,19 +464,31 @@ void define_transactions(CLI::App& app, Commands& commands) {
   add_publishing(command, options.publish);
   command->add_option("topic", options.publish.topic, "One of this controller's state_topics")
       ->required();
-  // As a list, CLI11 would split a key in brackets into several.
-  const auto add_repeated = [&](const char* name, std::vector<std::string>& words, const char* form,
-                                const char* help) {
-    command
-        ->add_option_function<std::string>(
-            name, [&words](const std::string& word) { words.push_back(word); }, help)
-        ->trigger_on_parse()
-        ->type_name(form);
-  };
-  add_repeated("--put", options.puts, "KEY=FILE", "Give the key this value; - is standard input");
-  add_repeated("--delete", options.deletes, "KEY", "Delete the key");
-  add_repeated("--if", options.conditions, "KEY=[SOURCE:]SEQ",
+  add_repeated(command, "--put", options.puts, "KEY=FILE",
+               "Give the key this value; - is standard input");
+  add_repeated(command, "--delete", options.deletes, "KEY", "Delete the key");
+  add_repeated(command, "--if", options.conditions, "KEY=[SOURCE:]SEQ",
                "Only if the key has this seq; 0 for no value");
+}
+
+void define_approve(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("approve", "Sign a key's new value as an approver; offline");
+  auto& options = commands.bind(command, approve);
+  command->add_option("topic", options.topic, "A topic that needs approvals")->required();
+  command->add_option("name", options.key, "One of its keys")->type_name("KEY");
+  command->add_option("file", options.file, "The new value, or - for standard input");
+  add_repeated(command, "--put", options.puts, "KEY=FILE", "The same. May be repeated");
+  add_repeated(command, "--delete", options.deletes, "KEY", "Approve the deletion of this key");
+  command->add_option("--cluster", options.cluster, "Its name, as in the inventory")
+      ->envname("TORUSCAST_CLUSTER")
+      ->required();
+  command->add_option("--key", options.secret_file, "From `key make approver`")
+      ->type_name("FILE")
+      ->required();
+  command->add_option("--out", options.out, "Where to write the approval")
+      ->type_name("FILE")
+      ->required();
+  command->add_flag("--json", options.json, "Answer in JSON");
 }
 
 void define_status(CLI::App& app, Commands& commands) {
@@ -664,13 +694,14 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", fmt::format("toruscast {}", release()));
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
-  for (auto* define :
-       {define_publish,      define_subscribe,      define_get,        define_transactions,
-        define_apply,        define_applied,        define_rollout,    define_status,
-        define_monitoring,   define_skip_gap,       define_forget_ids, define_force_fence,
-        define_force_quorum, define_force_recovery, define_end_epoch,  define_last_entry,
-        define_good_state,   define_init,           define_config,     define_key,
-        define_log,          define_trees,          define_take_over}) {
+  for (auto* define : {define_publish,      define_subscribe,    define_get,
+                       define_transactions, define_approve,      define_apply,
+                       define_applied,      define_rollout,      define_status,
+                       define_monitoring,   define_skip_gap,     define_forget_ids,
+                       define_force_fence,  define_force_quorum, define_force_recovery,
+                       define_end_epoch,    define_last_entry,   define_good_state,
+                       define_init,         define_config,       define_key,
+                       define_log,          define_trees,        define_take_over}) {
     define(app, commands);
   }
   try {

@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "base/limits.h"
+#include "cli/approve.h"
 #include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/keys.h"
@@ -291,7 +292,8 @@ Result<> publish_one(const PublishOptions& options, const Fd& input) {
 
 }  // namespace
 
-Result<> publish_message(PublishOptions options, const client::Message& message) {
+Result<> publish_message(PublishOptions options, client::Message message) {
+  TRY(load_approvals(options.approvals, message.approvals));
   if (message.file && !options.wait.empty() && options.wait != "early" && !options.timeout_s)
     options.timeout_s = 30 + 1.0 * message.size() / MiB;
   const Time deadline = own_deadline(options);

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/applied.h"
+#include "cli/approve.h"
 #include "command/json.h"
 #include "command/node_status.h"
 #include "command/output.h"
@@ -166,13 +167,15 @@ Result<> roll_out(const RolloutOptions& options) {
   client::Message value{options.topic, options.key};
   value.file = options.file == "-" ? client::ValueFile::from_descriptor(::fileno(stdin))
                                    : client::ValueFile::open(options.file);
-  const client::RolloutPlan plan = to_plan(options);
+  client::RolloutPlan plan = to_plan(options);
+  TRY(load_approvals(options.approvals, plan.approvals));
   catch_interruptions();
   return print_result(client::rollout(options.socket, value, plan), options);
 }
 
 Result<> roll_back(const RolloutOptions& options) {
-  const client::RolloutPlan plan = to_plan(options);
+  client::RolloutPlan plan = to_plan(options);
+  TRY(load_approvals(options.approvals, plan.approvals));
   catch_interruptions();
   const RolloutResult result =
       client::rollback(options.socket, options.topic, options.key, options.seq, plan);

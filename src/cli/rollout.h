@@ -17,6 +17,7 @@ struct RolloutOptions {
   std::optional<uint64_t> seq;  // of a rollback
   std::vector<std::string> stages;
   std::string exclude;
+  std::vector<std::string> approvals;  // files
   double timeout_s = 30;
   double soak_s = 2;
   bool json = false;

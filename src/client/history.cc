@@ -226,8 +226,9 @@ std::optional<Delivery> find_version(const VersionedKey& key, Seq seq,
 
 Message get_version(const std::string& socket, const std::string& topic, const std::string& key,
                     uint64_t seq, std::optional<uint32_t> source) {
-  if (auto found = find_version(open_key(socket, topic, key, source), Seq(seq)))
-    return std::move(found->message);
+  VersionedKey stored = open_key(socket, topic, key, source);
+  stored.reads_history = true;
+  if (auto found = find_version(stored, Seq(seq))) return std::move(found->message);
   throw Error("seq " + std::to_string(seq) +
               " is no value of that key that can still be had; see `toruscast history`");
 }

@@ -82,6 +82,10 @@ uint64_t PublishConnection::append(const Message& message, std::optional<Seq> fi
   if (first_tried_after) request.first_tried_after.value = {true, *first_tried_after};
   const Bytes after = encode_prerequisites({message.after.begin(), message.after.end()});
   request.after.value = after;
+  std::string approvals;
+  for (const std::string& text : message.approvals) (approvals += text) += '\n';
+  request.approvals.value = as_bytes(clipped(approvals));
+  request.only_checks_approvals.value = only_checks_approvals_;
   append_request(unwritten_, request);
   if (is_large || unwritten_.size() >= kWriteBytes) write();
   if (is_large && message.size() <= kMaxValueBytes) {

@@ -24,6 +24,9 @@ class PublishConnection {
   // Makes a request that sets the terms of all later publishes. Throws Error unless it is done.
   void set_terms(const Request& request);
 
+  // From now on no message is sent, and each is acknowledged unless it lacks approvals.
+  void only_check_approvals() { only_checks_approvals_ = true; }
+
   // Returns the message's number on this connection, from 1. It may wait in memory for write().
   uint64_t append(const Message& message, std::optional<Seq> first_tried_after = std::nullopt);
   void write();
@@ -47,6 +50,7 @@ class PublishConnection {
   TryAnswer read_answer();
 
   Connection connection_;
+  bool only_checks_approvals_ = false;
   Bytes unwritten_;
   uint64_t sent_ = 0;
   uint64_t answered_ = 0;

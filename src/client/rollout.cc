@@ -10,6 +10,7 @@
 #include "client/trial_lease.h"
 #include "rollout/coordinator.h"
 #include "rollout/tuning.h"
+#include "toruscast/approvals.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
 
@@ -247,6 +248,7 @@ class Driver {
               kept = current.seq;
             } else if (std::optional<Delivery> copy = key_.read_copy(trial.value)) {
               if (trial.base == Seq()) lease_->expect_still_ours();
+              copy->message.approvals = value_.approvals;
               kept = key_.keep(trial, std::move(copy->message), at_an_obstacle());
             } else {
               throw Error("the value has been withdrawn");
@@ -296,6 +298,13 @@ class Driver {
   std::optional<TrialLease> lease_;  // until the trial is closed
 };
 
+// Before anything is written, so that a refusal leaves the key and its record as they were.
+Message with_checked_approvals(Message value, const std::string& socket, const RolloutPlan& plan) {
+  value.approvals.insert(value.approvals.end(), plan.approvals.begin(), plan.approvals.end());
+  check_approvals(socket, value);
+  return value;
+}
+
 // Ends another process's trial, and waits until its nodes have gone back.
 RolloutResult await_withdrawal(const VersionedKey& key, const VersionedKey::StoredRecord& closed,
                                uint64_t epoch, const RolloutPlan& plan) {
@@ -325,16 +334,26 @@ RolloutResult rollout(const std::string& socket, const Message& value, const Rol
     throw Error("a rollout's value takes no targets, id, expiry, conditions or operations");
   ControllerNode node = find_controller(socket, value.topic);
   const VersionedKey key(socket, value.topic, value.key, node.source);
-  return Driver(key, key.stat().seq, std::move(node), plan, value).run(/*has_trial=*/true, "");
+  Message approved = with_checked_approvals(value, socket, plan);
+  return Driver(key, key.stat().seq, std::move(node), plan, std::move(approved))
+      .run(/*has_trial=*/true, "");
 }
 
 RolloutResult rollback(const std::string& socket, const std::string& topic, const std::string& key,
                        std::optional<uint64_t> seq, const RolloutPlan& plan) {
   check(key, plan);
   ControllerNode node = find_controller(socket, topic);
-  const VersionedKey versions(socket, topic, key, node.source);
+  VersionedKey versions(socket, topic, key, node.source);
+  versions.reads_history = true;
   std::optional<Message> value;
-  if (seq) value = get_version(socket, topic, key, *seq, node.source.value);
+  const auto restore = [&](Message earlier) {
+    try {
+      value = with_checked_approvals(std::move(earlier), socket, plan);
+    } catch (const Error& error) {
+      throw Error("cannot go back to seq " + std::to_string(*seq) + ": " + error.what());
+    }
+  };
+  if (seq) restore(get_version(socket, topic, key, *seq, node.source.value));
   if (const rollout::Trial trial = versions.read_record().record.trial; trial.is_open()) {
     // If the key has changed since, the trial was over already, and it is that change which is
     // meant.
@@ -352,7 +371,7 @@ RolloutResult rollback(const std::string& socket, const std::string& topic, cons
                   ", has expired; name that seq to restore it without an expiry");
     }
     seq = previous->seq;
-    value = std::move(previous->message);
+    restore(std::move(previous->message));
   }
   std::string note = "rollback to " + std::to_string(*seq);
   if (has_expired(*value)) {

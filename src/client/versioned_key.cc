@@ -8,6 +8,7 @@
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "rollout/tuning.h"
+#include "toruscast/approvals.h"
 #include "toruscast/keys.h"
 #include "wire/reserved_keys.h"
 
@@ -35,6 +36,8 @@ std::optional<VersionedKey::Unopened> VersionedKey::look_up(const std::string& a
   request::Get request{topic, any_key, /*names_source=*/true, source};
   request.wants_row = {true};
   request.takes_large_value = {true};
+  request.is_for_history = {reads_history && is_copy_key(any_key) &&
+                            needs_approvals(socket, topic)};
   Connection connection(socket);
   const Reply reply = connection.ask(request, kPatience);
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
@@ -65,7 +68,9 @@ VersionedKey::StoredRecord VersionedKey::read_record() const {
 
 std::optional<Delivery> VersionedKey::read_copy(Copy copy,
                                                 std::chrono::milliseconds patience) const {
-  std::optional<Unopened> found = copy ? look_up(copy_key(key, copy.number)) : std::nullopt;
+  // A higher number would name a reserved key of another kind, which needs no approvals.
+  if (!copy || copy.number >= kCopyNumbers) return std::nullopt;
+  std::optional<Unopened> found = look_up(copy_key(key, copy.number));
   if (!found || Seq(found->value.seq) != copy.seq) return std::nullopt;
   found->value.message.key = key;
   return open(std::move(*found), patience);

@@ -55,6 +55,8 @@ class VersionedKey {
   const std::string topic;
   const std::string key;
   const Source source;
+  // On a topic that needs approvals, the node otherwise gives no copy that is older than the value.
+  bool reads_history = false;
 
  private:
   Stat stat(const std::string& any_key) const;

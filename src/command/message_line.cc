@@ -16,9 +16,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kMembers[] = {
-    "topic", "key", "key_base64", "data", "id",   "expires_unix_ms",
-    "to",    "put", "delete",     "if",   "after"};
+constexpr std::string_view kMembers[] = {"topic",           "key",  "key_base64", "data",   "id",
+                                         "expires_unix_ms", "to",   "put",        "delete", "if",
+                                         "approvals",       "after"};
 constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq",    "gap",
                                                      "kind",   "age_ms", "transaction"};
 
@@ -42,6 +42,7 @@ class MemberCheck {
       if (depth == 1 && event == array_start) return true;
       throw std::invalid_argument(std::string(kAfterForm));
     }
+    if (depth == 1 && last_ == "approvals" && event == array_start) return true;
     if (depth > 0 && !has_keys && (event == object_start || event == array_start)) {
       throw std::invalid_argument(
           last_.empty() ? "the line is a list; write each JSON object on a line of its own"
@@ -173,7 +174,7 @@ Result<> take_value(Json& object, client::Message& message) {
 Result<> take_part(Json& object, std::optional<TransactionPart>& part) {
   const Json& seqs = object["transaction"];
   if (seqs.is_null()) return {};
-  for (const char* name : {"put", "delete", "if", "to", "expires_unix_ms", "after"}) {
+  for (const char* name : {"put", "delete", "if", "approvals", "to", "expires_unix_ms", "after"}) {
     if (!object[name].is_null()) return fail(R"(a line with "transaction" cannot have "{}")", name);
   }
   if (seqs.size() == 2 && std::ranges::all_of(seqs, &Json::is_number_unsigned) &&
@@ -249,6 +250,11 @@ Result<MessageLine> parse_message(std::string_view line) {
     message.expires_unix_ms = *expiry;
   }
   if (object.contains("to")) TRY(take_string(object, "to", message.to.emplace()));
+  if (const auto approvals = object.find("approvals"); approvals != object.end()) {
+    if (!approvals->is_array() || !std::ranges::all_of(*approvals, &Json::is_string))
+      return fail(R"("approvals" must be a list, with the text of each approval's file)");
+    message.approvals = *approvals;
+  }
   Result<std::string> data = from_base64(message.data, "data");
   TRY(data);
   message.data = std::move(*data);

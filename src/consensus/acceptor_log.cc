@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "broadcast/approval_rules.h"
 #include "wire/end_of_epoch.h"
 
 namespace toruscast {
@@ -11,6 +12,7 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
       stream_(stream),
       source_(stream.source()),
       epoch_(context.settings.epoch),
+      settings_(context.settings),
       attestor_(context.settings, stream.controller()) {
   // A version of the manifest or a new node key may begin another run in the same process.
   const Settings& settings = context.settings;
@@ -128,7 +130,8 @@ bool AcceptorLog::connects(const Entry& entry) const {
     return false;
   const auto follows = [&](const Entry* before) {
     return entry.follows(before) && seq_after(before) > controller.earlier_epoch_end &&
-           !controller.has_ended(epoch_, before);
+           !controller.has_ended(epoch_, before) &&
+           continues_approvals(entry, before, controller, settings_);
   };
   const EntryPtr newest = store_.newest(source_);
   if (entry.index() == stream_.next()) {

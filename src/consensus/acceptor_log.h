@@ -99,6 +99,7 @@ class AcceptorLog {
   Stream& stream_;
   const Source source_;
   const uint64_t epoch_;
+  const Settings& settings_;
   const Attestor attestor_;
 
   Nonces nonces_{};

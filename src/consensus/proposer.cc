@@ -110,11 +110,23 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   // Room is judged first, so that a message that has to wait is compressed and hashed only once.
   const bool has_id = !message.publish_id.empty();
-  const auto operations =
-      *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
-  const auto messages = *transaction ? std::span(operations) : std::span(&message, 1);
+  auto operations = *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
+  std::span<const MessageView> messages = *transaction ? operations : std::span(&message, 1);
+  auto approved =
+      stamper_ ? stamper_->approvals_for(message, messages) : std::vector<MessageView>();
+  if (!approved) return tl::unexpected(std::move(approved.error()));
+  if (!approved->empty()) {
+    approved->insert(approved->end(), messages.begin(), messages.end());
+    messages = *approved;
+  }
   size_t size = 0;
   for (const MessageView& each : messages) size += counted_size(each);
+  if (size > Entry::kMaxBodyBytes && !approved->empty()) {
+    return refuse(Refusal::kInvalid,
+                  fmt::format("with its approvals it counts as {} bytes, and may have {}; change "
+                              "fewer keys at once, or shorten the key",
+                              size, Entry::kMaxBodyBytes));
+  }
   if (context_.store.congested(source()) || !has_room_for(size)) {
     if (admission_) admission_->note_no_room();
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
@@ -126,7 +138,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return refuse(Refusal::kBusy, "this controller is at its rate");
   // The few transactions are given room by their full size, so that only one block is held here.
   std::optional<StoredMessage> single;
-  if (!*transaction) single = compress(message, scratch_);
+  if (messages.size() == 1 && !*transaction) single = compress(message, scratch_);
   const size_t saved = single ? single->data.size - single->data.stored.size() : 0;
   if (must_close || !fits_in_batch(messages.size(), size, size - saved)) close_batch();
   if (*transaction) {

@@ -18,6 +18,7 @@ struct Refusal {
   Kind kind;
   std::string reason;
   Seq first_seq;
+  bool is_unapproved = false;  // with kInvalid: it lacks approvals, or they are out of date
 };
 
 }  // namespace toruscast

@@ -26,6 +26,12 @@ class Stamper {
                                        const Transaction& /*transaction*/) const {
     return Refusal{Refusal::kInvalid, "this controller keeps no state"};
   }
+  // The messages that go ahead of a request's `changes` in the same entry, and carry their
+  // approvals. They stay good until the next call. If there are any, admit() will take them all.
+  virtual tl::expected<std::vector<MessageView>, Refusal> approvals_for(
+      const MessageView& /*request*/, std::span<const MessageView> /*changes*/) {
+    return {};
+  }
   // For the entry that holds what was admitted since the last.
   virtual Bytes stamp() const = 0;
 };

@@ -1,6 +1,7 @@
 #include "daemon/get_request.h"
 
 #include "standby/lineage.h"
+#include "state/approval_gate.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast {
@@ -18,9 +19,11 @@ state::Question to_question(const Request& request) {
     return {get->topic, get->slot, get->source};
   }
   const auto& get = std::get<request::Get>(request);
-  return {get.topic, state::slot_of(get.topic, get.key),
-          get.names_source ? std::optional(get.source) : std::nullopt,
-          /*wants_certain_absence=*/!get.wants_row.value};
+  return {.topic = get.topic,
+          .slot = state::slot_of(get.topic, get.key),
+          .source = get.names_source ? std::optional(get.source) : std::nullopt,
+          .wants_certain_absence = !get.wants_row.value,
+          .is_for_history = get.is_for_history.value};
 }
 
 std::string_view topic_of(const Request& request) {
@@ -187,7 +190,10 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
     if (is_awaited(core, now)) return false;
   }
   const auto* get = std::get_if<request::GetSlot>(&request);
-  if (!get || !get->wants_deletion.is_set()) return finish(socket, reply::Done{});
+  if (!get || !get->wants_deletion.is_set() ||
+      !state::ApprovalGate(get->topic, core.settings(), core.keeper())
+           .is_deletion_approved(get->slot))
+    return finish(socket, reply::Done{});
   const Controller& controller = *core.settings().controller(get->source);
   const HeldValue held = get->wants_deletion.value.second;
   const auto find_deletion = [&](Index outlasted) {

@@ -14,6 +14,8 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
   if (problem.empty()) problem = service.fences().obstacle();
   if (!service.write_error().empty())
     problem = "the manifest's files cannot be written: " + service.write_error();
+  std::vector<std::string> approved_topics;
+  for (const auto& policy : core.manifest().site.approvals) approved_topics.push_back(policy.topic);
   return {{"version", core.manifest().version.value},
           {"digest", to_hex(core.manifest().digest)},
           {"level", core.manifest().site.level.value},
@@ -21,6 +23,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
           {"installed", service.store().installed_version().value},
           {"certified", certified.value},
           {"refused_certificates", service.sync().refused_certificates()},
+          {"approved_topics", approved_topics},
           {"problem", problem}};
 }
 

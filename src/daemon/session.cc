@@ -1,5 +1,6 @@
 #include "daemon/session.h"
 #include "consensus/dedup_cache.h"
+#include "daemon/approval_check.h"
 #include "daemon/expiry_unit.h"
 #include "daemon/first_try.h"
 #include "daemon/prerequisite_request.h"
@@ -207,6 +208,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   if (const Result<> unit = check_expiry_unit(message.expires_unix_ms); !unit)
     return turn_down(request, unit.error());
   message.transaction = request.transaction.value;
+  message.approvals = request.approvals.value;
+  if (const Result<> dated = check_approval_dates(message.approvals); !dated)
+    return turn_down(request, dated.error());
   standby::StandbyService* standby = core_.assembly().standby();
   const auto& [names_source, source] = request.if_source.value;
   const auto if_source = names_source ? std::optional(source) : std::nullopt;
@@ -238,6 +242,11 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     if (!blob) return turn_down(request, blob.error());
     if (blob->empty()) return Progress::kWaiting;
     message.blob = *blob;
+  }
+  if (request.only_checks_approvals.value) {
+    const Result<> approved = not_owner ? Result<>() : check_approvals_ahead(message, core_);
+    if (!approved) return turn_down(request, approved.error());
+    return can_answer() ? answer(reply::Acknowledged{}) : Progress::kWaiting;
   }
   if (request.to.is_set()) {
     const Result<ByteSpan> targets = core_.targets().resolve(request.to.value.second);
@@ -283,7 +292,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     refuse_at_ = Time::max();
     return Progress::kTaken;
   }
-  const auto& [kind, reason, first_seq] = seq.error();
+  const auto& [kind, reason, first_seq, is_unapproved] = seq.error();
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // A condition may need statements from after it was sent, so each has a wait of its own.

@@ -1,4 +1,5 @@
 // The handlers of the requests that carry or fetch a large value.
+#include "daemon/approval_check.h"
 #include "daemon/session.h"
 
 namespace toruscast {
@@ -31,14 +32,17 @@ Result<> Session::check_large_publish(const request::Publish& request) const {
 
 // The attribute that names the value, once its message may be proposed, and no bytes until then.
 Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn turn) {
+  MessageView message = request.message;
+  message.approvals = request.approvals.value;
   if (!value_) {
     TRY(check_large_publish(request));
+    TRY(check_approvals_of_unread(message, request.value_bytes.value, core_));
     value_ = std::make_unique<ValueRequest>();
     value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()), core_, turn.now);
   }
   if (!value_->id) value_->id = core_.node().pin_id(request.message);
   ValueUpload& upload = *value_->upload;
-  Result<ByteSpan> attribute = upload.advance(core_, socket_, value_->id.get(), turn.now);
+  Result<ByteSpan> attribute = upload.advance(message, core_, socket_, value_->id.get(), turn.now);
   if (can_answer()) upload.report_progress(socket_, turn.now);
   if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
     return fail("the value has not reached enough nodes within the publisher's limit on its wait");
@@ -48,7 +52,7 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
     return fail("the topic has become state while the value was on its way; publish it again");
   }
   if (attribute && !attribute->empty() && upload.is_retry() &&
-      !core_.node().may_be_retry(request.message))
+      !request.only_checks_approvals.value && !core_.node().may_be_retry(request.message))
     return fail("this controller has forgotten the id while the value was on its way");
   return attribute;
 }

@@ -1,6 +1,7 @@
 #include "daemon/snapshot_request.h"
 
 #include "daemon/get_request.h"
+#include "state/approval_gate.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -118,9 +119,35 @@ Result<bool> SnapshotRequest::send(const request::ReadKeys& request, Core& core,
     scan.sent = table.last_seq();
     scan.ended_at = table.last_change(request.topic);
   }
+  TRY(check_none_is_missing(request, core));
   phase_ = Phase::kSettling;
   moved_at_ = now;
   return true;
+}
+
+// A thief on a standby can take a topic over and leave approved keys out.
+Result<> SnapshotRequest::check_none_is_missing(const request::ReadKeys& request,
+                                                const Core& core) {
+  const state::ApprovalGate gate(request.topic, core.settings(), core.keeper());
+  if (!gate.is_closed() || (request.names_source && !owner_)) return {};
+  TRY(gate.check_is_sure());
+  std::vector<Source> sources;
+  for (const Scan& scan : scans_) sources.push_back(scan.source);
+  for (const auto& [source, slot] : gate.missing_from(sources)) {
+    const auto is_it = [&](std::string_view key) {
+      return state::slot_of(request.topic, key) == slot;
+    };
+    const state::Rows& rows = core.keeper().table(source).rows();
+    const auto row = rows.find(slot);
+    const std::optional<std::string> key = row == rows.end() ? std::nullopt : row->second.key;
+    if (request.keys.empty() ? key && !is_wanted(request, *key)
+                             : std::ranges::none_of(request.keys, is_it))
+      continue;
+    warning_ = fmt::format("the key `{}` is left out: {}", key.value_or("..."),
+                           gate.check_absence(slot).error());
+    return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
+  }
+  return {};
 }
 
 // True if that was the table's last page.
@@ -176,6 +203,18 @@ Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source sour
     if (is_in_force_anywhere(slot, core)) return {};
     warning_ = state::explain_withholding(controller, fmt::format("the key `{}`", message.key));
     // Without it, the other values might be half of a transaction.
+    return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
+  }
+  const state::ApprovalGate gate(request.topic, core.settings(), core.keeper());
+  TRY(gate.check_is_sure());
+  if (const Result<> approved =
+          request.with_data ? gate.check_value(source, message) : gate.check_row(source, slot);
+      !approved) {
+    const auto has_it = [&](const Scan& scan) {
+      return scan.source != source && gate.check_row(scan.source, slot);
+    };
+    if (std::ranges::any_of(scans_, has_it)) return {};
+    warning_ = fmt::format("the key `{}` is left out: {}", message.key, approved.error());
     return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
   }
   if (!request.with_data) message = {.topic = message.topic, .key = message.key};

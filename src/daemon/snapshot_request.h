@@ -43,6 +43,7 @@ class SnapshotRequest {
                          ClientSocket& socket, Time now);
   Result<> send_row(const request::ReadKeys& request, Source source, const state::Slot& slot,
                     Core& core, ClientSocket& socket);
+  Result<> check_none_is_missing(const request::ReadKeys& request, const Core& core);
   bool is_in_force_anywhere(const state::Slot& slot, const Core& core) const;
 
   const Time asked_at_;

@@ -5,10 +5,11 @@
 
 #include "daemon/disguised_state.h"
 #include "daemon/value_request.h"
+#include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
-#include "state/stamp.h"
 #include "wire/reserved_keys.h"
+#include "wire/stamp.h"
 #include "wire/targets.h"
 
 namespace toruscast {
@@ -49,6 +50,18 @@ std::set<Source> all_sources(const Core& core) {
 bool is_withheld(const Controller* controller, const Entry& entry, Seq seq) {
   return controller &&
          (controller->is_being_revoked() || state::is_distrusted(*controller, entry.index(), seq));
+}
+
+bool needs_approvals(std::string_view topic, const Core& core) {
+  return core.settings().approved_topics.find(topic, core.settings().manifest) != nullptr;
+}
+
+// A rollout's record is only a prompt, and no other reserved key reaches a subscriber.
+Result<> check_approved(const Entry& entry, Seq seq, const StoredMessage& message,
+                        const Core& core) {
+  if (!needs_approvals(message.topic, core) || is_reserved_key(message.key)) return {};
+  return state::ApprovalGate(message.topic, core.settings(), core.keeper())
+      .check_logged(entry, seq, message);
 }
 
 int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
@@ -154,7 +167,8 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
   std::optional<state::Topics> kept;  // decoded only for a subscriber that is told the kind
   const auto is_state = [&](std::string_view topic) {
     if (!kept) kept = state::decode_stamp(entry.stamp()).topics;
-    return kept->contains(topic) || is_disguised_state(entry, seq, topic, core);
+    return kept->contains(topic) || is_disguised_state(entry, seq, topic, core) ||
+           needs_approvals(topic, core);
   };
   const auto is_hidden = [&](const StoredMessage& message) {
     if (message.change.is_deletion && !has(kDeletions)) return true;
@@ -174,17 +188,22 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
       position.next = seq;
       const Addressee whom =
           addressee(message.targets, core.settings().epoch, core.settings().self);
-      if (must_withhold(message.topic)) {
+      const Result<> approved = check_approved(entry, seq, message, core);
+      if (!approved && !takes_withheld_) {
+        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false, approved.error());
+      } else if (must_withhold(message.topic)) {
         // Only the fence tells whether the value is good.
         waits_for_value = controller->is_being_revoked();
         if (waits_for_value) break;
         pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false,
                  state::explain_withholding(*controller, "this message"));
       } else if (whom == Addressee::kThisNode || has(kAllTargets)) {
-        const int flags = (has(kAttributes) && is_state(message.topic)
-                               ? state_flags(entry, seq, message.topic, core)
-                               : 0) |
-                          (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
+        const int flags =
+            (has(kAttributes) && is_state(message.topic)
+                 ? state_flags(entry, seq, message.topic, core)
+                 : 0) |
+            (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0) |
+            (approved ? 0 : reply::Delivery::kOutOfForce | reply::Delivery::kWithheld);
         waits_for_value = !queue_delivery(position, entry, message, flags, core, batch);
         if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/dedup_cache.h"
+#include "daemon/approval_check.h"
 
 namespace toruscast {
 namespace {
@@ -54,12 +55,13 @@ ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, 
     : request_bytes_(request_bytes),
       size_(request.value_bytes.value),
       slot_(state_slot(request.message, core)),
-      awaits_id_until_(request.message.publish_id.empty() ? now : now + kPatienceForIds) {}
+      awaits_id_until_(request.message.publish_id.empty() ? now : now + kPatienceForIds),
+      only_hashes_(request.only_checks_approvals.value) {}
 
 // A retry takes no room, which on a small disk would be that of its own first try.
-Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const PinnedId* id,
-                                      Time now) {
-  if (!outgoing_ && !upload_) {
+Result<ByteSpan> ValueUpload::advance(const MessageView& message, Core& core, ClientSocket& socket,
+                                      const PinnedId* id, Time now) {
+  if (!outgoing_ && !upload_ && !only_hashes_) {
     if (!id && now < awaits_id_until_) return ByteSpan();
     if (!id || !id->first_try || !has_delivered_value_of(id->first_try->seq, core))
       outgoing_ =
@@ -75,7 +77,12 @@ Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket, const Pi
   if (upload_ && !is_reading() && !has_failed && attribute_.empty()) {
     const Result<BlobRef>& ref = (*upload_)->ref;
     TRY(ref);
-    attribute_ = ref->encode();
+    const Bytes attribute = ref->encode();
+    MessageView hashed = message;
+    hashed.blob = attribute;
+    // No other node is offered a value that lacks its approvals.
+    TRY(check_approvals_ahead(hashed, core));
+    attribute_ = attribute;
     if (outgoing_) core.large_values().outbox()->finish_upload(outgoing_, *ref);
   }
   if (!outgoing_) return ByteSpan(attribute_);

@@ -23,7 +23,8 @@ class ValueUpload {
 
   // The attribute for the message once it may be proposed, and no bytes until then. `id` is null
   // unless the publish has one that the controller can judge.
-  Result<ByteSpan> advance(Core& core, ClientSocket& socket, const PinnedId* id, Time now);
+  Result<ByteSpan> advance(const MessageView& message, Core& core, ClientSocket& socket,
+                           const PinnedId* id, Time now);
   // Its id has been used, so its bytes are only hashed. It must not be admitted as a new message.
   bool is_retry() const { return upload_ && !outgoing_; }
   // Tells the client how far the value has come, unless it has lately.
@@ -45,6 +46,7 @@ class ValueUpload {
   const uint64_t size_;
   const std::optional<Digest> slot_;  // of the key, on a state topic
   const Time awaits_id_until_;
+  const bool only_hashes_;
   std::shared_ptr<blobs::Outgoing> outgoing_;  // null for a retry, and until that is known
   BlobWorkers::Pending<BlobFiles::Upload> upload_;
   size_t head_bytes_ = 0;  // of the value, that the session had read along with the request

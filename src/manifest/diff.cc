@@ -46,6 +46,24 @@ void describe(Description& out, const Topology& before, const Topology& after) {
   out.compare("fault_budget", before.fault_budget, after.fault_budget);
 }
 
+ApprovalPolicy policy_of(const std::string& topic, const SitePolicy& site) {
+  const auto found = std::ranges::find(site.approvals, topic, &ApprovalPolicy::topic);
+  return found == site.approvals.end() ? ApprovalPolicy() : *found;
+}
+
+void describe(Description& out, const ApprovalPolicy& before, const ApprovalPolicy& after) {
+  if (before.needed == 0) {
+    out.say("require {} approvals for the topic {}, and WITHHOLD its values until they have them",
+            after.needed, after.topic);
+  } else {
+    out.compare("the approvals needed for " + after.topic, before.needed, after.needed);
+  }
+  for (const NodeKeyBytes& key : only_in(after.approvers, before.approvers))
+    out.say("let {} approve the topic {}", node_key_text(key), after.topic);
+  for (const NodeKeyBytes& key : only_in(before.approvers, after.approvers))
+    out.say("no longer let {} approve the topic {}", node_key_text(key), after.topic);
+}
+
 void describe(Description& out, const SitePolicy& before, const SitePolicy& after) {
   out.compare("hosts", '"' + before.hosts + '"', '"' + after.hosts + '"');
   out.compare("level", before.level, after.level);
@@ -59,6 +77,12 @@ void describe(Description& out, const SitePolicy& before, const SitePolicy& afte
   out.compare("site_bytes_per_s", before.site_bytes_per_s, after.site_bytes_per_s);
   out.compare("max_state_keys", before.max_state_keys, after.max_state_keys);
   out.compare("max_state_value_bytes", before.max_state_value_bytes, after.max_state_value_bytes);
+  for (const ApprovalPolicy& policy : after.approvals)
+    describe(out, policy_of(policy.topic, before), policy);
+  for (const ApprovalPolicy& policy : before.approvals) {
+    if (policy_of(policy.topic, after).needed == 0)
+      out.say("STOP requiring approvals for the topic {}", policy.topic);
+  }
 }
 
 void describe(Description& out, const ControllerPolicy& before, const ControllerPolicy& after,

@@ -13,6 +13,12 @@ static void tagged_fields(auto& io, Topology& topology) {
   io(3, topology.fault_budget);
 }
 
+static void tagged_fields(auto& io, ApprovalPolicy& policy) {
+  io(1, policy.topic);
+  io(2, policy.approvers);
+  io(3, policy.needed);
+}
+
 static void tagged_fields(auto& io, SitePolicy& site) {
   io(1, site.hosts);
   io(2, site.level);
@@ -21,6 +27,7 @@ static void tagged_fields(auto& io, SitePolicy& site) {
   io(5, site.site_bytes_per_s);
   io(6, site.max_state_keys);
   io(7, site.max_state_value_bytes);
+  io(8, site.approvals);
 }
 
 static void tagged_fields(auto& io, ControllerPolicy& policy) {

@@ -103,6 +103,48 @@ Result<> check_standbys(const Manifest& manifest, std::string_view topic) {
       topic);
 }
 
+Result<> check_approval_policy(const ApprovalPolicy& policy, const Manifest& manifest) {
+  const std::string& topic = policy.topic;
+  if (manifest.site.level < kThirdLevel)
+    return fail("approvals need `level = {}`; see upgrades.md", kThirdLevel);
+  if (topic.empty() || topic.size() > kMaxTopicBytes || topic == kEndOfEpochTopic ||
+      topic == kManifestTopic)
+    return fail("the topic {:?} cannot have approvers", topic);
+  if (policy.approvers.size() > kMaxApprovers || has_duplicates(policy.approvers))
+    return fail("{} may have at most {} approvers, each listed once", topic, kMaxApprovers);
+  TRY(check_range("needed", policy.needed, 1,
+                  std::min(policy.approvers.size(), kMaxApprovalsNeeded)));
+  if (listing(manifest, topic, &ControllerPolicy::topics).size() >
+      manifest.keepers_of(topic).size() + manifest.standbys_of(topic).size()) {
+    return fail(
+        "{} needs approvals, so each controller that has it must list it in `state_topics` or "
+        "`standby_topics`",
+        topic);
+  }
+  return {};
+}
+
+// The root of a topic's approvals takes about the room of another topic in each stamp.
+Result<> check_approvals(const Manifest& manifest) {
+  const std::vector<ApprovalPolicy>& policies = manifest.site.approvals;
+  if (std::ranges::adjacent_find(policies, std::greater_equal(), &ApprovalPolicy::topic) !=
+      policies.end())
+    return fail("list the approvers of each topic once");
+  for (const ApprovalPolicy& policy : policies) TRY(check_approval_policy(policy, manifest));
+  for (const auto& record : manifest.controllers) {
+    const ControllerPolicy& its = record->policy;
+    const size_t approved = std::ranges::count_if(policies, [&](const ApprovalPolicy& policy) {
+      return std::ranges::count(its.topics, policy.topic) > 0;
+    });
+    if (record->state == ControllerState::kRemoved ||
+        its.state_topics.size() + its.standby_topics.size() + approved <= kMaxStateTopics)
+      continue;
+    return fail("controller {} may keep {} topics, where one that needs approvals counts twice",
+                its.node, kMaxStateTopics);
+  }
+  return {};
+}
+
 // A removed controller that is being revoked has no topics, and its fence removes it again. From
 // the second level on, its host may run another meanwhile.
 bool holds_its_node(const ControllerRecord& record, Level level) {
@@ -227,7 +269,7 @@ Result<> check_manifest(const Manifest& manifest) {
     for (const std::string& topic : record->policy.standby_topics)
       TRY(check_standbys(manifest, topic));
   }
-  return {};
+  return check_approvals(manifest);
 }
 
 Result<ManifestPtr> first_manifest(Manifest draft) {

@@ -4,6 +4,7 @@
 #include "manifest/controller.h"
 #include "manifest/node_keys.h"
 #include "torus/shape.h"
+#include "wire/approval.h"
 #include "wire/release.h"
 
 namespace toruscast {
@@ -31,6 +32,7 @@ struct SitePolicy {
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   uint64_t max_state_keys = kDefaultStateKeys;  // of each controller
   uint64_t max_state_value_bytes = 4096 * MiB;  // of each controller's large values
+  std::vector<ApprovalPolicy> approvals{};      // by topic; only from level 3 on
 
   bool operator==(const SitePolicy&) const = default;
 };

@@ -178,6 +178,31 @@ void reject_commas(Section& section, std::string_view key, const std::vector<std
   }
 }
 
+void read_approvals(Section& top, Inventory& inventory) {
+  std::vector<ApprovalPolicy>& policies = inventory.site.approvals;
+  for (Section& section : top.tables_if_any("approval")) {
+    ApprovalPolicy policy{section.text("topic")};
+    const auto has_it = [&](const ListedController& listed) {
+      return std::ranges::count(listed.policy.topics, policy.topic) > 0;
+    };
+    if (std::ranges::none_of(inventory.controllers, has_it))
+      section.reject("topic", "is in no controller's `topics`");
+    if (std::ranges::count(policies, policy.topic, &ApprovalPolicy::topic) > 0)
+      section.reject("topic", "repeats that of an earlier [[approval]]; list each once");
+    for (const std::string& text : section.texts("approvers")) {
+      const Result<NodeKeyBytes> key = parse_node_key(text);
+      if (!key)
+        section.reject("approvers", "must each be what `toruscast key make approver` has printed");
+      policy.approvers.push_back(key.value_or(kNoNodeKey));
+    }
+    std::ranges::sort(policy.approvers);  // Another order is no change.
+    policy.needed =
+        section.number("needed", 1, std::min(policy.approvers.size(), kMaxApprovalsNeeded));
+    policies.push_back(std::move(policy));
+  }
+  std::ranges::sort(policies, {}, &ApprovalPolicy::topic);
+}
+
 void read_grants(Section& top, Inventory& inventory) {
   std::set<std::string> known;
   for (const ListedController& listed : inventory.controllers)
@@ -205,6 +230,7 @@ void read_policy(Section& top, Inventory& inventory) {
   read_limits(top, inventory.site);
   read_level(top, inventory);
   for (Section& section : top.tables("controller")) read_controller(section, inventory);
+  read_approvals(top, inventory);
   read_grants(top, inventory);
 }
 

@@ -2,6 +2,7 @@
 
 #include "state/lookup.h"
 #include "state/revocation.h"
+#include "wire/approval_tree.h"
 #include "wire/reserved_keys.h"
 #include "wire/transaction.h"
 
@@ -112,6 +113,7 @@ bool TableCopy::delete_stale_blobs() {
 
 Result<std::optional<Seq>> TableCopy::try_publish(const MessageView& message) {
   const auto seq = publish_(message);
+  if (!seq && seq.error().is_unapproved) return Seq();
   if (!seq && seq.error().kind != Refusal::kBusy) return tl::unexpected(seq.error().reason);
   bytes_in_step_ += message.data.size();
   last_seq_ = seq.value_or(last_seq_);
@@ -129,7 +131,7 @@ Result<bool> TableCopy::delete_next() {
     TRY(value);
     key = state::decode_value(*value)->message.key;
   }
-  if (key) {
+  if (key && !is_approval_key(*key)) {
     const Bytes deletion = Transaction{{{.is_deletion = true, .key = *key}}}.encode();
     const auto seq = try_publish({.topic = topic_, .transaction = deletion});
     TRY(seq);
@@ -168,6 +170,17 @@ Result<bool> TableCopy::read_ahead(Time now) {
   return !waits_for_disk && page.size() < kReadAhead;
 }
 
+// The controller puts each value's approvals ahead of it. Those of a deletion have no value.
+Result<bool> TableCopy::copy_approved_deletion(const StoredMessage& message) {
+  const std::optional<ApprovalMessage> approval = ApprovalMessage::decode(message);
+  if (!approval || approval->record.content != kDeletedContent) return true;
+  const Bytes deletion =
+      Transaction{{{.is_deletion = true, .key = approval->record.deleted_key}}}.encode();
+  const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+  TRY(seq);
+  return seq->has_value();
+}
+
 Result<bool> TableCopy::publish_next(Time now) {
   Queued& next = queue_.front();
   if (const state::Row* row = donors_row(next.slot); !row || row->seq != next.seq) {
@@ -184,6 +197,9 @@ Result<bool> TableCopy::publish_next(Time now) {
   if (auto record =
           is_record_key(old.key) ? rollout::Record::decode(as_text(old.data)) : std::nullopt) {
     records_[next.slot] = {std::string(users_key(old.key)), std::move(*record)};
+  } else if (is_approval_key(old.key) || is_copy_approval_key(old.key)) {
+    const Result<bool> is_copied = copy_approved_deletion(state::decode_value(next.value)->message);
+    if (!is_copied.value_or(false)) return is_copied;
   } else {
     const auto seq = try_publish({.topic = topic_,
                                   .key = old.key,
@@ -195,7 +211,7 @@ Result<bool> TableCopy::publish_next(Time now) {
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
     copied_[next.slot] = {std::string(old.key), {next.seq, **seq, was_kept}};
     stale_.erase(next.slot);
-    if (next.blob) {
+    if (next.blob && **seq > Seq()) {
       next.sent_as = **seq;
       next.blob->note_sent(next.sent_as, now);
       unconfirmed_.push_back(std::move(next));

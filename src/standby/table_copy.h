@@ -50,7 +50,9 @@ class TableCopy {
   Result<bool> read_ahead(Time now);
   Result<bool> publish_next(Time now);
   Result<bool> publish_next_record();
-  // Nothing if the controller has no room just now.
+  Result<bool> copy_approved_deletion(const StoredMessage& message);
+  // Nothing if the controller has no room just now. 0 if the change has no approvals that count,
+  // and so is left out.
   Result<std::optional<Seq>> try_publish(const MessageView& message);
   Result<> confirm_blobs(Seq settled, Time now);
   void find_deleted_keys();

@@ -182,6 +182,7 @@ Result<> Keeper::open_shelf() {
       file.slot = slot_of(message.topic, message.key);
       file.row = {std::string(message.topic), value->index, value->seq, label.second};
       if (message.key.size() <= kMaxCachedKeyBytes) file.row.key = message.key;
+      file.approval = IndexedApproval::of(message);
     }
     found.emplace(file.slot, file);
   }));
@@ -218,6 +219,7 @@ void Keeper::take_file(File file) {
   if (!file.is_damaged() && table(source).has_reached(file.row) &&
       table(source).would_take(file.slot, file.row)) {
     tables_.at(source).put(file.slot, std::move(file.row), tracker(source));
+    tables_.at(source).note_approval(file.slot, std::move(file.approval));
   } else {
     agendas_[source].strays.emplace(file.row.index, std::move(file));
   }
@@ -415,6 +417,13 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
       if (row.is_removal == is_removal) tables_.at(source).put(slot, row, track);
     }
   }
+  // A row whose value is on the shelf already is not fetched.
+  for (const auto& [index, file] : agendas_[source].strays) {
+    const auto row = news->find(file.slot);
+    if (row != news->end() && !row->second.is_removal && row->second.hash == file.label.second &&
+        table(source).rows().contains(file.slot))
+      tables_.at(source).note_approval(file.slot, file.approval);
+  }
   if (!news->empty()) {
     shelf_.set_checkpoint(source, shown_[source].first_seq);
     fetched_[source] = log_->written();
@@ -436,6 +445,7 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
   agendas_[source].lacking.erase(row->first);
   fetched_[source] = log_->written();
   tables_.at(source).note_key(row->first, value->message.key);
+  tables_.at(source).note_approval(row->first, IndexedApproval::of(value->message));
   return true;
 }
 

@@ -78,6 +78,7 @@ class Keeper {
     Shelf::Label label;
     Slot slot{};
     Row row;
+    IndexedApproval approval{};
 
     bool is_damaged() const { return row.index == Index(); }
   };

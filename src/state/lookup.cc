@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "state/approval_gate.h"
 #include "state/revocation.h"
 
 namespace toruscast::state {
@@ -118,12 +119,29 @@ Result<Authorities> authorities(const Question& question, const Status& status,
       return fail("this node cannot tell whether it has the newest manifest; see its status");
     return fail("no such controller has this topic in its state_topics");
   }
+  TRY(ApprovalGate(question.topic, settings, keeper).check_is_sure());
   return found;
+}
+
+// Leaves out the sources whose values lack approvals. Whoever asks by a key's name is told why the
+// key has none, and the others are answered as for a value that a revocation withholds.
+Result<> keep_approved(std::vector<Source>& sources, const Question& question,
+                       const Settings& settings, Keeper& keeper) {
+  const ApprovalGate gate(question.topic, settings, keeper);
+  if (!gate.is_closed()) return {};
+  Result<> verdict = gate.check_absence(question.slot);
+  for (const Source source : std::exchange(sources, {})) {
+    const Result<Bytes> value = read_value(source, question.topic, question.slot, keeper);
+    TRY(value);
+    verdict = gate.check_value(source, decode_value(*value)->message, question.is_for_history);
+    if (verdict) sources.push_back(source);
+  }
+  return sources.empty() && question.wants_certain_absence ? verdict : Result<>();
 }
 
 // Those that have published the key.
 Result<std::vector<Source>> publishers(const Question& question, const Authorities& sources,
-                                       const Settings& settings, const Keeper& keeper) {
+                                       const Settings& settings, Keeper& keeper) {
   const auto row_of = [&](Source source) -> const Row* {
     const Rows& rows = keeper.table(source).rows();
     const auto row = rows.find(question.slot);
@@ -136,6 +154,9 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
   };
   std::vector<Source> found;
   std::ranges::copy_if(sources.ready, std::back_inserter(found), has_key);
+  const bool has_value = !found.empty();
+  const Result<> approved = keep_approved(found, question, settings, keeper);
+  if (has_value) TRY(approved);
   if (!found.empty() || !question.wants_certain_absence) return found;
   if (const auto holder = std::ranges::find_if(sources.ready, row_of);
       holder != sources.ready.end()) {
@@ -143,6 +164,7 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
     return fail("{}", explain_withholding(controller_of(settings, *holder), what));
   }
   if (sources.revoked) return refuse_unusable(*sources.revoked);
+  TRY(approved);
   if (question.copy_may_lack_keys == true)
     return fail("this node has no such key, but {}. Publish it again", kIncompleteCopy);
   for (const Source source : sources.ready) {

@@ -19,6 +19,8 @@ struct Question {
   // Set if `source` is the topic's owner, and the client has named none. The answer then also rests
   // on the controllers that may publish the topic without keeping it.
   bool is_source_implied = false;
+  // A rollout's copy may be older than the key's value, since it is not going to be tried.
+  bool is_for_history = false;
 };
 
 struct Found {

@@ -22,6 +22,7 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   if (last) {
     const Header& header = last->header();
     repeated_ = decode_stamp(last->stamp());
+    repeated_.approval_roots = roots_under(header.manifest, repeated_);
     // planted: a-restart-forgets-its-claims
     claims_ = last->term_claims();
     chosen_under_ = repeated_.chosen_under(header.manifest);
@@ -51,7 +52,7 @@ void Notary::adopt(const Header& next, ManifestVersion before) {
   position_ = {next.index, next.first_seq - 1, before};
   if (!draft_) return;
   draft_->set_max_keys(keeper_.max_keys());
-  choose_topics({.topics = draft_->topics(), .dropped = dropped_});
+  choose_topics({.topics = draft_->topics(), .dropped = dropped_, .approval_roots = roots_});
 }
 
 Topics Notary::still_kept(const Stamp& stamp) const {
@@ -77,6 +78,7 @@ bool Notary::choose_topics(const Stamp& earlier) {
     if (topics.size() < kMaxStateTopics) topics.emplace(topic, is_late ? next : Index(1));
   }
   chosen_under_ = controller_.terms_since;
+  roots_ = roots_under(chosen_under_, {.topics = topics, .approval_roots = earlier.approval_roots});
   dropped_ = dropped_after(earlier, topics, last_seq);
   const bool has_changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
@@ -131,7 +133,10 @@ DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Se
     last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
   }
   std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
-  while (dropped.size() + kept.size() > kMaxStateTopics) {
+  const size_t approved = std::ranges::count_if(kept, [this](const auto& each) {
+    return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
+  });
+  while (!dropped.empty() && dropped.size() + kept.size() + approved > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }
   return dropped;
@@ -175,6 +180,11 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
   }
   draft_->put({index, seq, message}, false);
   if (message.key == kTermKey) note_claim(message);
+  if (is_approval_key(message.key) && !message.change.is_deletion) {
+    const ManifestVersion since = ApprovalMessage::decode(message)->record.tree;
+    roots_[approval_tree_id(message.topic, since)] =
+        draft_->approvals().tree(message.topic, since).root();
+  }
   return std::nullopt;
 }
 
@@ -225,8 +235,9 @@ std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& 
   const Rows& rows = draft_->rows();
   for (const auto& [key, seq] : transaction.conditions) {
     const auto row = rows.find(slot_of(topic, key));
-    const Seq found =
-        row == rows.end() || is_withheld(controller_, row->second) ? Seq() : row->second.seq;
+    const bool has_none = row == rows.end() || is_withheld(controller_, row->second) ||
+                          (!is_reserved_key(key) && lacks_approvals(topic, row->first));
+    const Seq found = has_none ? Seq() : row->second.seq;
     if (found == seq) continue;
     return refuse(fmt::format("a condition does not hold: the key `{}` is at seq {}, and not {}",
                               key, found, seq));
@@ -249,7 +260,7 @@ Bytes Notary::stamp() const {
     return encode_stamp(stamp, claims_);
   }
   if (draft_->topics().empty() && dropped_.empty() && claims_.empty()) return {};
-  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_}, claims_);
+  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_, {}, roots_}, claims_);
 }
 
 }  // namespace toruscast::state

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/stamper.h"
+#include "state/approval_writer.h"
 #include "state/keeper.h"
 
 namespace toruscast::state {
@@ -32,6 +33,8 @@ class Notary final : public Stamper {
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   std::optional<Refusal> check(std::string_view topic,
                                const Transaction& transaction) const override;
+  tl::expected<std::vector<MessageView>, Refusal> approvals_for(
+      const MessageView& request, std::span<const MessageView> changes) override;
   Bytes stamp() const override;
 
   // Whether it keeps the topic, or is about to.
@@ -50,6 +53,11 @@ class Notary final : public Stamper {
   Stamp as_successor(Stamp revoked, const Header& last) const;
   size_t key_limit_for(const StoredMessage& message) const;
   void note_claim(const StoredMessage& term_record);
+  // Those of the roots that belong to a tree of that version.
+  ApprovalRoots roots_under(ManifestVersion version, const Stamp& stamp) const;
+  bool lacks_approvals(std::string_view topic, const Slot& slot) const;
+  std::optional<Refusal> check_room(std::span<const MessageView> approvals,
+                                    std::span<const MessageView> changes) const;
   bool should_keep(std::string_view topic) const;
   bool has_keys_to_keep(std::string_view unlisted_topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
@@ -62,6 +70,8 @@ class Notary final : public Stamper {
   Stamp repeated_;  // while there is no draft
   std::optional<Table> draft_;
   DroppedTopics dropped_;
+  ApprovalRoots roots_;
+  std::vector<WrittenApproval> written_;                 // for the last publish
   TermClaims claims_;                                    // A successor keeps them too.
   std::set<std::string, std::less<>> being_taken_over_;  // topics whose claimed term has not begun
 };

@@ -1,5 +1,6 @@
 #include "state/table.h"
 
+#include "broadcast/approved_topics.h"
 #include "wire/codec.h"
 
 namespace toruscast::state {
@@ -72,6 +73,8 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
     stamp_.dropped = std::move(stamp.dropped);
+    stamp_.approval_roots = std::move(stamp.approval_roots);
+    version_at_ = entry.header().manifest;
     manifest_ = stamp.chosen_under(entry.header().manifest);
     keep_only(std::move(stamp.topics), on_change);
     note_restored_topics(last_seq_ > before);
@@ -113,7 +116,17 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change) {
          .logged = logged,
          .key = cached(message.key)},
         on_change);
+    if (IndexedApproval approval = IndexedApproval::of(message); approval.record) {
+      const auto row = rows_.find(slot);
+      if (row != rows_.end() && row->second.seq == value.seq)
+        note_approval(slot, std::move(approval));
+    }
   }
+}
+
+// Nobody has checked what an entry from before the tree says of it.
+Digest Table::approval_root(std::string_view topic, ManifestVersion since) const {
+  return version_at_ < since ? Digest() : stamp_.approval_root(approval_tree_id(topic, since));
 }
 
 void Table::note_key(const Slot& slot, std::string_view key) { rows_.at(slot).key = cached(key); }
@@ -162,6 +175,7 @@ void Table::erase(Rows::iterator row, const OnChange& on_change) {
 // Before the row is replaced or erased.
 void Table::unlist(const Slot& slot, const Row& row) {
   by_seq_[row.topic].erase({row.seq, slot});
+  approvals_.remove(slot);
   forget_digests(slot);
 }
 

@@ -5,8 +5,9 @@
 #include <set>
 
 #include "base/limits.h"
-#include "state/stamp.h"
+#include "state/approval_index.h"
 #include "state/tombstones.h"
+#include "wire/stamp.h"
 
 namespace toruscast::state {
 
@@ -60,6 +61,10 @@ class Table {
   void put(const Slot& slot, Row row, const OnChange& on_change = {});
   void put(const Value& value, bool logged, const OnChange& on_change = {});
   void note_key(const Slot& slot, std::string_view key);
+  // For the value of the row in that slot, if it has not come by put().
+  void note_approval(const Slot& slot, IndexedApproval approval) {
+    approvals_.add(slot, rows_.at(slot).topic, std::move(approval));
+  }
   // Call it only while is_proven(). From now on, no earlier message brings back a key that it
   // lacks.
   void note_proven() { proven_at_ = at_; }
@@ -81,6 +86,11 @@ class Table {
   // The version of the manifest under which the controller chose those topics.
   ManifestVersion manifest() const { return manifest_; }
   const Rows& rows() const { return rows_; }
+  // Those of its rows whose values it has seen.
+  const ApprovalIndex& approvals() const { return approvals_; }
+  ApprovalIndex& approvals() { return approvals_; }
+  // The root of that tree in the newest stamp. Zeros if the tree is empty.
+  Digest approval_root(std::string_view topic, ManifestVersion since) const;
   const Tombstones& tombstones() const { return tombstones_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,
@@ -114,7 +124,9 @@ class Table {
   Index last_missed_;  // The end of the latest gap in the entries that were applied.
   Seq last_seq_;
   ManifestVersion manifest_ = kFirstManifest;
+  ManifestVersion version_at_;  // that of the newest entry
   Stamp stamp_;
+  ApprovalIndex approvals_;
   Rows rows_;
   Tombstones tombstones_;
   Topics last_cut_;  // For each topic, the index of the last row that a stamp has taken from it.

@@ -55,10 +55,14 @@ struct Publish {
   // True, and a seq that the stream had reached before the first try. It makes any id as safe to
   // retry as one of the form "after:SEQ:NAME".
   Extension<7, std::pair<bool, Seq>> first_tried_after{};
-  Extension<8, ByteSpan> after{};  // the encoded prerequisites of an order
+  Extension<8, ByteSpan> after{};       // the encoded prerequisites of an order
+  Extension<12, ByteSpan> approvals{};  // the text of files from `toruscast approve`
+  // Nothing is sent. It is acknowledged, with the seq 0, unless it lacks approvals.
+  Extension<13, bool> only_checks_approvals{};
   auto fields() {
-    return std::tuple_cat(message_fields(message), std::tie(to, value_bytes, transaction, if_source,
-                                                            first_tried_after, after));
+    return std::tuple_cat(message_fields(message),
+                          std::tie(to, value_bytes, transaction, if_source, first_tried_after,
+                                   after, approvals, only_checks_approvals));
   }
 };
 struct Subscribe {
@@ -106,8 +110,11 @@ struct Get {
   // The key may be a reserved one, and Done says only that the table has no row for it.
   Extension<9, bool> wants_row{};
   Extension<12, bool> takes_large_value{};  // otherwise one is refused
+  // On a topic that needs approvals, a rollout's copy may be older than the key's value.
+  Extension<15, bool> is_for_history{};
   auto fields() {
-    return std::tie(topic, key, names_source, source, wants_age, wants_row, takes_large_value);
+    return std::tie(topic, key, names_source, source, wants_age, wants_row, takes_large_value,
+                    is_for_history);
   }
 };
 // The keys of a state topic whose newest message from `source` has a seq above `after`.

@@ -12,6 +12,10 @@ namespace toruscast {
 constexpr std::string_view kReservedKeyPrefix{"\0rollout\0", 9};
 constexpr size_t kReservedKeyOverheadBytes = kReservedKeyPrefix.size() + 1;
 constexpr char kRecordTag = '#';
+constexpr uint8_t kCopyNumbers = 10;  // whose tags are the digits
+// After these two comes the slot of a key or of a copy. See wire/approval_tree.h.
+constexpr char kApprovalTag = '!';
+constexpr char kCopyApprovalTag = '"';
 // It holds a controller's standby::TermRecord, and no client is ever given it.
 constexpr std::string_view kTermKey{"\0rollout\0@", 10};
 
@@ -21,8 +25,24 @@ inline bool is_reserved_key(std::string_view key) {
   return key.size() >= kReservedKeyOverheadBytes && key.starts_with(kReservedKeyPrefix);
 }
 
-inline bool is_record_key(std::string_view key) {
-  return is_reserved_key(key) && key[kReservedKeyPrefix.size()] == kRecordTag;
+// 0 for a user's key.
+inline char tag_of(std::string_view key) {
+  return is_reserved_key(key) ? key[kReservedKeyPrefix.size()] : '\0';
+}
+
+inline bool is_record_key(std::string_view key) { return tag_of(key) == kRecordTag; }
+inline bool is_approval_key(std::string_view key) { return tag_of(key) == kApprovalTag; }
+inline bool is_copy_approval_key(std::string_view key) { return tag_of(key) == kCopyApprovalTag; }
+inline bool is_copy_key(std::string_view key) {
+  return tag_of(key) >= '0' && tag_of(key) < '0' + kCopyNumbers;
+}
+
+inline std::string approval_key(std::string_view slot) {
+  return std::string(kReservedKeyPrefix) + kApprovalTag + std::string(slot);
+}
+
+inline std::string copy_approval_key(std::string_view slot) {
+  return std::string(kReservedKeyPrefix) + kCopyApprovalTag + std::string(slot);
 }
 
 // It holds the key's trial and its history.

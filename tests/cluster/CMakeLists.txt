@@ -47,7 +47,8 @@ set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 
 add_library(old_kernel MODULE old_kernel.cc)
 set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-foreach(program resuming_subscriber keys_client large_value_client reconnecting_client rollout_client
+foreach(program approval_client
+                resuming_subscriber keys_client large_value_client reconnecting_client rollout_client
                 scripted_client sharing_client standby_client)
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE toruscast_client)
@@ -132,6 +133,10 @@ endforeach()
 
 foreach(group AtLevelOne RiseInAStop AtLevelTwo)
   toruscast_python_test(samples/${group} ${group})
+endforeach()
+
+foreach(group Commands Readers)
+  toruscast_python_test(approvals/${group} ${group})
 endforeach()
 
 foreach(group Roll Rise Batches)

@@ -10,6 +10,7 @@ function(toruscast_fuzzer name)
 endfunction()
 
 toruscast_fuzzer(erasure_coder toruscast_wire)
+toruscast_fuzzer(approval toruscast_wire)
 toruscast_fuzzer(blobs   toruscast_blobs)
 toruscast_fuzzer(client  toruscast_wire)
 toruscast_fuzzer(compression toruscast_wire)

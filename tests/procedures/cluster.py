@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+from approvers import Approvers
 from harness import BIN, PATIENCE_S, Node, run, succeed
 from manifests import to_toml
 from model import LOG_MIB, SEGMENT_MIB
@@ -35,7 +36,7 @@ def complaint(done):
 
 
 class Cluster:
-    def __init__(self, folder, level):
+    def __init__(self, folder, level, has_approvers):
         self.folder = folder
         self.site = folder / "site"
         self.site.mkdir()
@@ -49,6 +50,7 @@ class Cluster:
         self.settings = {"cluster": "halvard", "shape": "3x3x3", "epoch": 1, "data_dir": "data",
                          "socket": "client.sock", "allow_volatile_log": True,
                          "log": {"retain_bytes": LOG_MIB << 20, "segment_bytes": SEGMENT_MIB << 20}}
+        self.approvers = Approvers(folder / "approvers" if has_approvers else None, self.settings["cluster"])
         if level:
             self.settings["level"] = level
 
@@ -106,7 +108,8 @@ class Cluster:
         addresses = [f"{self.subnet}.{HOSTS.index(host) + 1}" for host in self.numbering]
         hosts = {"hosts": ",".join(self.numbering), "addresses": ",".join(addresses)}
         file = self.site / "inventory.toml"
-        file.write_text(to_toml({**self.settings, **hosts, "controller": controllers}))
+        file.write_text(to_toml({**self.settings, **hosts, "controller": controllers,
+                                 **self.approvers.inventory(controllers)}))
         return file
 
     def init(self, controllers, *options):

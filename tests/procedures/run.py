@@ -14,6 +14,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests/cluster"), str(ROOT / "python")]
 
+import steps_approvals  # noqa: E402
 import steps_clients  # noqa: E402
 import steps_hosts  # noqa: E402
 import steps_manifest  # noqa: E402
@@ -42,18 +43,19 @@ WEIGHTS = {
     steps_revocation.revoke: 3,
     steps_revocation.withdraw_good_seq: 1,
 }
-STEPS = {step.__name__: step for step in WEIGHTS}
+APPROVAL_WEIGHTS = {steps_approvals.replace_approvers: 3, steps_approvals.try_unapproved_changes: 2}
+STEPS = {step.__name__: step for step in WEIGHTS | APPROVAL_WEIGHTS}
 
 
-def choose_steps(seed, count):
+def choose_steps(seed, count, weights):
     """A longer run of a seed begins with the steps of a shorter one.
 
     Each stretch of 12 steps leaves out about half of the kinds. The others so meet one another more often.
     """
     generator, steps = random.Random(seed), []
     while len(steps) < count:
-        kinds = generator.sample(list(WEIGHTS), len(WEIGHTS) // 2)
-        steps += generator.choices(kinds, [WEIGHTS[kind] for kind in kinds], k=12)
+        kinds = generator.sample(list(weights), len(weights) // 2)
+        steps += generator.choices(kinds, [weights[kind] for kind in kinds], k=12)
     return steps[:count]
 
 
@@ -84,13 +86,16 @@ def main():
     parser.add_argument("--level", type=int, help="the level at which the cluster begins; by default the highest")
     parser.add_argument("--without-history", action="store_true",
                         help="do not compare `history`, whose bugs in release 0.2.0 hide others")
+    parser.add_argument("--approvals", action="store_true", help="let two of the topics need approvals")
     parser.add_argument("--keep", action="store_true", help="leave the hosts' folders behind, even if it passes")
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    steps = [STEPS[name] for name in options.only] if options.only else choose_steps(options.seed, options.steps)
+    weights = WEIGHTS | APPROVAL_WEIGHTS if options.approvals else WEIGHTS
+    steps = [STEPS[name] for name in options.only or ()] or choose_steps(options.seed, options.steps, weights)
     folder = Path(tempfile.mkdtemp(prefix="toruscast-"))
-    world = World(folder, options.seed, options.level, compares_history=not options.without_history)
+    world = World(folder, options.seed, options.level, compares_history=not options.without_history,
+                  has_approvers=options.approvals)
     passed = False
     try:
         play(world, options.seed, steps)

@@ -1,6 +1,7 @@
 """The steps that are clients' requests."""
 
 import json
+import re
 
 from cluster import complaint
 from harness import PATIENCE_S, message_line
@@ -46,7 +47,8 @@ def transact(world):
         command = ["txn", topic.name, "--delete", other, "--put", f"{row.key}=-", "--if", f"{row.key}={condition}"]
         is_met = world.request(topic.owner, topic.name, [(other, None), (row.key, data)], *command, data=data,
                                may_be_refused_for=[] if holds else ["refused:"])
-        assert is_met == holds, f"the condition {condition} is met by {row}"
+        may_lack_room = world.cluster.approvers.guard(topic.name) and "max_state_keys" in world.model.limits
+        assert is_met == holds or (holds and may_lack_room), f"the condition {condition} is met by {row}"
 
 
 def fill_logs(world):
@@ -83,7 +85,8 @@ def roll_out(world):
     world.offer(topic.name, key, data)
     # A program that holds a withheld or dropped value has no way back, and so may decline the trial.
     may_decline = any((topic.name, key) in each.abandoned & each.held.keys() for each in appliers)
-    done, result = run_rollout(world, topic, "rollout", topic.name, key, "-", data=data)
+    approvals = world.cluster.approvers.options(topic.name, [(key, data)])
+    done, result = run_rollout(world, topic, "rollout", topic.name, key, "-", *approvals, data=data)
     if result.get("outcome") == "kept":
         assert is_good and done.returncode == 0, f"the value is kept, and {complaint(done)}"
         world.acknowledge(topic.owner, result["seq"], topic.name, [(key, data)])
@@ -102,6 +105,12 @@ def roll_back(world):
     restorable = topic.restorable(key)[:-1]
     print(f"  {topic.name} {key}")
     done, result = run_rollout(world, topic, "rollback", topic.name, key)
+    if world.cluster.approvers.guard(topic.name):
+        assert done.returncode == 1, f"a rollback needs no approvals: {result}"
+        if named := re.search(rb"cannot go back to seq (\d+)", done.stderr):
+            shown = world.node_of(topic.owner).command("history", topic.name, key, "--show", int(named[1]))
+            approvals = world.cluster.approvers.options(topic.name, [(key, shown)])
+            done, result = run_rollout(world, topic, "rollback", topic.name, key, *approvals)
     if result.get("outcome") != "kept":
         since = topic.past[key][topic.past[key].index(earlier[-1]):] if earlier else []
         is_doubtful = any(each.is_withheld or each.is_inherited or world.model.may_be_trimmed(each, topic.owner.host)

@@ -11,9 +11,9 @@ from model import KEYS, PROBES, Model
 
 
 class World:
-    def __init__(self, folder, seed, level, compares_history):
+    def __init__(self, folder, seed, level, compares_history, has_approvers):
         self.compares_history = compares_history
-        self.cluster = Cluster(folder, level)
+        self.cluster = Cluster(folder, level, has_approvers)
         self.model = Model()
         # The runner gives each step a generator of its own.
         self.random = random.Random(seed)
@@ -27,6 +27,8 @@ class World:
         self.positions = {host: {} for host in HOSTS}
         # The topic, key and digest of each value that has been in force or on trial since the last comparison.
         self.offered = set()
+        # By topic and key, each value that has been acknowledged with approvals, and the options that gave them.
+        self.approved = {}
 
     def install(self):
         self.cluster.install(self.model.inventory())
@@ -73,9 +75,12 @@ class World:
     def request(self, controller, topic, changes, *command, data=b"", may_be_refused_for=()):
         """Repeats a command with one id until it is answered, and returns whether it was acknowledged."""
         options = ["--id", f"id-{next(self.numbers)}", "--json", "--timeout", PATIENCE_S // 2]
+        approvals = self.cluster.approvers.options(topic, changes)
+        if approvals and "max_state_keys" in self.model.limits:
+            may_be_refused_for = [*may_be_refused_for, "one for each key's approvals"]
 
         def attempt():
-            done = self.node_of(controller).try_command(*command, *options, input=data)
+            done = self.node_of(controller).try_command(*command, *options, *approvals, input=data)
             if done.returncode == 0:
                 return json.loads(done.stdout.splitlines()[0])
             if any(reason in done.stderr.decode() for reason in may_be_refused_for):
@@ -87,6 +92,9 @@ class World:
             return False
         assert answer["source"] == controller.source, f"source {controller.source} answers {answer}"
         self.acknowledge(controller, answer["seq"], topic, changes)
+        for key, value in changes:
+            if approvals and value is not None:
+                self.approved.setdefault((topic, key), []).append((value, approvals))
         return True
 
     def acknowledge(self, controller, seq, topic, changes):

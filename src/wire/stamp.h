@@ -21,12 +21,21 @@ using DroppedTopics = std::map<std::string, Seq, std::less<>>;
 // In place of that seq, if the controller no longer publishes the topic at all.
 constexpr Seq kRetired{UINT64_MAX};
 
+// The root of each tree of approvals that is not empty, by approval_tree_id().
+using ApprovalRoots = std::map<uint64_t, Digest>;
+
 struct Stamp {
   Topics topics;
   Digest fingerprint{};  // of the controller's table, with this entry in it
   DroppedTopics dropped;
   // If the stamp only repeats one from an earlier version of the manifest, that version; else 0.
   ManifestVersion repeated_from;
+  ApprovalRoots approval_roots{};
+
+  Digest approval_root(uint64_t id) const {
+    const auto found = approval_roots.find(id);
+    return found == approval_roots.end() ? Digest() : found->second;
+  }
 
   // The version under which its topics were chosen, given that of its entry.
   ManifestVersion chosen_under(ManifestVersion entry) const {

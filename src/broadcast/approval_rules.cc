@@ -1,0 +1,130 @@
+#include "broadcast/approval_rules.h"
+
+#include "wire/approval_tree.h"
+#include "wire/reserved_keys.h"
+#include "wire/stamp.h"
+
+namespace toruscast {
+namespace {
+
+// One topic's tree in one entry.
+struct TreeInEntry {
+  const Entry& entry;
+  const ApprovedTopics::Term& term;
+  ManifestVersion since;
+  state::Stamp stamp;
+
+  const std::string& topic() const { return term.policy.topic; }
+  Digest root_in(const state::Stamp& any) const {
+    return any.approval_root(approval_tree_id(topic(), since));
+  }
+};
+
+bool all_trees(const Entry& entry, const Controller& controller, const Settings& settings,
+               const auto& is_good) {
+  const ManifestVersion version = entry.header().manifest;
+  return std::ranges::all_of(settings.approved_topics.terms(), [&](const auto& term) {
+    return !term.covers(version) ||
+           controller.right_under(version, term.policy.topic) == TopicRight::kNone ||
+           is_good(TreeInEntry{entry, term, tree_since(term, controller, version),
+                               state::decode_stamp(entry.stamp())});
+  });
+}
+
+// The root after the message, if that may come at `root`. A repeat takes no signature check, so a
+// thief can cost the nodes only as many of those as it has fresh approvals.
+std::optional<Digest> root_after(const ApprovalMessage& message, const Digest& root,
+                                 const TreeInEntry& tree, const Settings& settings) {
+  const auto& [record, proof] = message;
+  const ApprovalLeaf leaf = record.leaf();
+  if (record.tree != tree.since || proof.root(record.subject) != root) return std::nullopt;
+  if (proof.end == leaf) return root;
+  if (proof.end.subject == leaf.subject && leaf.rank <= proof.end.rank) return std::nullopt;
+  const bool has_enough = record.is_inherited
+                              ? settings.approved_topics.ever_met(tree.term, record.signatures)
+                              : meets(tree.term.policy, record.signatures);
+  if (!has_enough || !record.has_good_signatures(settings.cluster, record.subject))
+    return std::nullopt;
+  return proof.root_with(leaf);
+}
+
+Digest first_root(const TreeInEntry& tree) {
+  for (const StoredMessage& message : tree.entry.messages()) {
+    if (message.topic != tree.topic() || !is_approval_key(message.key)) continue;
+    const std::optional<ApprovalMessage> first = ApprovalMessage::decode(message);
+    return first ? first->proof.root(first->record.subject) : Digest();
+  }
+  return tree.root_in(tree.stamp);
+}
+
+// The other reserved keys may hold anything, since they are judged when they are read.
+bool has_approvals_in(const TreeInEntry& tree, const Settings& settings) {
+  std::optional<Digest> root = first_root(tree);
+  std::map<Digest, Digest> approved;  // the contents whose messages are yet to come, by subject
+  for (const StoredMessage& message : tree.entry.messages()) {
+    if (message.topic != tree.topic()) continue;
+    if (is_approval_key(message.key)) {
+      const std::optional<ApprovalMessage> approval = ApprovalMessage::decode(message);
+      if (!approval || tree.stamp.repeated_from != ManifestVersion() ||
+          !approved.emplace(approval->record.subject, approval->record.content).second ||
+          !(root = root_after(*approval, *root, tree, settings)))
+        return false;
+    } else if (!is_reserved_key(message.key)) {
+      const auto approval = approved.extract(approval_subject(message.topic, message.key));
+      if (!approval || approval.mapped() != content_of(message) ||
+          message.change.is_deletion != (approval.mapped() == kDeletedContent) ||
+          !is_for_all_and_for_good(message))
+        return false;
+    }
+  }
+  return approved.empty() && root == tree.root_in(tree.stamp) &&
+         (root == Digest() || tree.stamp.topics.contains(tree.topic()));
+}
+
+// A revoked controller may have left a table that nobody has, so its successor may begin empty for
+// as long as it repeats that controller's stamp.
+bool may_begin_empty(const Controller& controller, ManifestVersion last_chosen_under,
+                     ManifestVersion version) {
+  return std::ranges::any_of(controller.keys, [&](const ControllerKey& key) {
+    return key.starts_after && last_chosen_under < key.first_version &&
+           key.first_version <= version;
+  });
+}
+
+bool continues_tree(const TreeInEntry& tree, const Entry& previous, const Controller& controller) {
+  const ManifestVersion version = tree.entry.header().manifest;
+  const ManifestVersion last_version = previous.header().manifest;
+  const state::Stamp last = state::decode_stamp(previous.stamp());
+  // Nobody has checked what an entry from before the tree says of it.
+  const Digest last_root = last_version < tree.since ? Digest() : tree.root_in(last);
+  const Digest root = first_root(tree);
+  if (root == Digest()) {
+    return last_root == Digest() ||
+           may_begin_empty(controller, last.chosen_under(last_version), version);
+  }
+  const auto kept_from = [&](const state::Stamp& stamp) {
+    const auto kept = stamp.topics.find(tree.topic());
+    return kept == stamp.topics.end() ? std::nullopt : std::optional(kept->second);
+  };
+  return root == last_root && kept_from(tree.stamp) == kept_from(last) &&
+         tree.stamp.chosen_under(version) >= last.chosen_under(last_version);
+}
+
+}  // namespace
+
+bool has_approvals(const Entry& entry, const Controller& controller, const Settings& settings) {
+  return all_trees(entry, controller, settings,
+                   [&](const TreeInEntry& tree) { return has_approvals_in(tree, settings); });
+}
+
+bool continues_approvals(const Entry& entry, const Entry* previous, const Controller& controller,
+                         const Settings& settings) {
+  // Such an entry waits for its version, and is judged again.
+  if (entry.header().manifest > settings.manifest) return true;
+  return all_trees(entry, controller, settings, [&](const TreeInEntry& tree) {
+    if (previous) return continues_tree(tree, *previous, controller);
+    return entry.index() > Index(1) || first_root(tree) == Digest();
+  });
+}
+
+}  // namespace toruscast

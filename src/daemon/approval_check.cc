@@ -1,0 +1,63 @@
+#include "daemon/approval_check.h"
+
+#include <set>
+
+#include "wire/approval.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast {
+namespace {
+
+constexpr auto kMostApproverClockLead = 10min;
+
+std::vector<Approval> readable_approvals(ByteSpan text) {
+  return approvals_from_text(as_text(text)).value_or(std::vector<Approval>());
+}
+
+}  // namespace
+
+Result<> check_approval_dates(ByteSpan approvals_text) {
+  if (approvals_text.empty()) return {};
+  const uint64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  for (const Approval& approval : readable_approvals(approvals_text)) {
+    const uint64_t signed_us = approval.signature.signed_unix_us;
+    if (signed_us <= now_us + kMostApproverClockLead / 1us) continue;
+    return fail(
+        "the approval by {} is dated {} minutes ahead of this controller's clock; set the clock "
+        "where it was made, and approve again",
+        node_key_text(approval.signature.approver), (signed_us - now_us) / 60'000'000);
+  }
+  return {};
+}
+
+// A retry is answered with its first try, whatever has been approved since.
+Result<> check_approvals_ahead(const MessageView& message, const Core& core) {
+  Stamper* stamper = core.assembly().stamper();
+  if (!stamper) return {};
+  const auto approvals = stamper->approvals_for(message, {&message, 1});
+  if (approvals || approvals.error().kind != Refusal::kInvalid ||
+      core.assembly().node().may_be_retry(message))
+    return {};
+  return tl::unexpected(approvals.error().reason);
+}
+
+Result<> check_approvals_of_unread(const MessageView& message, uint64_t size, const Core& core) {
+  // A rollout saves the key's present value under the approvals that it already has.
+  if (is_copy_key(message.key)) return {};
+  std::set<Digest> contents;
+  for (const Approval& approval : readable_approvals(message.approvals)) {
+    if (approval.key == message.key && approval.content != kDeletedContent)
+      contents.insert(approval.content);
+  }
+  if (contents.empty()) contents.insert(sha256({}));
+  Result<> verdict;
+  for (const Digest& content : contents) {
+    const Bytes blob = BlobRef{size, content}.encode();
+    MessageView claimed = message;
+    claimed.blob = blob;
+    if ((verdict = check_approvals_ahead(claimed, core))) break;
+  }
+  return verdict;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,40 @@
+#include "state/approval_index.h"
+
+#include "wire/reserved_keys.h"
+
+namespace toruscast::state {
+
+IndexedApproval IndexedApproval::of(const StoredMessage& message) {
+  std::optional<ApprovalMessage> decoded = ApprovalMessage::decode(message);
+  if (!decoded) return {};
+  return {std::make_shared<const ApprovalRecord>(std::move(decoded->record)),
+          is_copy_approval_key(message.key)};
+}
+
+void ApprovalIndex::add(const Slot& slot, std::string_view topic, IndexedApproval approval) {
+  const ApprovalRecordPtr record = approval.record;
+  if (!record || !rows_.try_emplace(slot, topic, approval).second || approval.is_of_copy) return;
+  trees_[{std::string(topic), record->tree}].set(record->subject, record);
+}
+
+void ApprovalIndex::remove(const Slot& slot) {
+  const auto row = rows_.extract(slot);
+  if (!row || row.mapped().second.is_of_copy) return;
+  const auto& [topic, approval] = row.mapped();
+  const auto tree = trees_.find({topic, approval.record->tree});
+  tree->second.set(approval.record->subject, nullptr);
+  if (tree->second.records().empty()) trees_.erase(tree);
+}
+
+const ApprovalTree& ApprovalIndex::tree(std::string_view topic, ManifestVersion since) const {
+  static const ApprovalTree kEmpty;
+  const auto found = trees_.find({std::string(topic), since});
+  return found == trees_.end() ? kEmpty : found->second;
+}
+
+ApprovalRecordPtr ApprovalIndex::record_in(const Slot& slot) const {
+  const auto found = rows_.find(slot);
+  return found == rows_.end() ? nullptr : found->second.second.record;
+}
+
+}  // namespace toruscast::state

@@ -1,0 +1,39 @@
+// The approvals among one table's rows, decoded. It is empty unless a topic needs approvals.
+#pragma once
+
+#include "state/value.h"
+#include "wire/approval_tree.h"
+
+namespace toruscast::state {
+
+// What the index takes from a value. Its record is null if the value is no approval.
+struct IndexedApproval {
+  ApprovalRecordPtr record;
+  bool is_of_copy = false;
+
+  static IndexedApproval of(const StoredMessage& message);
+};
+
+class ApprovalIndex {
+ public:
+  // The row in that slot has this value.
+  void add(const Slot& slot, std::string_view topic, IndexedApproval approval);
+  // The row in that slot goes, or is replaced.
+  void remove(const Slot& slot);
+
+  // An empty one if there is none.
+  const ApprovalTree& tree(std::string_view topic, ManifestVersion since) const;
+  ApprovalTree& tree_to_change(std::string_view topic, ManifestVersion since) {
+    return trees_[{std::string(topic), since}];
+  }
+  // What the row in that slot says. No rule of validity has checked it if it is a copy's.
+  ApprovalRecordPtr record_in(const Slot& slot) const;
+
+ private:
+  using TreeName = std::pair<std::string, ManifestVersion>;
+
+  std::map<Slot, std::pair<std::string, IndexedApproval>> rows_;  // each with its topic
+  std::map<TreeName, ApprovalTree> trees_;
+};
+
+}  // namespace toruscast::state

@@ -1,0 +1,189 @@
+#include "state/approval_writer.h"
+
+#include <fmt/chrono.h>
+
+#include "wire/reserved_keys.h"
+
+namespace toruscast::state {
+namespace {
+
+std::string describe_content(const Digest& content) {
+  return content == kDeletedContent ? "a deletion"
+                                    : "a value with the SHA-256 " + to_hex(content).substr(0, 16);
+}
+
+std::string describe_time(uint64_t unix_us) {
+  constexpr uint64_t kEndOf9999 = 253'402'300'799;
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(time_t(std::min(unix_us / 1'000'000, kEndOf9999))));
+}
+
+Result<> check_approval(const Approval& approval, std::string_view key, const Digest& content,
+                        const ApprovalPolicy& policy, const ClusterId& cluster) {
+  const ApproverSignature& signature = approval.signature;
+  if (cluster_id(approval.cluster) != cluster)
+    return fail("is for another cluster, {:?}", approval.cluster.substr(0, 80));
+  if (approval.topic != policy.topic)
+    return fail("is for the topic {:?}", approval.topic.substr(0, 80));
+  if (approval.key != key) return fail("is for the key {:?}", approval.key.substr(0, 80));
+  if (approval.content != content) {
+    return fail("is for {}, and this is {}", describe_content(approval.content),
+                describe_content(content));
+  }
+  if (std::ranges::count(policy.approvers, signature.approver) == 0)
+    return fail("is by {}, which is not one of its approvers", node_key_text(signature.approver));
+  if (!signature.is_good_for(cluster, approval_subject(policy.topic, key), content))
+    return fail("has a wrong signature, so it is damaged or forged");
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approval> approvals,
+                                                         std::string_view key,
+                                                         const Digest& content,
+                                                         const ApprovalPolicy& policy,
+                                                         const ClusterId& cluster) {
+  // A transaction's other approvals are no mistake, unless they are all that there is.
+  const bool has_key = std::ranges::count(approvals, key, &Approval::key) > 0;
+  std::vector<ApproverSignature> good;
+  std::string mistake;
+  for (const Approval& approval : approvals) {
+    if (has_key && approval.key != key) continue;
+    if (const Result<> checked = check_approval(approval, key, content, policy, cluster);
+        !checked) {
+      mistake = "One that was given " + checked.error();
+      continue;
+    }
+    const ApproverSignature& signature = approval.signature;
+    const auto same = std::ranges::find(good, signature.approver, &ApproverSignature::approver);
+    if (same == good.end()) {
+      good.push_back(signature);
+      continue;
+    }
+    if (mistake.empty()) mistake = "Two that were given are by the same approver";
+    if (same->signed_unix_us < signature.signed_unix_us) *same = signature;
+  }
+  if (good.size() < policy.needed) {
+    return fail(
+        "a change of {} needs {} of its {} approvers, and {} approved that of {:?}. {}",
+        policy.topic, policy.needed, policy.approvers.size(), good.size(), key.substr(0, 80),
+        mistake.empty() ? "Give what `toruscast approve` has written with --approval" : mistake);
+  }
+  std::ranges::sort(good, std::greater(), &ApproverSignature::signed_unix_us);
+  good.resize(policy.needed);
+  return good;
+}
+
+ApprovalWriter::ApprovalWriter(const ApprovedTopics::Term& term, Source own, ApprovalTree& tree,
+                               const Settings& settings, const Keeper& keeper, bool is_takeover)
+    : term_(term),
+      own_(own),
+      tree_(tree),
+      settings_(settings),
+      gate_(term.policy.topic, settings, keeper),
+      is_takeover_(is_takeover),
+      since_(tree_since(term, *settings.controller(own), settings.manifest)) {}
+
+tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
+    std::span<const MessageView> changes, ByteSpan approvals_text) {
+  const auto refuse = [](std::string reason) {
+    return tl::unexpected(Refusal{Refusal::kInvalid, std::move(reason)});
+  };
+  if (!approvals_text.empty()) {
+    Result<std::vector<Approval>> parsed = approvals_from_text(as_text(approvals_text));
+    if (!parsed) return refuse("an approval cannot be read: " + parsed.error());
+    approvals_ = *std::move(parsed);
+  }
+  std::vector<WrittenApproval> written;
+  std::vector<ApprovalRecordPtr> records;
+  for (const MessageView& change : changes) {
+    const bool is_copy = is_copy_key(change.key) && !change.change.is_deletion;
+    if (is_reserved_key(change.key) && !is_copy) continue;
+    if (!is_for_all_and_for_good(change))
+      return refuse(
+          "the topic needs approvals, so its values can have no expiry, targets or --after");
+    if (const Result<> sure = gate_.check_is_sure(/*but_for=*/own_); !sure)
+      return tl::unexpected(Refusal{Refusal::kNotReady, sure.error()});
+    Result<ApprovalRecord> record = is_copy ? record_for_copy(change) : record_for(change);
+    if (!record)
+      return tl::unexpected(
+          Refusal{.kind = Refusal::kInvalid, .reason = record.error(), .is_unapproved = true});
+    if (is_copy) {
+      written.push_back(
+          {copy_approval_key(as_text(record->subject)), ApprovalMessage{*record}.encode()});
+    } else {
+      records.push_back(std::make_shared<const ApprovalRecord>(*std::move(record)));
+    }
+  }
+  // Each proof is from the tree as the one before leaves it.
+  std::vector<ApprovalRecordPtr> replaced;
+  for (const ApprovalRecordPtr& record : records) {
+    written.push_back({approval_key(as_text(record->subject)),
+                       ApprovalMessage{*record, tree_.prove(record->subject)}.encode()});
+    replaced.push_back(tree_.find(record->subject));
+    tree_.set(record->subject, record);
+  }
+  for (size_t i = 0; i < records.size(); ++i) tree_.set(records[i]->subject, replaced[i]);
+  return written;
+}
+
+Result<std::vector<ApproverSignature>> ApprovalWriter::inherit(const MessageView& change) const {
+  const Slot slot = slot_of(change.topic, change.key);
+  const Digest content = content_of(change);
+  ApprovalRecordPtr best;
+  for (const Controller& each : settings_.controllers) {
+    const ApprovalRecordPtr record = is_reserved_key(change.key)
+                                         ? gate_.record_of_copy(each.source, slot)
+                                         : gate_.record_of(each.source, slot);
+    if (record && record->content == content && (!best || record->rank() > best->rank()))
+      best = record;
+  }
+  if (!best) return fail("no controller has approvals for it");
+  return best->signatures;
+}
+
+Result<ApprovalRecord> ApprovalWriter::record_for(const MessageView& change) const {
+  ApprovalRecord record{since_, slot_of(change.topic, change.key), content_of(change)};
+  if (change.change.is_deletion) record.deleted_key = change.key;
+  auto signatures = is_takeover_ ? inherit(change)
+                                 : choose_signatures(approvals_, change.key, record.content,
+                                                     term_.policy, settings_.cluster);
+  TRY(signatures);
+  record.signatures = *std::move(signatures);
+  record.is_inherited = !meets(term_.policy, record.signatures);
+  return check_is_newer(std::move(record), change.key);
+}
+
+// A copy holds the value on trial, or saves the one that the key has.
+Result<ApprovalRecord> ApprovalWriter::record_for_copy(const MessageView& copy) const {
+  MessageView value = copy;
+  value.key = users_key(copy.key);
+  const ApprovalRecordPtr current = tree_.find(slot_of(value.topic, value.key));
+  Result<ApprovalRecord> record = ApprovalRecord{since_, {}, content_of(copy)};
+  if (is_takeover_) {
+    TRY(inherit(copy).map([&](auto signatures) { record->signatures = std::move(signatures); }));
+  } else {
+    record = current && current->content == record->content ? *current : record_for(value);
+    TRY(record);
+  }
+  record->subject = slot_of(copy.topic, copy.key);
+  return record;
+}
+
+Result<ApprovalRecord> ApprovalWriter::check_is_newer(ApprovalRecord record,
+                                                      std::string_view key) const {
+  const ApprovalRecordPtr current = tree_.find(record.subject);
+  if (current && record.rank() <= current->rank()) {
+    if (current->content != record.content) {
+      return fail(
+          "an approval of {:?} dates from {}, and the key has since had a change that was "
+          "approved on {}. Have this one approved again",
+          key.substr(0, 80), describe_time(record.rank()), describe_time(current->rank()));
+    }
+    record = *current;
+  }
+  TRY(gate_.check_is_newest(own_, record.subject, record));
+  return record;
+}
+
+}  // namespace toruscast::state

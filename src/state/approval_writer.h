@@ -1,0 +1,52 @@
+// A controller's end of approvals: it judges those that come with a publish, and makes the messages
+// that carry them. See docs/guide/approvals.md.
+#pragma once
+
+#include "consensus/refusal.h"
+#include "state/approval_gate.h"
+
+namespace toruscast::state {
+
+// The key and data of a message that goes ahead of the changes.
+struct WrittenApproval {
+  std::string key;
+  Bytes data;
+};
+
+// The newest signatures that the policy needs, out of a publisher's approvals. The error says what
+// is wrong with those, in words for that publisher.
+Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approval> approvals,
+                                                         std::string_view key,
+                                                         const Digest& content,
+                                                         const ApprovalPolicy& policy,
+                                                         const ClusterId& cluster);
+
+// For one publish.
+class ApprovalWriter {
+ public:
+  // `tree` has all that the controller has admitted, and is left as it was. In a takeover each
+  // change takes the approvals that its earlier owner has for it.
+  ApprovalWriter(const ApprovedTopics::Term& term, Source own, ApprovalTree& tree,
+                 const Settings& settings, const Keeper& keeper, bool is_takeover);
+
+  tl::expected<std::vector<WrittenApproval>, Refusal> write(std::span<const MessageView> changes,
+                                                            ByteSpan approvals_text);
+
+ private:
+  Result<ApprovalRecord> record_for(const MessageView& change) const;
+  Result<ApprovalRecord> record_for_copy(const MessageView& copy) const;
+  Result<std::vector<ApproverSignature>> inherit(const MessageView& change) const;
+  // The record to write: this one, or the tree's if it only repeats that.
+  Result<ApprovalRecord> check_is_newer(ApprovalRecord record, std::string_view key) const;
+
+  const ApprovedTopics::Term& term_;
+  const Source own_;
+  ApprovalTree& tree_;
+  const Settings& settings_;
+  const ApprovalGate gate_;
+  const bool is_takeover_;
+  const ManifestVersion since_;
+  std::vector<Approval> approvals_;
+};
+
+}  // namespace toruscast::state

@@ -1,0 +1,88 @@
+// The part of the Notary that concerns topics which need approvals.
+#include "state/notary.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast::state {
+
+ApprovalRoots Notary::roots_under(ManifestVersion version, const Stamp& stamp) const {
+  ApprovalRoots roots;
+  for (const auto& [topic, kept_from] : stamp.topics) {
+    const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, version);
+    if (!term || controller_.right_under(version, topic) == TopicRight::kNone) continue;
+    const uint64_t id = approval_tree_id(topic, tree_since(*term, controller_, version));
+    if (const Digest root = stamp.approval_root(id); root != Digest()) roots[id] = root;
+  }
+  return roots;
+}
+
+bool Notary::lacks_approvals(std::string_view topic, const Slot& slot) const {
+  const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, settings_.manifest);
+  if (!term) return false;
+  const ManifestVersion since = tree_since(*term, controller_, settings_.manifest);
+  const ApprovalRecordPtr record = draft_->approvals().tree(topic, since).find(slot);
+  return !record || !ApprovalGate(topic, settings_, keeper_)
+                         .check_is_newest(controller_.source, slot, *record);
+}
+
+tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
+    const MessageView& request, std::span<const MessageView> changes) {
+  const auto refuse = [](Refusal::Kind kind, std::string reason) {
+    return tl::unexpected(Refusal{kind, std::move(reason)});
+  };
+  const std::string_view topic = request.topic;
+  const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, settings_.manifest);
+  for (const MessageView& change : changes) {
+    const bool is_reserved = is_approval_key(change.key) && (term || !change.change.is_deletion);
+    if (is_reserved) return refuse(Refusal::kInvalid, "that key is reserved");
+  }
+  if (!term) {
+    if (request.approvals.empty()) return {};
+    return refuse(Refusal::kInvalid,
+                  "the manifest requires no approvals for this topic, so no node would check "
+                  "them; add an [[approval]] to the inventory, or leave them out");
+  }
+
+  const ManifestVersion since = tree_since(*term, controller_, settings_.manifest);
+  const Digest root = Stamp{.approval_roots = roots_}.approval_root(approval_tree_id(topic, since));
+  // The draft may have been made before the values of its rows had come.
+  if (const ApprovalIndex& fetched = keeper_.table(controller_.source).approvals();
+      draft_ && draft_->approvals().tree(topic, since).root() != root &&
+      fetched.tree(topic, since).root() == root) {
+    draft_->approvals() = fetched;
+  }
+  if (!draft_ || draft_->approvals().tree(topic, since).root() != root) {
+    return refuse(Refusal::kNotReady,
+                  "this controller lacks part of its approvals, and is asking its neighbours");
+  }
+
+  ApprovalWriter writer(*term, controller_.source, draft_->approvals().tree_to_change(topic, since),
+                        settings_, keeper_, being_taken_over_.contains(topic));
+  auto written = writer.write(changes, request.approvals);
+  if (!written) return tl::unexpected(std::move(written.error()));
+  written_ = *std::move(written);
+  std::vector<MessageView> approvals;
+  for (const auto& [key, data] : written_)
+    approvals.push_back({.topic = topic, .key = key, .data = data});
+  if (auto refusal = check_room(approvals, changes)) return tl::unexpected(std::move(*refusal));
+  return approvals;
+}
+
+// An entry with an approval and without its change would not be valid, so admit() must take both.
+std::optional<Refusal> Notary::check_room(std::span<const MessageView> approvals,
+                                          std::span<const MessageView> changes) const {
+  if (approvals.empty()) return std::nullopt;
+  const auto is_new = [this](const MessageView& message) {
+    return !message.change.is_deletion &&
+           !draft_->rows().contains(slot_of(message.topic, message.key));
+  };
+  const size_t added = std::ranges::count_if(approvals, is_new) +  //
+                       std::ranges::count_if(changes, is_new);
+  const size_t keys = draft_->rows().size() + added;
+  if (added == 0 || keys <= key_limit_for(uncompressed(approvals.front()))) return std::nullopt;
+  return Refusal{Refusal::kInvalid,
+                 fmt::format("this controller would keep {} keys, with one for each key's "
+                             "approvals, and its max_state_keys is {}; raise that",
+                             keys, settings_.max_state_keys)};
+}
+
+}  // namespace toruscast::state

@@ -1,0 +1,216 @@
+"""Topics whose values need approvals, with real daemons."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from faults import start, stop, wipe
+from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, succeed, wait_until
+from manifests import change_manifest, controller_setting, edit_inventory, setting
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast  # noqa: E402
+
+TOPIC = "tables"
+# It keeps a file for each key, and a line for each run. It rejects a value that begins with "bad".
+PROGRAM = ('cd "$0"; if [ "$TORUSCAST_KIND" = deleted ]; then rm "$TORUSCAST_KEY"; else cat >new; '
+           'head -c 9 new | tr -cd a-z0-9 >>../runs; echo >>../runs; ! grep -qa ^bad new && mv new "$TORUSCAST_KEY"; fi')
+
+
+class ApprovalTest(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(mock.patch.dict(os.environ, PATH=f"{BIN}:{os.environ['PATH']}"))
+        self.owner, self.standby, self.reader = self.nodes[0], self.nodes[4], self.nodes[8]
+        self.cluster = json.loads(succeed("toruscast", "config", "show", "--json", "--socket",
+                                          self.owner.socket))["cluster"]
+        self.keys = {name: succeed("toruscast", "key", "make", "approver", self.dir / name).decode().strip()
+                     for name in "abcde"}
+        change_manifest(self, controller_setting(0, topics=["launch", TOPIC], state_topics=[TOPIC]),
+                        controller_setting(4, standby_topics=[TOPIC]))
+
+    def policy(self, names: str = "abc", needed: int = 2, topic: str = TOPIC):
+        return setting(approval=[{"topic": topic, "approvers": [self.keys[name] for name in names], "needed": needed}])
+
+    def file_with(self, data: bytes) -> Path:
+        with tempfile.NamedTemporaryFile(dir=self.dir, delete=False) as file:
+            file.write(data)
+        return Path(file.name)
+
+    def approve(self, *words: object, by: str = "ab", topic: str = TOPIC, cluster: str = "") -> list:
+        """Returns the options that give the approvals. Words that are bytes become files."""
+        options = []
+        for name in by:
+            out = self.file_with(b"")
+            succeed("toruscast", "approve", topic, *(self.file_with(w) if isinstance(w, bytes) else w for w in words),
+                    "--cluster", cluster or self.cluster, "--key", self.dir / name, "--out", out)
+            options += ["--approval", out]
+        return options
+
+    def try_put(self, key: str, data: bytes, *options: object, node=None) -> subprocess.CompletedProcess:
+        return (node or self.owner).try_command("publish", "--topic", TOPIC, "--key", key, *options, input=data)
+
+    def put(self, key: str, data: bytes, by: str = "ab", node=None) -> list:
+        approvals = self.approve(key, data, by=by)
+        (node or self.owner).publish(data, *approvals, topic=TOPIC, key=key)
+        return approvals
+
+    def read(self) -> dict:
+        def attempt():
+            try:
+                return toruscast.get_prefix(TOPIC, "", self.reader.socket)
+            except toruscast.Refused:
+                return None
+        return wait_until(attempt, "it answers").data()
+
+    def start_apply(self) -> None:
+        (self.dir / "installed").mkdir()
+        self.spawn("apply", "--socket", self.reader.socket, "--topic", TOPIC, "--deletions", "--cursor",
+                   self.dir / "cursor", "--", "sh", "-c", PROGRAM, self.dir / "installed", stderr=subprocess.DEVNULL)
+
+    def wait_installed(self, wanted: dict) -> None:
+        def installed():
+            try:
+                return {file.name: file.read_bytes() for file in (self.dir / "installed").iterdir()}
+            except FileNotFoundError:
+                return None
+        wait_until(lambda: installed() == wanted, f"the program holds {list(wanted)}")
+
+
+class Commands(ApprovalTest):
+    def test_each_mistake_is_refused_with_its_cause_and_nothing_is_sent(self) -> None:
+        change_manifest(self, self.policy())
+        old = self.put("k", b"old")
+        self.put("k", b"good")
+        large, delivered = os.urandom(200_000), self.owner.delivered(0)
+        one = self.approve("k", b"v", by="a")
+        damaged = self.file_with(one[1].read_bytes()[:-60])
+        for options, cause in (([], "needs 2 of its 3 approvers, and 0"), (one, "and 1 approved"),
+                               (one + self.approve("k", b"v", by="a"), "same approver"),
+                               (self.approve("k", b"v", by="ad"), "not one of its approvers"),
+                               (self.approve("k", b"w"), "is for a value with the SHA-256"),
+                               (self.approve("--delete", "k"), "is for a deletion"),
+                               (self.approve("j", b"v"), 'is for the key "j"'),
+                               (self.approve("k", b"v", topic="routes"), 'is for the topic "routes"'),
+                               (self.approve("k", b"v", cluster="other"), "another cluster"),
+                               ([*self.approve("k", b"v"), "--expires-in", 60], "no expiry"),
+                               (["--approval", damaged], f"{damaged}: it is damaged")):
+            with self.subTest(cause):
+                self.assert_fails(self.try_put("k", b"v", "--id", "once", *options), cause)
+        self.assert_fails(self.try_put("k", b"old", *old), "approved again")
+        self.assert_fails(self.try_put("k", large), "needs 2")
+        self.assert_fails(self.try_put("k", large, *self.approve("k", large + b"x")), "SHA-256")
+        self.assert_fails(self.owner.try_command("delete", TOPIC, "k"), "needs 2")
+        for data in (b"v", large):
+            for options, cause in (([], "needs 2"), (self.approve("k", b"w"), "SHA-256")):
+                self.assert_fails(self.owner.try_command("rollout", TOPIC, "k", "-", *options, input=data), cause)
+        self.assert_fails(self.owner.try_command("rollback", TOPIC, "k", *old), "approved again")
+        self.assert_fails(self.owner.try_command("publish", "--topic", "launch", *one), "requires no approvals")
+        self.assertEqual(self.owner.publish(b"order")["seq"], delivered + 1)
+        self.assertEqual(self.read(), {"k": b"good"})
+
+    def test_transactions_retries_the_largest_message_and_both_libraries(self) -> None:
+        change_manifest(self, self.policy())
+        wanted = {f"k{number}": b"%d" % number for number in range(32)}
+        texts = [toruscast.approve(TOPIC, wanted, cluster=self.cluster, secret=self.dir / name) for name in "bc"]
+        with toruscast.ReconnectingPublisher(self.owner.socket) as publisher:
+            first = publisher.transact(TOPIC, wanted, approvals=texts, id="all")
+            wanted["k0"] = os.urandom(64 << 10)
+            publisher.publish(TOPIC, "k0", wanted["k0"], approvals=self.approve("k0", wanted["k0"])[1::2])
+            self.assertEqual(publisher.transact(TOPIC, {**wanted, "k0": b"0"}, approvals=texts, id="all"), first)
+            publisher.delete(TOPIC, "k1", approvals=self.approve("--delete", "k1")[1::2])
+            wanted["k2"] = os.urandom(100_000)
+            publisher.publish_large(TOPIC, "k2", wanted["k2"], approvals=self.approve("k2", wanted["k2"])[1::2])
+        changes = ["--put", f"k3={self.file_with(b'three')}", "--delete", "k4"]
+        self.assert_fails(self.owner.try_command("txn", TOPIC, *changes, *self.approve(*changes[:2])), '"k4"')
+        self.owner.command("txn", TOPIC, *changes, *self.approve(*changes))
+        texts = [file.read_text() for file in self.approve("k5", b"five")[1::2]]
+        self.owner.publish_lines([message_line(b"five", TOPIC, "k5", approvals=texts)] * 2)
+        files = self.approve("k6", b"six")[1::2]
+        self.assert_fails(run("approval_client", self.owner.socket, TOPIC, "k6", "six", files[0]), "needs 2")
+        succeed("approval_client", self.owner.socket, TOPIC, "k6", "six", *files)
+        wanted.update(k3=b"three", k5=b"five", k6=b"six")
+        del wanted["k1"], wanted["k4"]
+        self.assertEqual(self.read(), wanted)
+
+    def test_the_inventory_is_checked(self) -> None:
+        for edits, cause in (([self.policy(needed=4)], "needed"), ([self.policy(topic="tabels")], "no controller"),
+                             ([self.policy(topic="launch")], "state_topics"), ([self.policy("aab")], "listed once")):
+            inventory = edit_inventory(self.dir / "site", *edits)
+            self.assert_fails(run("toruscast", "config", "sign", inventory, "--dry-run"), cause)
+
+
+class Readers(ApprovalTest):
+    def test_a_value_from_before_is_withheld_from_every_reader_until_it_is_approved(self) -> None:
+        self.owner.publish(b"unapproved", topic=TOPIC, key="k")
+        change_manifest(self, self.policy())
+        self.put("j", b"approved")
+        self.start_apply()
+        self.wait_installed({"j": b"approved"})
+        for words in (["get", TOPIC, "k"], ["get", TOPIC, "j", "k"], ["history", TOPIC, "k"]):
+            self.assert_fails(self.reader.try_command(*words), "needs approvals")
+        self.assertEqual(self.reader.command("list", TOPIC), b"j\n")
+        lines = self.reader.command("subscribe", "--from-start", "--topic", TOPIC, "--count", 1, "--jsonl")
+        self.assertEqual([each["key"] for each in json_lines(lines) if "key" in each], ["j"])
+        self.put("k", b"unapproved")
+        self.wait_installed({"j": b"approved", "k": b"unapproved"})
+
+    def test_rollouts_and_rollbacks(self) -> None:
+        change_manifest(self, self.policy())
+        large = b"large\n" + os.urandom(200_000)
+        self.put("k", b"first")
+        self.start_apply()
+        self.wait_installed({"k": b"first"})
+
+        def roll_out(data: bytes) -> str:
+            return toruscast.rollout(TOPIC, "k", data, self.owner.socket, soak=0.1, timeout=PATIENCE_S // 3,
+                                     approvals=self.approve("k", data)[1::2]).outcome
+
+        self.assertEqual([roll_out(data) for data in (large, b"bad", b"third")], ["kept", "withdrawn", "kept"])
+        self.assert_fails(self.owner.try_command("rollback", TOPIC, "k"), "cannot go back to seq")
+        self.owner.command("rollback", TOPIC, "k", "--stage", "8", "--soak", 0.1, *self.approve("k", large))
+        self.wait_installed({"k": large})
+        self.standby.command("take-over", TOPIC)
+        shown = {self.standby.command("history", TOPIC, "k", "--show", each.seq): each.seq
+                 for each in toruscast.history(TOPIC, "k", self.standby.socket) if each.available}
+        self.standby.command("rollback", TOPIC, "k", shown[b"first"], *self.approve("k", b"first"))
+        self.wait_installed({"k": b"first"})
+
+    def test_approvers_change_and_the_topic_changes_hands(self) -> None:
+        change_manifest(self, self.policy())
+        wanted = {"small": b"1", "large": os.urandom(200_000), "goes": b"2"}
+        for key, data in wanted.items():
+            self.put(key, data)
+        self.start_apply()
+        self.wait_installed(wanted)
+        change_manifest(self, self.policy("cde"))
+        self.assert_fails(self.try_put("small", b"3", *self.approve("small", b"3")), "not one of its approvers")
+        stop([self.owner])
+        self.standby.command("take-over", TOPIC)
+        self.assertEqual(self.read(), wanted)
+
+        again = self.approve("goes", b"2", by="de")
+        self.standby.command("delete", TOPIC, "goes", *self.approve("--delete", "goes", by="de"))
+        self.put("small", b"3", by="cd", node=self.standby)
+        wipe(self.owner)
+        start([self.owner])
+        self.owner.wait_ready()
+        self.owner.command("take-over", TOPIC)
+        wanted = {"small": b"3", "large": wanted["large"]}
+        self.assertEqual(self.read(), wanted)
+        self.wait_installed(wanted)
+        self.assert_fails(self.try_put("goes", b"2", *again), "approved again")
+
+        change_manifest(self, setting(approval=None))
+        self.owner.publish(b"free", topic=TOPIC, key="small")
+        self.standby.command("take-over", TOPIC)
+        self.assertEqual(self.read(), {**wanted, "small": b"free"})
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,262 @@
+// A thief tries to install, replay or delete a table on a topic that needs approvals.
+#include "tests/standby/approval_fixture.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+enum class Theft {
+  kNoApproval,
+  kOneApproval,
+  kOneApproverTwice,
+  kStranger,
+  kForgedSignature,
+  kOtherContent,
+  kOtherKey,
+  kExpiry,
+  kReplay,
+  kReplayAsANewKey,
+  kReplayOfADeletion,
+  kDeletion,
+  kDeletionOfTheApproval,
+  kApprovalWithoutItsValue,
+  kFormerApprovers,
+  kStampWithoutTheTopic,
+  kStampThatBeginsAgain,
+  kStampWithoutTheRoot,
+  kStampOfAnOldVersion,
+  kLast = kStampOfAnOldVersion,
+};
+
+// The number is that of the controller's neighbours that the thief has too. With three of the four,
+// which is past the budget, the other nodes' own check is all that is left.
+class Thief : public Approvals, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(Thief, GetsNoSuchEntryIntoAHealthyLog) {
+  const Signed deleted = put(a, "key", std::nullopt);
+  const Signed old = put(a, "key", "old");
+  put(a, "key", "new");
+  put(a, "other", "other");
+  require({1, 2, 4});
+  const Index last = at(a).log().next(a);
+  ThiefStamper& thief = steal(a, std::get<1>(GetParam()));
+  const auto send_with = [&](const Signed& approvals, const Value& value, uint64_t expiry = 0) {
+    thief.record = record_of(approvals);
+    return send(a, "key", value, {}, expiry);
+  };
+  const auto stamp = [&](std::function<void(state::Stamp&)> falsify) {
+    thief.falsify = std::move(falsify);
+    force(a, {.topic = "routes"});
+    return "";
+  };
+  const auto attack = [&]() -> std::string {
+    Signed forged = approve("key", "bad");
+    switch (static_cast<Theft>(std::get<0>(GetParam()))) {
+      case Theft::kNoApproval:
+        return send(a, "key", "bad");
+      case Theft::kOneApproval:
+        return send_with(approve("key", "bad", {1}), "bad");
+      case Theft::kOneApproverTwice:
+        return send_with(approve("key", "bad", {1, 1}), "bad");
+      case Theft::kStranger:
+        return send_with(approve("key", "bad", {1, 9}), "bad");
+      case Theft::kForgedSignature:
+        ++forged.back().signature.signed_unix_us;
+        return send_with(forged, "bad");
+      case Theft::kOtherContent:
+        return send_with(approve("key", "good"), "bad");
+      case Theft::kOtherKey:
+        return send_with(approve("other", "bad"), "bad");
+      case Theft::kExpiry:
+        return send_with(approve("key", "good"), "good", /*expiry=*/1);
+      case Theft::kReplay:
+        return send_with(old, "old");
+      case Theft::kReplayAsANewKey:
+        thief.table.approvals() = {};
+        return send_with(old, "old");
+      case Theft::kReplayOfADeletion:
+        return send_with(deleted, std::nullopt);
+      case Theft::kDeletion:
+        return send(a, "key", std::nullopt);
+      case Theft::kDeletionOfTheApproval:
+        thief.falsify = [roots = state::decode_stamp(thief.stamp()).approval_roots](auto& stamp) {
+          stamp.approval_roots = roots;
+        };
+        return send(a, approval_key(as_text(state::slot_of(kShared, "key"))), std::nullopt);
+      case Theft::kApprovalWithoutItsValue:
+        thief.record = record_of(approve("key", "good"));
+        return stamp({});
+      case Theft::kFormerApprovers:
+        return send_with(approve("key", "bad", {1, 3}), "bad");
+      case Theft::kStampWithoutTheTopic:
+        return stamp([](state::Stamp& stamp) { stamp.topics.clear(); });
+      case Theft::kStampThatBeginsAgain:
+        return stamp([&](state::Stamp& stamp) { stamp.topics[kShared] = last; });
+      case Theft::kStampWithoutTheRoot:
+        return stamp([](state::Stamp& stamp) { stamp.approval_roots.clear(); });
+      case Theft::kStampOfAnOldVersion:
+        return stamp([](state::Stamp& stamp) { stamp.repeated_from = kFirstManifest; });
+    }
+    return "no such theft";
+  };
+  ASSERT_EQ(attack(), "");
+  world.run_for(3s);
+  EXPECT_EQ(world.machine(kReader).assembly().log().next(a), last);
+  EXPECT_THAT(get("key"), testing::AnyOf("new", StartsWith("refused")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, Thief,
+                         testing::Combine(testing::Range(0, int(Theft::kLast) + 1),
+                                          testing::Values(1, 4)));
+
+TEST_F(Approvals, AThiefWhoHasFreshApprovalsCanPublishTheirValue) {
+  put(a, "key", "old");
+  ThiefStamper& thief = steal(a);
+  thief.record = record_of(approve("key", "new"));
+  ASSERT_EQ(send(a, "key", "new"), "");
+  EXPECT_EQ(get("key"), "new");
+}
+
+TEST_F(Approvals, AThiefGainsNothingByNamingAVersionFromBeforeTheyWereRequired) {
+  ASSERT_TRUE(world.change([](Manifest& manifest) { manifest.site.approvals = {}; }));
+  world.run_for(500ms);
+  ThiefStamper& thief = steal(a, 0);
+  thief.record = record_of(approve("key", "bad", {8, 9}));
+  ASSERT_EQ(send(a, "key", "bad"), "");
+  ASSERT_EQ(get("key"), "bad");
+  world.controller(a).set_paused(true);
+  require({1, 2, 3});
+  EXPECT_THAT(get("key"), HasSubstr("needs approvals"));
+  EXPECT_THAT(subscribe(a), ElementsAre());
+}
+
+TEST_F(Approvals, AFalseFingerprintGivesAReimagedNodeNoOlderTable) {
+  put(a, "gone", "kept");
+  const Index first = at(a).log().next(a);
+  ThiefStamper& thief = steal(a);
+  thief.falsify = [](state::Stamp& stamp) { stamp.fingerprint = {}; };
+  for (int order = 0; order < 100; ++order) {
+    world.publish(a, 50'000);
+    world.run_for(50ms);
+  }
+  ASSERT_FALSE(at(c).log().read(a, first));
+  reimage(kReader);
+  ASSERT_TRUE(world.machine(kReader).assembly().keeper().table(a).is_proven());
+  EXPECT_THAT(get("gone"), HasSubstr("lacks part of source"));
+}
+
+TEST_F(Approvals, AThiefOnAStandbyCanNeitherReplayNorLeaveOut) {
+  const Signed old = put(a, "key", "old");
+  const Signed before_deletion = put(a, "deleted", "old");
+  put(a, "key", "new");
+  put(a, "deleted", std::nullopt);
+  put(a, "left-out", "kept");
+  const standby::Term term{world.version(), 2, b};
+  force(b, {.topic = kShared,
+            .key = kTermKey,
+            .data = standby::TermRecord{term, standby::TermRecord::kWhole, term}.encode()});
+  world.run_for(1s);
+  ThiefStamper& thief = steal(b);
+  for (const Signed& approvals : {old, before_deletion}) {
+    thief.record = record_of(approvals);
+    ASSERT_EQ(send(b, approvals.front().key, "old"), "");
+  }
+  ASSERT_TRUE(has_row(b, "deleted"));
+  for (const bool is_reimaged : {false, true}) {
+    if (is_reimaged) reimage(kReader);
+    EXPECT_THAT(get("key"), HasSubstr("has had a newer approval"));
+    EXPECT_THAT(get("deleted"), HasSubstr("has had a newer approval"));
+    EXPECT_THAT(get("left-out"), HasSubstr("no deletion has been approved"));
+    EXPECT_THAT(subscribe(b), ElementsAre());
+  }
+}
+
+TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {
+  put(a, "key", "good");
+  require({4, 5, 6});
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_EQ(get("key"), "good");
+  ThiefStamper& thief = steal(b);
+  thief.record = record_of(approve("key", "bad"));
+  thief.record->is_inherited = true;
+  ASSERT_EQ(send(b, "key", "bad"), "");
+  EXPECT_THAT(get("key"), HasSubstr("needs approvals"));
+  EXPECT_THAT(subscribe(b), ElementsAre("good"));
+}
+
+TEST_F(Approvals, ARolloutsCopyIsGivenOnlyIfItIsApprovedAndNoOlder) {
+  const Signed old = put(a, "key", "old");
+  put(a, "key", "new");
+  ThiefStamper& thief = steal(a);
+  thief.is_for_copy = true;
+  const std::string copy = copy_key("key", 0);
+  const auto try_out = [&](const std::string& value, const Signed& approvals) {
+    if (!approvals.empty()) {
+      thief.record = record_of(approvals);
+      thief.record->subject = state::slot_of(kShared, copy);
+    }
+    EXPECT_EQ(send(a, copy, value), "");
+    const auto is_given = [&](bool as_history) { return get(copy, kReader, as_history) == value; };
+    return std::pair(is_given(false), is_given(true));
+  };
+  Signed forged = approve("key", "bad");
+  ++forged.back().signature.signed_unix_us;
+  EXPECT_EQ(try_out("bad", {}), std::pair(false, false));
+  EXPECT_EQ(try_out("bad", approve("key", "bad", {1})), std::pair(false, false));
+  EXPECT_EQ(try_out("bad", approve("other", "bad")), std::pair(false, false));
+  EXPECT_EQ(try_out("bad", forged), std::pair(false, false));
+  EXPECT_EQ(try_out("old", old), std::pair(false, true));
+  EXPECT_EQ(try_out("newer", approve("key", "newer")), std::pair(true, true));
+}
+
+TEST_F(Approvals, TheFallBackAfterARevocationServesNoOlderTable) {
+  put(a, "stays", "same");
+  const Signed old = put(a, "key", "old");
+  ASSERT_EQ(world.take_over(b), "");
+  const Signed newest = put(b, "key", "new");
+  revoke(b);
+  ASSERT_EQ(world.take_over(a, /*accepts_risk=*/true), "");
+  EXPECT_EQ(get("stays"), "same");
+  EXPECT_THAT(get("key"), HasSubstr("has had a newer approval"));
+  EXPECT_THAT(send(a, "key", "old", old), HasSubstr("has had a newer approval"));
+  EXPECT_EQ(send(a, "key", "new", newest), "");
+  EXPECT_EQ(get("key"), "new");
+}
+
+TEST_F(Approvals, ASuccessorThatKeepsTheTableKeepsItsApprovals) {
+  const Signed old = put(a, "key", "old");
+  put(a, "key", "new");
+  revoke(a, at(a).keeper().table(a).last_seq());
+  start_successor(a);
+  EXPECT_THAT(send(a, "key", "old", old), HasSubstr("approved again"));
+  put(a, "key", "newer");
+  EXPECT_EQ(get("key"), "newer");
+}
+
+TEST_F(Approvals, TheyOutlastTheLogsRestartsAndAReimagedController) {
+  ASSERT_EQ(world.take_over(b), "");
+  const Signed old = put(b, "key", "old");
+  const Signed before_deletion = put(b, "deleted", "old");
+  put(b, "key", "new");
+  put(b, "deleted", std::nullopt);
+  trim(at(b).log().next(b) - 1);
+  reimage(world.host(b));
+  reimage(kReader);
+  world.kill(kReader);
+  world.machine(kReader).start();
+  ASSERT_TRUE(world.becomes_ready());
+  EXPECT_EQ(get("key"), "new");
+  for (const Source owner : {b, c}) {
+    ASSERT_EQ(world.take_over(owner), "");
+    EXPECT_THAT(send(owner, "key", "old", old), HasSubstr("approved again"));
+    EXPECT_THAT(send(owner, "deleted", "old", before_deletion), HasSubstr("approved again"));
+    EXPECT_EQ(get("deleted"), "absent");
+  }
+  put(c, "key", "newer");
+  EXPECT_EQ(get("key"), "newer");
+}
+
+}  // namespace
+}  // namespace toruscast::lab
