@@ -126,6 +126,11 @@ void Pacer::note_commit() {
     next_commit_ = next_ + std::min(left_out * interval_ - interval_ / 4, kLongestCommitDelay);
 }
 
+// A deep torus with long turns takes a dozen of them to cross, so part of one more matters little.
+bool Pacer::wakes_for_commit() const {
+  return diameter_ < kDeepDiameter || long_interval() < kStarvedInterval;
+}
+
 // An interruption costs about as much as a turn, so a node that is short of cores allows none.
 bool Pacer::allow_interruption() {
   return !is_short_of_cores() && interruptions_++ < kMostInterruptions;

@@ -50,6 +50,8 @@ class Pacer {
   // A commit that no controller waits for may begin from then on.
   Time next_commit() const { return next_commit_; }
   void note_commit();
+  // Whether the end of such a commit is worth a wake-up between two turns.
+  bool wakes_for_commit() const;
 
   // Whether something urgent may break the rest once more.
   bool allow_interruption();

@@ -9,11 +9,11 @@
 
 namespace toruscast {
 
-// The end of a write is when its entries are delivered, so it always wakes the loop.
+// The end of a write is when its entries are delivered, so it usually wakes the loop.
 AsyncWrite::AsyncWrite(EventLoop& loop) : loop_(loop), finished_(::eventfd(0, EFD_CLOEXEC)) {
   INVARIANT(finished_);
   loop_.watch(finished_.get(), EPOLLIN, [this](uint32_t) { await_end(); });
-  loop_.set_urgent(finished_.get(), true);
+  set_urgent(true);
 }
 
 AsyncWrite::~AsyncWrite() {

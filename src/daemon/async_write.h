@@ -21,6 +21,8 @@ class AsyncWrite {
   // refuses, and then nothing was written.
   bool start(const SyncedWrite& write);
 
+  // Whether the end of a write wakes the loop from a rest, as it does at first.
+  void set_urgent(bool urgent) { loop_.set_urgent(finished_.get(), urgent); }
   // The write has ended, and the loop knows. collect() will not wait.
   bool done() const { return done_; }
   // Waits for the write. False if it was interrupted or refused, or took only some of the bytes.

@@ -38,7 +38,7 @@ Committer::~Committer() { loop_.forget(returned_.get()); }
 
 bool Committer::is_disk_quick() const { return typical_ < kQuickCommit; }
 
-bool Committer::begin(bool is_urgent) {
+bool Committer::begin(Priority priority) {
   const bool begins =
       state_ == State::kIdle && (commit_ = core_.log().begin_commit(steady_wall_time()));
   if (begins) {
@@ -48,7 +48,9 @@ bool Committer::begin(bool is_urgent) {
     began_ = steady_clock::now();
     state_ = State::kBegun;
   }
-  loop_.set_urgent(returned_.get(), is_urgent || core_.log().written() != covered_);
+  const bool has_more = core_.log().written() != covered_;
+  loop_.set_urgent(returned_.get(), priority >= (has_more ? Priority::kUsual : Priority::kUrgent));
+  write_.set_urgent(priority >= Priority::kUsual);
   return begins;
 }
 
@@ -69,7 +71,7 @@ Result<bool> Committer::proceed() {
 
 Result<> Committer::drain() {
   if (state_ == State::kInCall || state_ == State::kReturned) TRY(finish_call());
-  for (begin(false); state_ != State::kIdle; begin(false)) {
+  for (begin(Priority::kUsual); state_ != State::kIdle; begin(Priority::kUsual)) {
     call();
     TRY(finish_call());
   }

@@ -12,12 +12,18 @@ namespace toruscast {
 // write.
 class Committer {
  public:
+  // Whether the end of a commit wakes the loop from a rest.
+  enum class Priority {
+    kLow,     // It does not, and is noticed in the next turn.
+    kUsual,   // It does, unless another thread has made the call and nothing more is to be written.
+    kUrgent,  // It does.
+  };
+
   Committer(Core& core, EventLoop& loop, Standby& standby);
   ~Committer();
 
   // Begins a commit if there is something to write and none is under way, and says whether it has.
-  // The end of one that is urgent wakes the loop from a rest.
-  bool begin(bool is_urgent);
+  bool begin(Priority priority);
   // Takes the commit as far as it goes without holding up the loop. False if this thread has lost
   // the loop.
   Result<bool> proceed();

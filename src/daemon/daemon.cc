@@ -151,7 +151,9 @@ class Daemon {
   Time begin_commit(Time now) {
     const bool has_writes = core_.log().written() > core_.log().durable();
     if (has_writes && !awaits_disk_ && now < pacer_.next_commit()) return pacer_.next_commit();
-    if (committer_.begin(awaits_disk_)) pacer_.note_commit();
+    using enum Committer::Priority;
+    const Committer::Priority unawaited = pacer_.wakes_for_commit() ? kUsual : kLow;
+    if (committer_.begin(awaits_disk_ ? kUrgent : unawaited)) pacer_.note_commit();
     return Time::max();
   }
 

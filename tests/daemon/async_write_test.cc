@@ -24,6 +24,15 @@ TEST_F(AsyncWriteTest, WritesAtItsOffsetAndWakesTheLoopFromARest) {
   EXPECT_EQ(found, bytes);
 }
 
+TEST_F(AsyncWriteTest, WaitsForTheNextTurnIfItIsNotUrgent) {
+  write.set_urgent(false);
+  ASSERT_TRUE(write.start({file.get(), 0, bytes}));
+  EXPECT_EQ(loop.poll_urgent(10ms), 0);
+  loop.poll(Time::max());
+  EXPECT_TRUE(write.done());
+  EXPECT_EQ(write.collect(), true);
+}
+
 TEST_F(AsyncWriteTest, TellsAShortWriteAndAFailedOneFromASuccess) {
   ASSERT_EQ(::ftruncate(file.get(), kBlockBytes), 0);
   ASSERT_EQ(::fcntl(file.get(), F_ADD_SEALS, F_SEAL_GROW), 0);

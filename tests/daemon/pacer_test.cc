@@ -201,6 +201,17 @@ TEST(Pacer, LeavesOutCommitsOnADeepTorusAndWhereTurnsAreLong) {
   EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), 10ms}), 50);
 }
 
+TEST(Pacer, SleepsThroughTheEndOfACommitOnlyWhileBusyWithLongTurnsOnADeepTorus) {
+  const auto wakes = [](Pacer pacer) {
+    EXPECT_TRUE(pacer.wakes_for_commit());
+    busy_interval(pacer, 100us);
+    return pacer.wakes_for_commit();
+  };
+  EXPECT_FALSE(wakes(make_pacer(10ms)));
+  EXPECT_TRUE(wakes(make_pacer()));
+  EXPECT_TRUE(wakes({*Shape::parse("4x4x3"), NodeId(0), 10ms}));
+}
+
 TEST(Pacer, TellsOfItsIntervalOnlyWhileThatIsLongAndItIsBusy) {
   Pacer usual = make_pacer();
   busy_interval(usual, 100us);
