@@ -47,6 +47,8 @@ std::string NodeStatus::withheld_state() const {
   for (const Json& kept : json.at("kept")) {
     for (const Json& topic : kept.value("withheld", Json::object()))
       reasons.push_back(text(topic, "reason"));
+    for (const Json& reason : kept.value("unapproved", Json::object()))
+      reasons.push_back(printable(reason.get<std::string>()));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

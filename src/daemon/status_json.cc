@@ -6,6 +6,7 @@
 #include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
 #include "daemon/topic_owner.h"
+#include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/release.h"
@@ -141,6 +142,24 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
   }
 }
 
+// Values from before approvals were required are a table's oldest, so it need not be read whole.
+void add_unapproved(Json& kept, const Core& core, const Controller& controller) {
+  const state::Table& table = core.keeper().table(controller.source);
+  for (const auto& [topic, since] : table.topics()) {
+    const state::ApprovalGate gate(topic, core.settings(), core.keeper());
+    if (!gate.is_closed() || !gate.check_is_sure() || is_deposed(controller.source, topic, core))
+      continue;
+    for (const auto& [seq, slot] : table.changed_after(topic, Seq(), kDefaultStateKeys)) {
+      const std::optional<std::string>& key = table.rows().at(slot).key;
+      if (!key || is_reserved_key(*key)) continue;
+      const Result<> approved = gate.check_row(controller.source, slot);
+      if (approved) continue;
+      kept["unapproved"][topic] = fmt::format("{} `{}`: {}", topic, *key, approved.error());
+      break;
+    }
+  }
+}
+
 // A takeover copies the keys that are in force at the time, so no later good seq has a say in them.
 void add_taken_over(Json& kept, const Core& core, const Controller& controller,
                     ManifestVersion fenced_in) {
@@ -198,6 +217,7 @@ Json describe_state(const Core& core) {
       kept.back()["unconfirmed_good_seq"] = named.value;
     if (state::has_false_stamp(*controller)) kept.back()["has_false_stamp"] = true;
     add_withheld(kept.back(), core, *controller);
+    add_unapproved(kept.back(), core, *controller);
     for (const auto& [topic, since] : table.topics()) {
       if (has_restarted_topic(*controller, topic, core))
         kept.back()["lost_topics"].push_back(topic);

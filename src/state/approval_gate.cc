@@ -146,7 +146,7 @@ Result<> ApprovalGate::check_logged(const Entry& entry, Seq seq,
   if (!record) return lacks_approvals();
   TRY(check_is_sure(/*but_for=*/entry.source()));
   if (record->is_inherited) {
-    const ApprovalRecordPtr origin = newest(slot).first;
+    const ApprovalRecordPtr origin = newest(slot, entry.source()).first;
     if (!origin || origin->content != record->content) return lacks_approvals();
   }
   return check_is_newest(entry.source(), slot, *record);

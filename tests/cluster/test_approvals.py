@@ -154,11 +154,13 @@ class Readers(ApprovalTest):
         self.wait_installed({"j": b"approved"})
         for words in (["get", TOPIC, "k"], ["get", TOPIC, "j", "k"], ["history", TOPIC, "k"]):
             self.assert_fails(self.reader.try_command(*words), "needs approvals")
+        self.assertIn(b"tables `k`: the topic needs approvals", self.reader.try_command("check").stdout)
         self.assertEqual(self.reader.command("list", TOPIC), b"j\n")
         lines = self.reader.command("subscribe", "--from-start", "--topic", TOPIC, "--count", 1, "--jsonl")
         self.assertEqual([each["key"] for each in json_lines(lines) if "key" in each], ["j"])
         self.put("k", b"unapproved")
         self.wait_installed({"j": b"approved", "k": b"unapproved"})
+        self.assertNotIn(b"approvals", self.reader.try_command("check").stdout)
 
     def test_rollouts_and_rollbacks(self) -> None:
         change_manifest(self, self.policy())

@@ -5,4 +5,11 @@ foreach(seed 33 73 85 96)
                        ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
+foreach(seed 28 437)
+  add_test(NAME procedures/approvals/${seed}
+           COMMAND ${metered} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --approvals --seed ${seed})
+  set_tests_properties(procedures/approvals/${seed} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 600
+                       ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
 toruscast_schedule_tests()

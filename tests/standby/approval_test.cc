@@ -186,6 +186,14 @@ TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {
   EXPECT_THAT(subscribe(b), ElementsAre("good"));
 }
 
+TEST_F(Approvals, ACopyWithFormerApprovalsStaysInTheHistoryOnceItIsReplaced) {
+  put(a, "key", "old");
+  require({4, 5, 6});
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_EQ(send(b, "key", "new", approve("key", "new", {4, 5})), "");
+  EXPECT_THAT(subscribe(b), ElementsAre("old", "new"));
+}
+
 TEST_F(Approvals, ARolloutsCopyIsGivenOnlyIfItIsApprovedAndNoOlder) {
   const Signed old = put(a, "key", "old");
   put(a, "key", "new");
