@@ -10,7 +10,7 @@ target_include_directories(toruscast_base INTERFACE src)
 target_link_libraries(toruscast_base INTERFACE fmt::fmt tl::expected Threads::Threads)
 toruscast_folder(torus     toruscast_base)
 toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal
-                           PkgConfig::lz4)
+                           PkgConfig::lz4 PkgConfig::zstd)
 toruscast_folder(ports     toruscast_wire)
 toruscast_folder(manifest  toruscast_torus toruscast_wire)
 toruscast_folder(fetch     toruscast_wire)
@@ -41,7 +41,7 @@ toruscast_folder(cli       toruscast_apply toruscast_site toruscast_rollcall ${P
 file(GLOB rollout_sources CONFIGURE_DEPENDS src/rollout/*.cc)
 target_sources(toruscast_client PRIVATE ${rollout_sources})
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/lz4_decoder.cc
-                                        src/wire/targets.cc)
+                                        src/wire/zstd_decoder.cc src/wire/targets.cc)
 target_sources(toruscast_standby PRIVATE src/rollout/record.cc)
 
 if(IPSEC_MB AND IPSEC_MB_HAS_VAES)
@@ -57,7 +57,7 @@ set_property(SOURCE src/wire/release.cc PROPERTY COMPILE_DEFINITIONS TORUSCAST_V
 # read. The linker must be able to take each of the others alone, since it is in two libraries, or
 # a test replaces it.
 set_property(SOURCE src/wire/hash.cc src/wire/client_frames.cc src/wire/lz4_decoder.cc
-                    src/wire/targets.cc src/rollout/record.cc src/wire/release.cc
+                    src/wire/zstd_decoder.cc src/wire/targets.cc src/rollout/record.cc src/wire/release.cc
                     src/net/topology_validator.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
 
 include(cmake/install.cmake)

@@ -53,6 +53,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Optional, and only for x86-64. It has the AES-GCM for 512-bit vectors that OpenSSL 3.0 lacks.
 find_library(IPSEC_MB IPSec_MB)
 if(IPSEC_MB)

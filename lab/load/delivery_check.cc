@@ -19,7 +19,8 @@ uint64_t hash_of(std::string_view topic, std::string_view key, uint64_t expiry, 
 // It covers all that decoded_hash_of() depends on.
 uint64_t stored_hash_of(const reply::Delivery& delivery) {
   const MessageView& message = delivery.message;
-  const FixedBuffer<32> numbers(message.expires_unix_ms, delivery.decoded_size.value);
+  const FixedBuffer<32> numbers(message.expires_unix_ms, delivery.decoded_size.value,
+                                delivery.is_zstd.value);
   const ByteSpan bytes = numbers.bytes();
   return hash_of(message.topic, message.key, crc64_ecma_refl(0, bytes.data(), bytes.size()),
                  message.data);

@@ -8,16 +8,17 @@ namespace toruscast::lab {
 namespace {
 
 // A few bytes that claim to be the largest message. Kinds 0 to 4 spoil them, each in its own way.
-StoredData hostile_data(uint64_t kind, Bytes& block) {
+StoredData hostile_data(uint64_t kind, bool is_zstd, Bytes& block) {
   const Bytes data(kMaxDataBytes, 'x');
   Bytes scratch;
-  const ByteSpan bomb = compress(data, scratch).stored;
+  const ByteSpan bomb =
+      compress(data, scratch, is_zstd ? Compressor::kQuickZstd : Compressor::kLz4).stored;
   block.assign(bomb.begin(), bomb.end());
   if (kind == 0) block.pop_back();
   if (kind == 1) block.push_back(0);
-  if (kind == 2) block[2] = 0;  // the first match's offset
+  if (kind == 2) block[2] = 0;  // in LZ4, the first match's offset
   if (kind == 3) block.clear();
-  return {static_cast<uint32_t>(kind == 4 ? data.size() - 1 : data.size()), block};
+  return {static_cast<uint32_t>(kind == 4 ? data.size() - 1 : data.size()), block, is_zstd};
 }
 
 }  // namespace
@@ -179,8 +180,8 @@ EntryPtr ByzantineController::forge(const EntryPtr& previous, Incarnation incarn
   const std::string name = fmt::format("forged {}", entries_.size());
   const Bytes zeros(bytes);
   Bytes block;
-  const StoredData data =
-      flaw >= 56 ? hostile_data(flaw % 8, block) : StoredData::uncompressed(zeros);
+  const StoredData data = flaw >= 56 ? hostile_data(flaw % 8, entries_.size() % 2 == 0, block)
+                                     : StoredData::uncompressed(zeros);
   header.count = !random_.one_in(8);
   Bytes body;
   if (header.count > 0) {

@@ -9,6 +9,6 @@ namespace toruscast::client {
 // Delivery, Gap and Progress. It waits for the daemon's word, so that "from now on" misses nothing
 // that is published next.
 reply::Following follow(Connection& connection, const Subscription& subscription,
-                        const std::map<uint32_t, uint64_t>& after);
+                        const std::map<uint32_t, uint64_t>& after, bool takes_zstd = true);
 
 }  // namespace toruscast::client

@@ -8,6 +8,7 @@
 #include "wire/lz4_decoder.h"
 #include "wire/prerequisites.h"
 #include "wire/targets.h"
+#include "wire/zstd_decoder.h"
 
 namespace toruscast::client {
 namespace {
@@ -38,12 +39,15 @@ std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
   return value;
 }
 
+constexpr std::string_view kUnknownRequest = "not version 1 of the toruscast client protocol";
+
 std::string data_of(const reply::Delivery& frame) {
   if (!frame.decoded_size.is_set()) return std::string(as_text(frame.message.data));
   if (frame.decoded_size.value > kMaxDataBytes)
     throw Error("the daemon has sent a message that is larger than any can be");
   std::string data(frame.decoded_size.value, '\0');
-  decode_lz4_block(frame.message.data, {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+  const auto decode = frame.is_zstd.value ? decode_zstd_block : decode_lz4_block;
+  decode(frame.message.data, {reinterpret_cast<uint8_t*>(data.data()), data.size()});
   return data;
 }
 
@@ -97,7 +101,7 @@ Delivery to_delivery(const reply::Delivery& frame) {
 }
 
 reply::Following follow(Connection& connection, const Subscription& subscription,
-                        const std::map<uint32_t, uint64_t>& after) {
+                        const std::map<uint32_t, uint64_t>& after, bool takes_zstd) {
   using enum request::Subscribe::Option;
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
@@ -106,6 +110,7 @@ reply::Following follow(Connection& connection, const Subscription& subscription
                           (subscription.with_deletions ? kDeletions : 0) |
                           (subscription.all_targets ? kAllTargets : 0);
   request.wants_withheld = {subscription.with_withheld};
+  request.takes_zstd = {takes_zstd};
   for (const auto& [source, seq] : after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
   const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
@@ -125,8 +130,20 @@ struct Subscriber::Parts {
   std::map<uint32_t, uint64_t> missed{};
   SoleCaller caller{};
 
+  // Release 0.3.0, which still runs while its package is being replaced, hangs up on an extension
+  // that it does not know.
+  reply::Following follow_any_release() {
+    try {
+      return follow(connection, resumption, passed);
+    } catch (const Error& error) {
+      if (std::string_view(error.what()).find(kUnknownRequest) == std::string_view::npos) throw;
+    }
+    connection = Connection(socket);
+    return follow(connection, resumption, passed, /*takes_zstd=*/false);
+  }
+
   void subscribe() {
-    const reply::Following following = follow(connection, resumption, passed);
+    const reply::Following following = follow_any_release();
     for (const auto& [source, seq] : following.after) pass(source.value, seq.value);
     resumption.from_start = true;  // for a source that the node comes to know only later
   }

@@ -138,7 +138,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return refuse(Refusal::kBusy, "this controller is at its rate");
   // The few transactions are given room by their full size, so that only one block is held here.
   std::optional<StoredMessage> single;
-  if (messages.size() == 1 && !*transaction) single = compress(message, scratch_);
+  if (messages.size() == 1 && !*transaction) single = to_stored(message);
   const size_t saved = single ? single->data.size - single->data.stored.size() : 0;
   if (must_close || !fits_in_batch(messages.size(), size, size - saved)) close_batch();
   if (*transaction) {
@@ -151,7 +151,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const size_t body_before = batch_.body.size();
   for (const MessageView& each : messages) {
     seq = batch_.header.next_seq();
-    StoredMessage stored = single ? *single : compress(each, scratch_);
+    StoredMessage stored = single ? *single : to_stored(each);
     if (!each.publish_id.empty()) stored.content_hash = content_hash;
     if (auto refusal =
             stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
@@ -201,6 +201,13 @@ bool Proposer::wants_small_entries() const {
   const SourceRate& rate = stream_.controller().rate;
   return stream_.is_pulled() && rate.entries_per_s >= std::min(rate.bytes_per_s / kPulledBatchBytes,
                                                                SourceRate().entries_per_s);
+}
+
+StoredMessage Proposer::to_stored(const MessageView& message) {
+  return compress(message, scratch_,
+                  context_.settings.is_at_third_level(batch_.header)
+                      ? compression_.choose(message.data.size(), context_.now)
+                      : Compressor::kLz4);
 }
 
 size_t Proposer::filled_bytes() const {

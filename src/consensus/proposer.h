@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/admission_control.h"
+#include "consensus/compression_budget.h"
 #include "consensus/dedup_cache.h"
 #include "consensus/recovery.h"
 #include "consensus/replicator.h"
@@ -92,6 +93,8 @@ class Proposer {
   std::optional<std::string> obstacle_to_sealing() const;
   bool resume_stamper();
   bool wants_small_entries() const;
+  // The result is good until the next call.
+  StoredMessage to_stored(const MessageView& message);
   // How much of Entry::kMaxBodyBytes the batch has used.
   size_t filled_bytes() const;
   bool fits_in_batch(size_t messages, size_t counted_bytes, size_t stored_bytes) const;
@@ -120,6 +123,7 @@ class Proposer {
   std::deque<EntryPtr> proposed_;  // not yet in the log
   std::optional<Time> commit_awaited_since_;
   Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
+  CompressionBudget compression_;
   TwinDetector twins_{context_};
   bool was_forced_ = false;
   bool is_hurried_ = false;

@@ -73,7 +73,7 @@ size_t proposer_bytes(size_t links) {
   // It holds its proposals with the trimmed entries, and three stretches: drafts that wait, drafts
   // that are being sealed, and the entries that those become.
   const size_t leading = kMaxProposedBytes + (2 + 3 * kMaxStretchEntries) * kMaxEntryBytes;
-  return std::max(recovering, leading + DedupCache::kMaxBytes);
+  return std::max(recovering, leading + DedupCache::kMaxBytes) + kMaxZstdContextBytes;
 }
 
 }  // namespace

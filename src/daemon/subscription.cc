@@ -80,6 +80,7 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
       with_data_(request.with_data),
       announces_gaps_(announces_gaps),
       options_(request.options.value),
+      takes_zstd_(request.takes_zstd.value),
       // To `apply`, state without its data is only a prompt to read the table.
       takes_withheld_(request.wants_withheld.value ||
                       (has(kAttributes) && has(kStateWithoutData))) {
@@ -243,7 +244,9 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   if (has(kProgress)) batch.queue(progress_of(position, core));
   // A subscriber that decodes for itself takes that work off the loop, and two thirds of the bytes
   // off its socket. See journal/cost-of-a-delivery.md.
-  const bool stays_compressed = has(kCompressedData) && message.data.is_compressed();
+  const bool stays_compressed = has(kCompressedData) && message.data.is_compressed() &&
+                                (takes_zstd_ || !message.data.is_zstd);
+  const bool is_zstd = stays_compressed && message.data.is_zstd;
   const uint32_t decoded_size = stays_compressed ? message.data.size : 0;
   if (stays_compressed) message.data = StoredData::uncompressed(message.data.stored);
   thread_local Bytes scratch;  // kept, so that it is not allocated and cleared for each message
@@ -253,7 +256,8 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
       .gap = std::exchange(position.gap, 0),
       .durable_unix_ns = core.delivery_times().unix_ns(position.source, position.next),
       .message = decompress(message, scratch),
-      .decoded_size = {decoded_size}};
+      .decoded_size = {decoded_size},
+      .is_zstd = {is_zstd}};
   if (has(kAttributes)) {
     delivery.flags.value = flags;
     delivery.targets.value = message.targets;

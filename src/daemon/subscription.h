@@ -73,6 +73,7 @@ class Subscription {
   bool with_data_;
   bool announces_gaps_;
   uint8_t options_;
+  bool takes_zstd_;
   bool takes_withheld_;
   bool owes_progress_ = false;
   bool waits_for_disk_ = false;

@@ -83,7 +83,10 @@ struct Subscribe {
   };
   Extension<1, uint8_t> options;
   Extension<2, bool> wants_withheld{};  // otherwise state that a revocation withholds is a gap
-  auto fields() { return std::tie(from_start, with_data, after, topics, options, wants_withheld); }
+  Extension<3, bool> takes_zstd{};      // otherwise kCompressedData holds only for LZ4
+  auto fields() {
+    return std::tie(from_start, with_data, after, topics, options, wants_withheld, takes_zstd);
+  }
 };
 struct Status {
   static constexpr uint8_t kType = 3;
@@ -288,13 +291,14 @@ struct Delivery {
   Extension<8, BlobRef> blob{};     // in place of the data: see OpenValue
   // How many messages of its transaction come before it, and after it.
   Extension<10, std::pair<uint8_t, uint8_t>> in_transaction{};
-  // If it is set, the data is an LZ4 block that gives so many bytes.
+  // If it is set, the data is a compressed block that gives so many bytes.
   Extension<13, uint32_t> decoded_size{};
+  Extension<14, bool> is_zstd{};  // otherwise that block is LZ4's
   Extension<15, ByteSpan> after{};  // as in a Publish
   auto fields() {
     return std::tuple_cat(
         std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-        std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size, after));
+        std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size, is_zstd, after));
   }
 };
 struct Status {

@@ -35,6 +35,8 @@ void for_each_attribute(auto& message, const auto& visit) {
   visit(uint32_t{1} << 25, message.origin);
 }
 constexpr uint32_t kLowestSecondLevelTag = uint32_t{1} << 28;
+// This tag has no attribute after it.
+constexpr uint32_t kZstdTag = uint32_t{1} << 27;
 
 bool is_present(ByteSpan attribute) { return !attribute.empty(); }
 bool is_present(Change attribute) { return attribute != Change(); }
@@ -118,9 +120,9 @@ StoredMessage uncompressed(const MessageView& message) {
           message.origin};
 }
 
-StoredMessage compress(const MessageView& message, Bytes& scratch) {
+StoredMessage compress(const MessageView& message, Bytes& scratch, Compressor compressor) {
   StoredMessage stored = uncompressed(message);
-  stored.data = compress(message.data, scratch);
+  stored.data = compress(message.data, scratch, compressor);
   return stored;
 }
 
@@ -161,6 +163,7 @@ Result<> check_limits(const MessageView& message) {
 
 bool is_within_limits(const StoredMessage& message) {
   return check_limits({message.topic, message.key, message.publish_id, 0, {}, message.targets}) &&
+         (message.data.is_compressed() || !message.data.is_zstd) &&
          message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes &&
          message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes &&
          check_room_for_attributes(message, message.data.size) &&
@@ -169,7 +172,7 @@ bool is_within_limits(const StoredMessage& message) {
 }
 
 bool needs_third_level(const StoredMessage& message) {
-  bool has_new_tag = false;
+  bool has_new_tag = message.data.is_zstd;
   for_each_attribute(message, [&](uint32_t tag, const auto& attribute) {
     has_new_tag |= tag < kLowestSecondLevelTag && is_present(attribute);
   });
@@ -186,7 +189,7 @@ size_t encoded_size(const StoredMessage& message) {
 }
 
 void append_stored(Bytes& body, const StoredMessage& message) {
-  uint32_t size_and_tags = message.data.size;
+  uint32_t size_and_tags = message.data.size | (message.data.is_zstd ? kZstdTag : 0);
   for_each_attribute(message, [&](uint32_t tag, const auto& attribute) {
     if (is_present(attribute)) size_and_tags |= tag;
   });
@@ -208,6 +211,8 @@ StoredMessage read_stored(Reader& in) {
     // The tag of an empty attribute stays in the size, so that no message has a second form.
     if (is_present(attribute)) message.data.size &= ~tag;
   });
+  message.data.is_zstd = (message.data.size & kZstdTag) != 0;
+  message.data.size &= ~kZstdTag;
   return message;
 }
 

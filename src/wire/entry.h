@@ -74,12 +74,12 @@ StoredMessage read_stored(Reader& in);
 
 // Each result points into the message's memory, or into `scratch`.
 StoredMessage uncompressed(const MessageView& message);
-StoredMessage compress(const MessageView& message, Bytes& scratch);
+StoredMessage compress(const MessageView& message, Bytes& scratch, Compressor compressor);
 MessageView decompress(const StoredMessage& message, Bytes& scratch);
 
 Result<> check_limits(const MessageView& message);
 bool is_within_limits(const StoredMessage& message);
-// Whether it has an attribute that level 2 does not know.
+// Whether it has an attribute or a block that level 2 does not know.
 bool needs_third_level(const StoredMessage& message);
 size_t encoded_size(const StoredMessage& message);
 void append_stored(Bytes& body, const StoredMessage& message);

@@ -25,7 +25,7 @@ class Compression(ClusterTest):
     def test_every_reader_gets_the_exact_bytes(self):
         payloads = [routing_table(size, size) for size in (255, 256, 3000, LARGEST)]
         payloads += [bytes(LARGEST), os.urandom(LARGEST), os.urandom(999) + routing_table(1, 9000)]
-        # These would fit into one entry if only their compressed sizes counted.
+        # These fit into one entry by their compressed sizes, but expand to more than one may.
         payloads += [bytes([i]) * 20_000 for i in range(30)]
         lines = [message_line(data, "routes", f"key-{i}") for i, data in enumerate(payloads)]
         self.assertEqual(self.nodes[0].publish_lines(lines)[-1]["seq"], len(payloads))
@@ -53,10 +53,14 @@ class Compression(ClusterTest):
                 client.expect(raw.DONE)
                 return client.expect(raw.DELIVERY), client.expect(raw.DELIVERY)
 
-        plain, asked = deliveries(b""), deliveries(b"\x01" + raw.string(bytes([16])))
+        compressed = b"\x01" + raw.string(bytes([16]))
+        plain, asked = deliveries(b""), deliveries(compressed + b"\x03" + raw.string(b"\x01"))
+        # A client of release 0.3.0 can decode only LZ4.
+        self.assertEqual(deliveries(compressed), plain)
         self.assertTrue(plain[0].endswith(raw.string(table)) and plain[1].endswith(raw.string(noise)))
         self.assertLess(len(asked[0]), len(table) / 2)
-        self.assertEqual(asked[0][-9:], bytes([13]) + raw.string(struct.pack("<I", len(table))))
+        self.assertEqual(asked[0][-15:],
+                         bytes([13]) + raw.string(struct.pack("<I", len(table))) + bytes([14]) + raw.string(b"\x01"))
         self.assertEqual(asked[1], plain[1])
 
     def test_apply_hands_over_the_exact_bytes(self):
