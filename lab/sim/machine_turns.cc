@@ -120,7 +120,7 @@ Time Machine::begin_seal() {
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();
-  const Duration spacing = process_->assembly->pacer().seal_spacing(job->drafts().size());
+  const Duration spacing = process_->assembly->pacer().seal_spacing(job->size());
   process_->seal_pacer.note_seal(spacing, clock_.now());
   process_->seal = std::move(job);
   schedule<&Machine::finish_seal>(clock_.now() +

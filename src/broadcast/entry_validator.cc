@@ -152,10 +152,14 @@ bool EntryValidator::is_countersigned(const Entry& entry) const {
 bool EntryValidator::has_allowed_topics(const Entry& entry) const {
   // planted: entries-judged-by-the-newest-version
   const ManifestVersion version = entry.header().manifest;
+  const auto lacks_right = [&](std::string_view topic) {
+    return !controller_.could_publish(topic, version) && topic != kManifestTopic;
+  };
+  if (!entry.has_topic(lacks_right)) return true;
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {
     const bool is_allowed =
-        controller_.could_publish(message.topic, version) || message.topic == kManifestTopic ||
+        !lacks_right(message.topic) ||
         (version == kFirstManifest && controller_.had_before_manifest(message.topic, seq));
     if (!is_allowed) return ended_epoch(entry).has_value();
     ++seq;

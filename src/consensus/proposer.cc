@@ -324,7 +324,7 @@ void Proposer::finish_seal(const SealJob& job) {
   INVARIANT(job.entries().size() == sealing_entries_ &&
             job.entries().front()->header().previous == last_sealed_);
   for (size_t i = 0; i < sealing_entries_; ++i) {
-    const size_t body_bytes = job.drafts()[i].body.size();
+    const size_t body_bytes = job.entries()[i]->body().size();
     unsealed_bytes_ -= body_bytes + Entry::kMaxOverheadBytes;
     stream_.charge_bytes(job.entries()[i]->bytes().size() - body_bytes);
     propose(job.entries()[i]);

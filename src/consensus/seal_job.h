@@ -15,10 +15,13 @@ struct SealKeys {
 class SealJob {
  public:
   SealJob(std::vector<Draft> drafts, const ClusterId& cluster, SealKeys keys)
-      : drafts_(std::move(drafts)), cluster_(cluster), keys_(std::move(keys)) {}
+      : size_(drafts.size()),
+        drafts_(std::move(drafts)),
+        cluster_(cluster),
+        keys_(std::move(keys)) {}
 
   void run() {
-    entries_ = Entry::seal_stretch(drafts_, cluster_, *keys_.signer);
+    entries_ = Entry::seal_stretch(std::move(drafts_), cluster_, *keys_.signer);
     if (keys_.mac_keys) macs_ = seal_macs(*keys_.mac_keys, entries_.front()->seal_digest());
   }
 
@@ -29,7 +32,7 @@ class SealJob {
     return bytes <= kQuickBytes && !keys_.signer->is_slow();
   }
 
-  const std::vector<Draft>& drafts() const { return drafts_; }
+  size_t size() const { return size_; }  // in entries
   // These are empty until it has run.
   const std::vector<EntryPtr>& entries() const { return entries_; }
   ByteSpan macs() const { return macs_; }
@@ -40,7 +43,8 @@ class SealJob {
   // One node's MAC takes about as long as so many of those bytes.
   static constexpr size_t kBytesPerMac = 32;
 
-  const std::vector<Draft> drafts_;
+  const size_t size_;
+  std::vector<Draft> drafts_;  // until it runs
   const ClusterId cluster_;
   const SealKeys keys_;
   std::vector<EntryPtr> entries_;

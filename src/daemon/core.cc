@@ -146,7 +146,7 @@ Result<> Core::open_log() {
   options.on_append = [this](const Entry& entry) {
     if (trace_) trace_->add(TraceEvent::kDecided, entry);
     if (mesh_) mesh_->earn_for_entry(entry.bytes().size());
-    for (const StoredMessage& message : entry.messages()) payload_bytes_ += message.data.size;
+    payload_bytes_ += entry.data_bytes();
     appended_bytes_ += entry.uncompressed_size() + entry.header().count * kDeliveryOverheadBytes;
   };
   options.on_finding = [](const std::string& finding) { spdlog::warn("log: {}", finding); };

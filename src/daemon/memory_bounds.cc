@@ -70,9 +70,9 @@ size_t quorum_bytes(const Settings& settings) {
 // A controller recovers or leads, and takes no publish until the tail that it adopted is settled.
 size_t proposer_bytes(size_t links) {
   const size_t recovering = kMaxTailBytes + links * kMaxEntryBytes;
-  // It holds its proposals with the trimmed entries, and three stretches: drafts that wait, drafts
-  // that are being sealed, and the entries that those become.
-  const size_t leading = kMaxProposedBytes + (2 + 3 * kMaxStretchEntries) * kMaxEntryBytes;
+  // It holds its proposals with the trimmed entries, and two stretches: drafts that wait, and
+  // drafts that become entries one by one. Compressing takes the room of two more entries.
+  const size_t leading = kMaxProposedBytes + (3 + 2 * kMaxStretchEntries) * kMaxEntryBytes;
   return std::max(recovering, leading + DedupCache::kMaxBytes) + kMaxZstdContextBytes;
 }
 

@@ -7,7 +7,7 @@ Time Sealer::step(Node& node, const Pacer& turns, Time now) {
   if (const Time due = pacer_.next(node.is_seal_hurried()); now < due) return due;
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();
-  pacer_.note_seal(turns.seal_spacing(job->drafts().size()), now);
+  pacer_.note_seal(turns.seal_spacing(job->size()), now);
   if (job->is_quick()) {
     job->run();
     node.finish_seal(*job);

@@ -21,12 +21,10 @@ std::vector<SentinelSet> planes_through(const Settings& settings, NodeId node) {
 // A reader on any node may wait for state to settle, or for an entry of toruscast's own.
 bool has_only_orders(const Entry& entry, const Controller& controller) {
   if (entry.header().count == 0) return false;
-  bool has_others = false;
-  for (const StoredMessage& message : entry.messages()) {
-    has_others |= message.topic.starts_with("toruscast.") ||
-                  std::ranges::count(controller.state_topics, message.topic) > 0;
-  }
-  return !has_others;
+  return !entry.has_topic([&](std::string_view topic) {
+    return topic.starts_with("toruscast.") ||
+           std::ranges::count(controller.state_topics, topic) > 0;
+  });
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ Time Candidates::confirmed_since(const Digest& id) const {
 }
 
 void Candidates::note_logged(const Entry& entry) {
+  if (!entry.has_topic([](std::string_view topic) { return topic == kManifestTopic; })) return;
   for (const StoredMessage& message : entry.messages()) {
     if (message.topic != kManifestTopic) continue;
     std::string_view key = message.key;

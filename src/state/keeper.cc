@@ -77,6 +77,7 @@ void Keeper::note_if_whole(Source source) {
 }
 
 void Keeper::note_deletions(const Entry& entry) {
+  if (!entry.has_deletions()) return;
   Agenda& agenda = agendas_[entry.source()];
   Seq next = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {

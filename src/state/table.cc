@@ -79,6 +79,7 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
     keep_only(std::move(stamp.topics), on_change);
     note_restored_topics(last_seq_ > before);
   }
+  if (!entry.has_topic([&](std::string_view topic) { return keeps(topic, entry.index()); })) return;
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {
     put({entry.index(), seq, message}, true, on_change);

@@ -293,7 +293,7 @@ struct Delivery {
   Extension<10, std::pair<uint8_t, uint8_t>> in_transaction{};
   // If it is set, the data is a compressed block that gives so many bytes.
   Extension<13, uint32_t> decoded_size{};
-  Extension<14, bool> is_zstd{};  // otherwise that block is LZ4's
+  Extension<14, bool> is_zstd{};    // otherwise that block is LZ4's
   Extension<15, ByteSpan> after{};  // as in a Publish
   auto fields() {
     return std::tuple_cat(

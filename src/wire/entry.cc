@@ -256,7 +256,7 @@ const size_t Entry::kMaxOverheadBytes = kHeaderBytes + kMaxSealBytes;
 const size_t Entry::kMaxBodyBytes =
     kMaxEntryBytes - (kMaxOverheadBytes - sizeof(SettleNote)) - sizeof(uint32_t) - kMaxStampBytes;
 
-std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const ClusterId& cluster,
+std::vector<EntryPtr> Entry::seal_stretch(std::vector<Draft> drafts, const ClusterId& cluster,
                                           const Signer& signer) {
   INVARIANT(!drafts.empty() && drafts.size() <= kMaxStretchEntries);
   std::vector<Header> headers;
@@ -280,7 +280,7 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
 
   std::vector<EntryPtr> entries;
   for (Header& header : headers) {
-    const Bytes& body = drafts[entries.size()].body;
+    const Bytes body = std::move(drafts[entries.size()].body);
     if (!entries.empty()) header.previous = entries.back()->digest();
     Bytes bytes;
     bytes.reserve(kHeaderBytes + 3 * sizeof(uint32_t) + stretch.size() + countersignature.size() +
@@ -296,8 +296,9 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
 }
 
 EntryPtr Entry::seal(Header header, ByteSpan body, const ClusterId& cluster, const Signer& signer) {
-  const Draft draft{header, {body.begin(), body.end()}};
-  return seal_stretch({&draft, 1}, cluster, signer).front();
+  std::vector<Draft> alone;
+  alone.push_back({header, {body.begin(), body.end()}});
+  return seal_stretch(std::move(alone), cluster, signer).front();
 }
 
 EntryPtr Entry::decode(Bytes bytes) {
@@ -309,7 +310,8 @@ EntryPtr Entry::decode(Bytes bytes) {
   Reader in(entry->bytes_);
   header_fields(in, entry->header_);
   in(entry->stretch_, entry->countersignature_, entry->signature_);
-  entry->body_ = in.rest();
+  entry->body_bytes_ = in.rest().size();
+  entry->ids_after_ = entry->header_.ids;
 
   // No counter may come near wrapping around.
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
@@ -339,21 +341,41 @@ EntryPtr Entry::decode(Bytes bytes) {
 }
 
 bool Entry::scan_body() {
-  if (header_.count == 0 && (read_closing_body(body_, stamp_) || read_offers_body(body_, stamp_)))
+  if (header_.count == 0 && (read_closing_body(body(), stamp_) || read_offers_body(body(), stamp_)))
     return true;
-  Reader in(body_);
+  Reader in(body());
   for (uint32_t left = header_.count; left > 0; --left) {
+    const size_t place = body().size() - in.rest().size();
     const StoredMessage message = read_stored(in);
     if (!in.ok() || !is_within_limits(message)) return false;
     const size_t saved = message.data.size - message.data.stored.size();
     uncompressed_size_ += saved;
     padding_ += kLeastMessageBytes - std::min(kLeastMessageBytes, encoded_size(message) + saved);
+    data_bytes_ += message.data.size;
+    note_topic(message.topic, place);
     names_blobs_ |= !message.blob.empty();
+    has_deletions_ |= message.change.is_deletion;
+    has_unhashed_ids_ |= !message.publish_id.empty();
     needs_third_level_ |= toruscast::needs_third_level(message);
   }
   if (in.done()) return true;
   in(stamp_);
   return in.done() && !stamp_.empty() && stamp_.size() <= kMaxStampBytes;
+}
+
+void Entry::note_topic(std::string_view topic, size_t place) {
+  if (topic_count_ > topic_places_.size() ||
+      has_topic([&](std::string_view known) { return known == topic; })) {
+    return;
+  }
+  if (topic_count_ < topic_places_.size()) topic_places_[topic_count_] = place;
+  ++topic_count_;
+}
+
+std::string_view Entry::topic_at(uint32_t place) const {
+  std::string_view topic;
+  Reader{body().subspan(place)}(topic);
+  return topic;
 }
 
 bool Entry::is_within_room(bool is_at_third_level) const {
@@ -381,6 +403,7 @@ void Entry::chain_ids(std::vector<IdRecord>* records) const {
     ++seq;
   }
   ids_after_ = chain;
+  has_unhashed_ids_ = false;
 }
 
 std::vector<IdRecord> Entry::id_records() const {
@@ -390,16 +413,16 @@ std::vector<IdRecord> Entry::id_records() const {
 }
 
 const IdChain& Entry::ids_after() const {
-  if (!ids_after_) chain_ids(nullptr);
-  return *ids_after_;
+  if (has_unhashed_ids_) chain_ids(nullptr);
+  return ids_after_;
 }
 
 std::optional<BlobOffers> Entry::offers() const {
   ByteSpan stamp;
-  return header_.count == 0 ? read_offers_body(body_, stamp) : std::nullopt;
+  return header_.count == 0 ? read_offers_body(body(), stamp) : std::nullopt;
 }
 
-bool Entry::body_matches() const { return sha256(body_) == header_.body; }
+bool Entry::body_matches() const { return sha256(body()) == header_.body; }
 
 size_t Entry::stretch_entries() const { return signed_digests().size() / sizeof(Digest) - 1; }
 

@@ -2,6 +2,7 @@
 // the trees vote on and what the log stores.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <ranges>
@@ -209,8 +210,8 @@ class Entry {
   static const size_t kMaxOverheadBytes;
 
   // Signs 1 to kMaxStretchEntries drafts at once. It fills in header.body, and header.previous in
-  // all but the first.
-  static std::vector<EntryPtr> seal_stretch(std::span<const Draft> drafts, const ClusterId&,
+  // all but the first. Each body is freed as soon as its entry exists.
+  static std::vector<EntryPtr> seal_stretch(std::vector<Draft> drafts, const ClusterId&,
                                             const Signer&);
   // A stretch of one.
   static EntryPtr seal(Header header, ByteSpan body, const ClusterId&, const Signer&);
@@ -240,8 +241,20 @@ class Entry {
   // Whether level 2 would take it for malformed.
   bool needs_third_level() const { return needs_third_level_; }
   auto messages() const {
-    return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
+    return std::ranges::subrange(MessageIterator(body(), header_.count), std::default_sentinel);
   }
+  // Decoding has noted the answers to these, so a relay that passes orders on parses them only
+  // once.
+  size_t data_bytes() const { return data_bytes_; }
+  bool has_deletions() const { return has_deletions_; }
+  // Whether `test` holds for the topic of any message.
+  bool has_topic(const auto& test) const {
+    if (topic_count_ > topic_places_.size())
+      return std::ranges::any_of(messages(), test, &StoredMessage::topic);
+    return std::ranges::any_of(std::span(topic_places_).first(topic_count_),
+                               [&](uint32_t place) { return test(topic_at(place)); });
+  }
+  ByteSpan body() const { return bytes().last(body_bytes_); }
   ByteSpan stamp() const { return stamp_; }
   TermClaims term_claims() const;
   // Nothing unless the entry replaces its controller's offers.
@@ -272,6 +285,8 @@ class Entry {
  private:
   // False if the body is malformed. Otherwise it has noted all that a relay asks about the body.
   bool scan_body();
+  void note_topic(std::string_view topic, size_t place);
+  std::string_view topic_at(uint32_t place) const;
   // Sets ids_after_.
   void chain_ids(std::vector<IdRecord>* records) const;
 
@@ -279,10 +294,18 @@ class Entry {
   ByteSpan signed_digests() const { return stretch_.empty() ? ByteSpan(alone_) : stretch_; }
 
   Bytes bytes_;
-  size_t uncompressed_size_ = 0;
+  uint32_t body_bytes_ = 0;
+  uint32_t uncompressed_size_ = 0;
   uint32_t padding_ = 0;  // what the small messages lack of kLeastMessageBytes
+  uint32_t data_bytes_ = 0;
+  // Where in the body each topic first occurs. The count stops at one more than there are places.
+  std::array<uint32_t, 4> topic_places_{};
+  uint8_t topic_count_ = 0;
   bool names_blobs_ = false;
   bool needs_third_level_ = false;
+  bool has_deletions_ = false;
+  // The ids are hashed on first use, so that decoding a forgery is cheap.
+  mutable bool has_unhashed_ids_ = false;
   Header header_;
   Digest digest_{};
   Digest seal_digest_{};
@@ -290,10 +313,8 @@ class Entry {
   ByteSpan stretch_;  // empty in a stretch of one, whose header says it all
   ByteSpan countersignature_;
   ByteSpan signature_;
-  ByteSpan body_;
   ByteSpan stamp_;
-  mutable std::optional<IdChain>
-      ids_after_;  // hashed on first use, so that decoding a forgery is cheap
+  mutable IdChain ids_after_;
 };
 
 }  // namespace toruscast

@@ -15,8 +15,10 @@ static bool is_authentic(Bytes bytes) {
     const MessageView message = decompress(stored, scratch);
     INVARIANT(check_limits(message));
     data_bytes += message.data.size();
+    INVARIANT(entry->has_topic([&](std::string_view topic) { return topic == message.topic; }));
     append_stored(body, stored);
   }
+  INVARIANT(data_bytes == entry->data_bytes());
   INVARIANT(entry->stamp().size() <= kMaxStampBytes);
   append_stamp(body, entry->stamp());
   if (uint64_t nonce = 0; entry->header().count == 0) {

@@ -186,7 +186,7 @@ TEST_F(StretchAtTheController, AJobThatHangsHoldsBackAdmission) {
   EXPECT_EQ(publish().error().kind, Refusal::kBusy);
 
   finish(job);
-  EXPECT_EQ(begin()->drafts().size(), kMaxStretchEntries);
+  EXPECT_EQ(begin()->size(), kMaxStretchEntries);
   EXPECT_TRUE(publish());
 }
 

@@ -114,6 +114,35 @@ TEST(Entry, MustFitEvenIfItsMessagesWereNotCompressed) {
   EXPECT_EQ(decode_with_data({{4, as_bytes("block")}}), nullptr);
 }
 
+TEST(Entry, KnowsEachOfItsTopicsHoweverManyThereAre) {
+  for (char topics = 1; topics < 8; ++topics) {
+    Bytes bytes;
+    Writer out(bytes);
+    Header header = header_after(Source{7}, nullptr, Incarnation{1});
+    header.count = 20;
+    header_fields(out, header);
+    out(ByteSpan(), ByteSpan(), ByteSpan());
+    for (uint32_t i = 0; i < header.count; ++i) {
+      const std::string topic(1, static_cast<char>('a' + i / 2 % topics));
+      append_message(bytes, {.topic = topic, .data = Bytes(i)});
+    }
+    const EntryPtr entry = Entry::decode(bytes);
+    EXPECT_EQ(entry->data_bytes(), 190u);
+    for (char letter = 'a'; letter < 'j'; ++letter) {
+      EXPECT_EQ(entry->has_topic([&](std::string_view topic) { return topic[0] == letter; }),
+                letter < 'a' + topics);
+    }
+  }
+}
+
+TEST(Entry, NeedsLevelThreeForAZstdBlockAndHasOneFormForPlainData) {
+  EXPECT_FALSE(decode_with_data({{9, as_bytes("block")}})->needs_third_level());
+  const EntryPtr entry = decode_with_data({{9, as_bytes("block"), /*is_zstd=*/true}});
+  EXPECT_TRUE(entry->needs_third_level());
+  EXPECT_TRUE((*entry->messages().begin()).data.is_zstd);
+  EXPECT_EQ(decode_with_data({{5, as_bytes("plain"), /*is_zstd=*/true}}), nullptr);
+}
+
 Bytes targets_of(std::initializer_list<uint32_t> ids, uint64_t epoch = 1) {
   return Targets::encode(epoch, std::vector<NodeId>(ids.begin(), ids.end()));
 }
