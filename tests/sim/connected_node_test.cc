@@ -114,7 +114,7 @@ TEST(KnownIssueOfSlowBlocks, TheBusiestControllersPublishersWaitForLong) {
     return (kRounds - world.controller(source).delivered(source).value / per_round) *
            (kRound / 1.0s);
   };
-  double shortest_wait_s = wait_s(kQuiet, 1);
+  auto shortest_wait_s = wait_s(kQuiet, 1);
   for (const Source source : world.sources())
     shortest_wait_s = std::min(shortest_wait_s, wait_s(source, source == kBusy ? 2 : 1));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait_s(kBusy, 2), shortest_wait_s + 10), "wait_s");
