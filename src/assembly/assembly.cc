@@ -185,6 +185,10 @@ void Assembly::start(Store& store, Links& links, Time now) {
       });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
+  clerk_->describe_stream = [this](Source source) {
+    return rollcall::LowWatermark::Stream{source, quorum_->held_by_quorum(source),
+                                          log_->next(source) - 1, reporter_->decided(source)};
+  };
   clerk_->set_retain_value_bytes(options_.blob_limits.retain_bytes, blobs::kMaxHistoryBlobs);
   clerk_->set_history_bytes(log_->least_history_bytes());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());

@@ -55,7 +55,8 @@ constexpr Field kOfNode[] = {
 constexpr Field kOfBackPressure[] = {
     {"held_back", "/held_back", "1 while this controller's publishers wait for distant nodes."},
     {"held_back_seconds_total", "/held_back_ms", "How long they have waited.", 0.001},
-    {"back_pressure_window_bytes", "/window_bytes", "The lag that the followed nodes may have."},
+    {"back_pressure_window_bytes", "/window_bytes",
+     "How much of this stream alone a node may lack."},
 };
 // Labels must be few, so only the slowest of the nodes that hold a controller back are named.
 constexpr size_t kNamedSlowNodes = 8;

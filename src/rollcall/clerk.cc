@@ -25,6 +25,7 @@ constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 // A report that is more rounds old than this says nothing of where its node is now.
 constexpr uint32_t kRecentRounds = 8;
 constexpr Duration kGivenUpInterval = 5s;
+constexpr Duration kLookAtStreamsInterval = 200ms;
 
 std::string_view describe(BackPressure::GivenUp reason) {
   using enum BackPressure::GivenUp;
@@ -74,18 +75,17 @@ void Clerk::begin_calling(double own_part) {
       places_[tree.value * nodes + all.nodes[place].value] = place;
     }
   }
-  back_pressure_.emplace(BackPressure::Options{
-      .nodes = nodes,
-      .fault_budget = settings.fault_budget,
-      .guaranteed_bytes_per_s = own_->rate.guaranteed_bytes_per_s,
-      .site_bytes_per_s = settings.site_bytes_per_s,
-      .own_part = own_part,
-      .most_window_bytes = kMostWindowBytes,
-      .retain_age = settings.retain_age,
-      .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
+  back_pressure_.emplace(
+      BackPressure::Options{.nodes = nodes,
+                            .fault_budget = settings.fault_budget,
+                            .guaranteed_bytes_per_s = own_->rate.guaranteed_bytes_per_s,
+                            .site_bytes_per_s = settings.site_bytes_per_s,
+                            .own_part = own_part,
+                            .window_bytes = kMostWindowBytes,
+                            .retain_age = settings.retain_age});
 }
 
-// All sources together may lead by half of it, and a node that is catching up may lose as much
+// One source alone may lead by half of it, and a node that is catching up may lose half as much
 // again.
 void Clerk::set_history_bytes(uint64_t bytes) {
   if (!back_pressure_) return;
@@ -96,9 +96,8 @@ void Clerk::set_history_bytes(uint64_t bytes) {
   back_pressure_->set_value_share({std::min(kept_values_.bytes / 2 / sources,
                                             std::clamp(share, kLeastShareBytes, kMostWindowBytes)),
                                    kept_values_.count / 2 / sources});
-  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
-                            bytes >= kLeastHistoryBytes);
-  back_pressure_->set_history_window(std::min(bytes / 2, kMostWindowBytes));
+  back_pressure_->set_window(std::clamp(bytes / 2, kLeastShareBytes, kMostWindowBytes),
+                             bytes >= kLeastHistoryBytes);
 }
 
 void Clerk::note_entry(const Entry& entry) {
@@ -165,6 +164,7 @@ Branch& Clerk::branch(Calls& calls, Tree tree) {
 }
 
 Time Clerk::step(Time now) {
+  if (!calls_.empty() && now >= look_at_streams_at_) look_at_streams(now);
   if (stirred_ || now >= wake_at_) {
     stirred_ = false;
     wake_at_ = Time::max();
@@ -178,16 +178,29 @@ Time Clerk::step(Time now) {
     own_report_ = reporter_.make_report(*own_, health_.seq, now);
   }
   if (positions_.finished != positions_.begun && !positions_.calls->is_busy) finish_positions(now);
-  // Learning of slow hops from rounds that fail would take longer than a trial lasts. A level takes
+  // Learning of slow hops from rounds that fail would take many seconds. A level takes
   // one round trip, which is up to twice the least, since a frame may just miss a node's turn.
   const Duration level = std::min(2 * reporter_.least_round_trip(), Branch::kMostPatience);
   positions_.patience = std::max(positions_.patience, level);
-  back_pressure_->expect_round_time(level * levels_);
   const Time admission = back_pressure_->step(now, reporter_.decided(own_->source));
   if (back_pressure_->wants_round() && try_to_begin(positions_, kPositionQuestion, now)) {
     back_pressure_->begin_round(now, reporter_.trimmed(own_->source));
   }
   return std::max(std::min({wake_at_, admission, tell_given_up(now)}), now);
+}
+
+// It asks for no step of its own, since a node that is behind takes many.
+void Clerk::look_at_streams(Time now) {
+  look_at_streams_at_ = now + kLookAtStreamsInterval;
+  std::vector<LowWatermark::Stream> streams;
+  uint64_t lacking = 0;
+  for (const Controller& each : settings_.controllers) {
+    if (!each.is_running()) continue;
+    const LowWatermark::Stream& stream = streams.emplace_back(describe_stream(each.source));
+    lacking += std::max(stream.held, stream.last) - stream.last;
+  }
+  watermark_.step(now, streams);
+  if (back_pressure_) back_pressure_->note_lacking(lacking);
 }
 
 // Returns when to call it again.
@@ -206,7 +219,8 @@ void Clerk::step_calls(Calls& calls, Time now) {
       Bytes encoded;
       if (calls.question == kPositionQuestion) {
         const Controller& caller = *calls.controller;
-        const auto report = PositionReport::of(round, reporter_.position(caller.source));
+        const Seq position = watermark_.report(caller.source, reporter_.position(caller.source));
+        const auto report = PositionReport::of(round, position);
         const bool names_key = seq > Seq() && seq.value <= caller.keys.size();
         const auto key = names_key ? caller.keys[seq.value - 1].mac_key : std::nullopt;
         append_report(encoded, key ? with_tag(report, caller.source, *key) : report);
@@ -274,7 +288,8 @@ void Clerk::finish_positions(Time now) {
         hidden = std::min(version.decided, hidden.value_or(version.decided));
     }
   }
-  positions_.seq = wants_tags ? key_number_for_tags() : Seq();
+  const Seq key_number = wants_tags ? key_number_for_tags() : Seq();
+  if (key_number > std::exchange(positions_.seq, key_number)) back_pressure_->call_again_soon();
   if (positions_.seq > Seq() && key_places_.empty()) {
     key_places_.resize(settings_.shape.nodes());
     for (uint32_t place = 0;
@@ -283,6 +298,7 @@ void Clerk::finish_positions(Time now) {
   }
   back_pressure_->note_hidden_position(hidden);
   if (!back_pressure_->end_round(positions, now)) {
+    if (positions_.patience < Branch::kMostPatience) back_pressure_->call_again_soon();
     positions_.patience = std::min(positions_.patience * 2, Branch::kMostPatience);
   } else if (now - positions_.begun_at < positions_.patience * levels_ / 2) {
     positions_.patience = std::max(positions_.patience * 15 / 16, Branch::kLeastPatience);
@@ -291,9 +307,9 @@ void Clerk::finish_positions(Time now) {
 
 // What each tree has said of the node's position.
 std::span<Position> Clerk::positions_of(NodeId node, Seq committed,
-                                        std::array<Position, kMaxLinks>& room) const {
+                                        std::array<Position, kMaxLinks>& room) {
   if (node == settings_.self) {
-    room[0] = {0, committed};
+    room[0] = {0, watermark_.report(own_->source, committed)};
     return std::span(room).first(1);
   }
   size_t count = 0;

@@ -8,6 +8,7 @@
 #include "broadcast/settings.h"
 #include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
+#include "rollcall/low_watermark.h"
 #include "torus/trees.h"
 
 namespace toruscast::rollcall {
@@ -56,6 +57,11 @@ class Clerk final : public Service {
   // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
   // about in every round, so what happens within a few seconds is told together.
   std::function<void(std::span<const NodeId>, std::string_view reason)> on_giving_up;
+
+  // How far a source has come, here and on a quorum.
+  std::function<LowWatermark::Stream(Source)> describe_stream = [](Source source) {
+    return LowWatermark::Stream{source};
+  };
 
   Reporter& reporter() { return reporter_; }
 
@@ -109,8 +115,9 @@ class Clerk final : public Service {
   bool try_to_begin(Rounds& rounds, Question question, Time now);
   void finish_positions(Time now);
   Time tell_given_up(Time now);
+  void look_at_streams(Time now);
   std::span<Position> positions_of(NodeId node, Seq committed,
-                                   std::array<Position, kMaxLinks>& room) const;
+                                   std::array<Position, kMaxLinks>& room);
   Seq key_number_for_tags() const;
   std::optional<Position> tagged_position_of(NodeId node, Seq committed) const;
   uint32_t place_of(NodeId node, size_t tree) const {
@@ -124,6 +131,8 @@ class Clerk final : public Service {
   std::map<std::pair<Source, Question>, Calls> calls_;
   Time wake_at_ = Time::max();
   bool stirred_ = false;
+  LowWatermark watermark_;
+  Time look_at_streams_at_;
 
   // For a controller.
   const Controller* own_ = nullptr;

@@ -64,7 +64,6 @@ class SharedRate {
     all_.limit_burst(all_bytes);
     own_.limit_burst(own_bytes);
   }
-  void set_own_rate(double bytes_per_s) { own_.set_rate(bytes_per_s); }  // after set_rate()
   void charge_own(size_t bytes) {
     all_.charge_with_debt(bytes);
     own_.charge(bytes);

@@ -15,11 +15,13 @@ class Pressure : public PressureRig {
   Pressure() : PressureRig(kGuarantee) {}
 };
 
-TEST_F(Pressure, UnderOverloadTheNodesStayBusyAndLessThanASecondBehind) {
-  run_for(2s);
-  EXPECT_LT(worst_lag_s_[1], 1.0);
+TEST_F(Pressure, UnderOverloadTheNodesStayBusyAndWithinTheWindow) {
+  run_for(5s);
+  EXPECT_LT(worst_lag_s_[1] * kCapacity, 100.1 * MiB);
+  const uint64_t rounds = pressure_->status().rounds;
   EXPECT_NEAR(run_for(30s), kCapacity, kCapacity / 50);
-  EXPECT_LT(worst_lag_s_[1], 0.4);
+  EXPECT_LT(worst_lag_s_[1] * kCapacity, 100.1 * MiB);
+  EXPECT_LE(pressure_->status().rounds - rounds, 76u);
   EXPECT_TRUE(pressure_->status().is_held_back);
 }
 
@@ -45,7 +47,7 @@ TEST_F(Pressure, NothingHoldsItBelowItsGuarantee) {
 }
 
 TEST_F(Pressure, ASlowMinorityDoesNotSlowItWhileTheLogsKeepWhatTheyLack) {
-  start_with_most_window(200 * MiB);
+  start_with_window(200 * MiB);
   offered_bytes_per_s_ = 0.9 * kCapacity;
   set(10, 6, kCapacity / 3);
   run_for(20s);
@@ -53,7 +55,7 @@ TEST_F(Pressure, ASlowMinorityDoesNotSlowItWhileTheLogsKeepWhatTheyLack) {
 }
 
 TEST_F(Pressure, ASingleSlowNodeNeverLacksMoreThanItsShareAndIsNamed) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   set(10, 1, kCapacity / 20);
   run_for(10s);
   EXPECT_NEAR(run_for(60s), kCapacity / 20, kCapacity / 400);
@@ -64,7 +66,7 @@ TEST_F(Pressure, ASingleSlowNodeNeverLacksMoreThanItsShareAndIsNamed) {
 
 // It takes four times the guaranteed rate, but decides a backlog at once and then writes it.
 TEST_F(Pressure, NorOneWhoseDiskTakesFifteenSecondsForEachCommit) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   run_for(1s);
   set(10, 1, 0);
   for (int commit = 0; commit < 4; ++commit) {
@@ -75,7 +77,7 @@ TEST_F(Pressure, NorOneWhoseDiskTakesFifteenSecondsForEachCommit) {
 }
 
 TEST_F(Pressure, ANodeThatAnswersAndStandsStillIsGivenUpInTheEnd) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   run_for(1s);
   set(10, 1, 0);
   run_for(75s);
@@ -85,14 +87,14 @@ TEST_F(Pressure, ANodeThatAnswersAndStandsStillIsGivenUpInTheEnd) {
 TEST_F(Pressure, NorHoweverOftenTheControllerRestarts) {
   set(10, 1, kCapacity / 20);
   for (int start = 0; start < 5; ++start) {
-    start_with_most_window(10 * MiB);
+    start_with_window(10 * MiB);
     EXPECT_GT(run_for(5s), kCapacity / 25) << start;
     EXPECT_LT(lag_bytes(10), 10.5 * MiB) << start;
   }
 }
 
 TEST_F(Pressure, NorMoreThanItCanTakeWithinTheAgeOfRetention) {
-  start_with_most_window(100 * MiB, 20s);
+  start_with_window(100 * MiB, 20s);
   set(10, 1, kCapacity / 20);
   run_for(60s);
   EXPECT_LT(worst_lag_s_[10], 10);
@@ -100,20 +102,20 @@ TEST_F(Pressure, NorMoreThanItCanTakeWithinTheAgeOfRetention) {
 
 // The nodes that answer are up to date, so this looks like an outage.
 TEST_F(Pressure, NorDoesASlowHalfWhoseReportsAreStuckForSecondsAtATime) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   offered_bytes_per_s_ = kCapacity / 2;
   run_for(2s);
   for (int spell = 0; spell < 10; ++spell) {
     set(32, 32, kCapacity / 20, /*is_silent=*/true);
     run_for(spell == 0 ? 2s : 6s);
     set(32, 32, kCapacity / 20);
-    run_for(200ms);
+    run_for(500ms);
     EXPECT_LT(lag_bytes(32), 10.5 * MiB) << spell;
   }
 }
 
 TEST_F(Pressure, LiarsThatCreepCannotHoldItBelowItsGuaranteeNorOnceTheyAreStopped) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   set(10, 2, kMessageBytes / 5);
   run_for(5s);
   EXPECT_NEAR(run_for(60s), kGuarantee, kGuarantee / 50.0);
@@ -122,12 +124,17 @@ TEST_F(Pressure, LiarsThatCreepCannotHoldItBelowItsGuaranteeNorOnceTheyAreStoppe
   EXPECT_GT(run_for(5s), kCapacity * 0.95);
 }
 
-TEST_F(Pressure, OneSlowNodeMoreDoesAndTheyAreNamed) {
+TEST_F(Pressure, OneSlowNodeMoreDoesAtItsBackstopAndTheyAreNamed) {
+  site_bytes_per_s_ = uint64_t(10 * kCapacity);
+  start_with_window(100 * MiB);
   offered_bytes_per_s_ = 0.9 * kCapacity;
   set(10, 7, kCapacity / 3);
-  nodes_[13].bytes_per_s = kCapacity / 4;
-  run_for(2s);
+  nodes_[13].bytes_per_s = kCapacity / 3.1;
+  run_for(14s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+  run_for(20s);
   EXPECT_NEAR(run_for(20s), kCapacity / 3, kCapacity / 25);
+  EXPECT_LT(worst_lag_s_[13] * kCapacity / 3.1, 105.0 * MiB);
   std::vector<uint32_t> named;
   for (const NodeId node : pressure_->status().held_back_by) named.push_back(node.value);
   EXPECT_THAT(named, ElementsAre(13, 10, 11, 12, 14, 15, 16));
@@ -136,19 +143,19 @@ TEST_F(Pressure, OneSlowNodeMoreDoesAndTheyAreNamed) {
 TEST_F(Pressure, ARackThatDiesAndCatchesUpLaterNeverSlowsIt) {
   offered_bytes_per_s_ = kCapacity / 2;
   run_for(2s);
-  for (const Duration outage : {1s, 20s}) {
+  for (const Duration outage : {5s, 20s}) {
     set(8, 16, 0, true);
     run_for(outage);
     EXPECT_EQ(pressure_->status().left_out.size(), 16u);
     set(8, 16, kCapacity);
-    run_for(outage + 2s);
+    run_for(outage + 5s);
     EXPECT_EQ(pressure_->status().held_back_for, 0s);
     EXPECT_THAT(pressure_->status().left_out, IsEmpty());
   }
 }
 
 TEST_F(Pressure, AHalfThatComesBackTooSlowToCatchUpIsFollowedAgain) {
-  start_with_most_window(10 * MiB);
+  start_with_window(10 * MiB);
   offered_bytes_per_s_ = kCapacity / 2;
   set(32, 32, 0, true);
   run_for(10s);
@@ -187,7 +194,7 @@ TEST_F(Pressure, LongRoundsSoonStopHoldingBackALoadThatFits) {
 }
 
 TEST_F(Pressure, TheLeadStaysWithinItsShareOfRetentionEvenIfAllStopAtOnce) {
-  start_with_most_window(1 * MiB);
+  start_with_window(1 * MiB);
   run_for(10s);
   EXPECT_LT(worst_lag_s_[1] * kCapacity, 1.1 * MiB);
   set(1, kNodes - 1, 1);

@@ -18,10 +18,10 @@ class Backstop : public PressureRig {
 
 TEST_F(Backstop, HoldsIfTheMessagesAreLargerAfterTheControllersRestart) {
   set(kSlow, 1, kCapacity / 20);
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   run_for(5s);
   const auto earlier = double(admitted_);
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   admitted_bytes_ = 6 * size_t(kMessageBytes);
   run_for(15s);
   const double later = double(admitted_) - earlier;
@@ -30,11 +30,11 @@ TEST_F(Backstop, HoldsIfTheMessagesAreLargerAfterTheControllersRestart) {
 
 TEST_F(Backstop, HoldsForANodeThatIsStillBeforeAForcedStartsJump) {
   set(kSlow, 1, kCapacity / 20);
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   run_for(5s);
   jump_after_ = admitted_;
   jump_seqs_ = kLeastJumpSeqs;
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   EXPECT_GT(run_for(15s), kCapacity / 25);
   EXPECT_LT(lag_bytes(kSlow), 1.2 * kShare);
 }
@@ -53,7 +53,7 @@ TEST_F(Backstop, ANodeIsPastRetentionThoughTheLogStillBeginsBeforeAJump) {
 
 TEST_F(Backstop, HoldsHoweverOftenASlowNodeLosesTheEndOfItsLog) {
   set(kSlow, 1, kCapacity / 20);
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   for (int kill = 0; kill < 10; ++kill) {
     run_for(5s);
     nodes_[kSlow].decided -= 20;
@@ -66,7 +66,7 @@ TEST_F(Backstop, ASecondOfTheDeclaredRateIsNotSentAtOnceIfTheLogsKeepLess) {
   set(1, kNodes - 1, 100 * kCapacity);
   set(kSlow, 1, kCapacity);
   offered_bytes_per_s_ = 10 * kCapacity;
-  start_with_most_window(MiB);
+  start_with_window(MiB);
   run_for(5s);
   EXPECT_LT(worst_lag_s_[kSlow] * kCapacity, 1.5 * MiB);
 }
@@ -75,7 +75,7 @@ TEST_F(Backstop, TheStartOfABurstStaysWithinTheAgeOfRetention) {
   set(1, kNodes - 1, 100 * kCapacity);
   set(kSlow, 1, 2 * kGuarantee);
   offered_bytes_per_s_ = 10 * kCapacity;
-  start_with_most_window(100 * MiB, 10s);
+  start_with_window(100 * MiB, 10s);
   run_for(10s);
   EXPECT_LT(worst_lag_s_[kSlow], 5);
 }
@@ -83,7 +83,7 @@ TEST_F(Backstop, TheStartOfABurstStaysWithinTheAgeOfRetention) {
 TEST_F(Backstop, TheControllerSaysOnceWhyItHasStoppedWaitingForANode) {
   using enum BackPressure::GivenUp;
   site_bytes_per_s_ = uint64_t(kCapacity / 4);
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   set(1, 1, 0, /*is_silent=*/true);
   set(2, 1, 0);
   set(3, 1, kCapacity / 20);

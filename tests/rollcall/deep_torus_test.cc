@@ -13,12 +13,10 @@ class DeepTorus : public PressureRig {
   DeepTorus() : PressureRig(64'000'000) {}
 
   void start(uint64_t history_bytes, Duration round_time) {
-    usual_round_ = 280ms;
     round_time_ = round_time;
     deciding_time_ = 50ms;
     own_part_ = 1.0 / 40;
-    start_with_most_window(history_bytes / 2 / 40);
-    pressure_->set_history_window(history_bytes / 2);
+    start_with_window(std::min(history_bytes / 2, 1024 * MiB));
     set(1, kNodes - 1, 100 * kOwnPeak);
   }
   void offer(double times_the_peak) {
@@ -54,11 +52,32 @@ TEST_F(DeepTorus, ABurstFromAQuietStartIsTakenAtOnce) {
 TEST_F(DeepTorus, ShortLogsDoNotHoldTheBusiestToAnEqualShare) {
   start(kShortHistory, 300ms);
   offer(1);
-  run_for(5s);
-  const Duration while_starting = pressure_->status().held_back_for;
-  run_for(30s);
-  EXPECT_EQ(pressure_->status().held_back_for, while_starting);
+  run_for(35s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
   EXPECT_LT(waiting_, 1);
+}
+
+TEST_F(DeepTorus, ThePeakCallsTheRollEveryFewSecondsBesideASlowTenth) {
+  start(kShortHistory, 700ms);
+  compression_ = 4;
+  offer(1);
+  deciding_time_ = 300ms;
+  run_for(20s);
+  set(1, kNodes / 10 + 1, kOwnPeak / 2);
+  run_for(2s);
+  set(1, kNodes / 10 + 1, kOwnPeak);
+  run_for(38s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+  EXPECT_LE(pressure_->status().rounds, 20u);
+}
+
+TEST_F(DeepTorus, ABurstAfterALullInWhichOthersHaveFilledTheLogsIsTakenAtOnce) {
+  start(kShortHistory, 700ms);
+  offer(1);
+  offered_bytes_per_s_ = kGuarantee / 10.0;
+  run_for(60s);
+  offer(1);
+  EXPECT_LT(longest_wait_in(5s), 0.01);
 }
 
 TEST_F(DeepTorus, CompressedMessagesTakeLessOfTheShareAsALoadBegins) {
@@ -69,7 +88,7 @@ TEST_F(DeepTorus, CompressedMessagesTakeLessOfTheShareAsALoadBegins) {
 }
 
 // The room that compression has saved must not be left over for messages that do not compress.
-TEST_F(DeepTorus, WhatNoReportCoversStaysWithinAShareOfTheLogs) {
+TEST_F(DeepTorus, WhatNoReportCoversStaysWithinHalfOfTheLogs) {
   start(kShortHistory, 300ms);
   compression_ = 100;
   offer(0.1);
@@ -79,57 +98,27 @@ TEST_F(DeepTorus, WhatNoReportCoversStaysWithinAShareOfTheLogs) {
   offer(10);
   other_streams_bytes_per_s_ = 0;
   run_for(1s);
-  const double covered = 1.2 * 0.1 * kOwnPeak;  // three rounds and the target lag, at the old rate
-  EXPECT_LT(lag_bytes(1), kShortHistory / 2.0 / 40 + covered + 2 * kGuarantee);
-}
-
-TEST_F(DeepTorus, AWaitForReportsDoesNotCostTheNextBurstItsTrial) {
-  start(kShortHistory, 300ms);
-  offer(1);
-  run_for(300ms);
-  offer(0.1);
-  run_for(4s);
-  const Duration before = pressure_->status().held_back_for;
-  ASSERT_GT(before, 0s);
-  offer(1);
-  run_for(150ms);
-  EXPECT_EQ(pressure_->status().held_back_for, before);
+  EXPECT_LT(lag_bytes(1), kShortHistory / 2.0 + 2 * kGuarantee);
 }
 
 TEST_F(DeepTorus, RoundsOfASecondHoldNothingBackOnceTheLoadHasBegun) {
   start(kShortHistory, 1s);
   compression_ = 3;
   offer(1);
-  EXPECT_LT(longest_wait_in(10s), 1.6);
+  EXPECT_LT(longest_wait_in(10s), 0.01);
   for (int spell = 0; spell < 8; ++spell) {
     round_time_ = spell % 2 == 0 ? 600ms : 1400ms;
     EXPECT_LT(longest_wait_in(4s), 0.01) << spell;
   }
 }
 
-TEST_F(DeepTorus, OneEmptyRoundDoesNotCloseTheWindow) {
-  start(kShortHistory, 650ms);
-  compression_ = 3;
-  for (int spell = 0; spell < 8; ++spell) {
-    offer(1);
-    run_for(4s);
-    offer(0.02);
-    for (int tenth = 0; tenth < 20; ++tenth) {
-      if (tenth == 7) offer(1);
-      run_for(100ms);
-      ASSERT_GT(pressure_->status().window_bytes, 0.65 * kOwnPeak / 3) << spell;
-    }
-  }
-}
-
-TEST_F(DeepTorus, AWaitForTheFirstReportsIsNotTakenForLag) {
+TEST_F(DeepTorus, TheFirstReportsOfALoadAreNotTakenForLag) {
   start(kShortHistory, 300ms);
   offer(1);
   for (int tenth = 0; tenth < 50; ++tenth) {
     run_for(100ms);
     ASSERT_FALSE(pressure_->is_cluster_lagging()) << tenth;
   }
-  ASSERT_GT(pressure_->status().held_back_for, 0s);
   set(1, kNodes - 1, kOwnPeak / 2);
   run_for(3s);
   EXPECT_TRUE(pressure_->is_cluster_lagging());
@@ -152,7 +141,6 @@ TEST_F(DeepTorus, NodesThatSeldomReportDoNotMakeAnOverloadLast) {
 // The other controllers have seen no overload, and go on taking more than half of what it measured.
 TEST_F(DeepTorus, LiarsCannotTakeMoreThanHalfFromOneController) {
   start(kDefaultHistory / 16, 400ms);
-  pressure_->set_history_window(0);
   offer(1.0 / 3);
   overload_for_a_while(0.7);
   double least_admitted = 0;
@@ -167,15 +155,15 @@ TEST_F(DeepTorus, LiarsCannotTakeMoreThanHalfFromOneController) {
 }
 
 // Only its backstops are obeyed, so nothing else protects it.
-TEST_F(DeepTorus, ASlowBlockThatAnswersLateLacksNoMoreThanHalfOfTheHistory) {
+TEST_F(DeepTorus, ASlowBlockThatAnswersLateStaysWithinTheHistory) {
   start(kShortHistory, 300ms);
   offer(1);
   run_for(5s);
   set(1, kNodes / 4, kOwnPeak / 20);
   for (Node& node : std::span(nodes_).subspan(1, kNodes / 4)) node.is_late = true;
   run_for(30s);
-  const double own_part_of_half = kShortHistory / 2.0 / 4;
-  EXPECT_LT(worst_lag_s_[1] * kOwnPeak / 20, 1.1 * own_part_of_half);
+  const double own_part_of_history = kShortHistory / 4.0;
+  EXPECT_LT(worst_lag_s_[1] * kOwnPeak / 20, 0.75 * own_part_of_history);
 }
 
 }  // namespace

@@ -44,24 +44,22 @@ class PressureRig : public testing::Test {
   double lag_bytes(size_t id) const {
     return (double(admitted_) - nodes_[id].decided) * kMessageBytes;
   }
-  void start_with_most_window(uint64_t bytes, Duration retain_age = {}) {
+  void start_with_window(uint64_t bytes, Duration retain_age = {}) {
     round_ends_ = Time::max();
     pressure_.emplace(BackPressure::Options{.nodes = kNodes,
                                             .fault_budget = 2,
                                             .guaranteed_bytes_per_s = kGuarantee,
                                             .site_bytes_per_s = site_bytes_per_s_,
                                             .own_part = own_part_,
-                                            .most_window_bytes = bytes,
-                                            .retain_age = retain_age,
-                                            .usual_round = usual_round_});
+                                            .window_bytes = bytes,
+                                            .retain_age = retain_age});
   }
-  void SetUp() override { start_with_most_window(100 * MiB); }
+  void SetUp() override { start_with_window(100 * MiB); }
 
   std::array<Node, kNodes> nodes_;
   std::array<double, kNodes> worst_lag_s_{};  // in the last run, at each node's own rate
   double offered_bytes_per_s_ = 4 * kCapacity;
   Duration round_time_ = 50ms;
-  Duration usual_round_ = 80ms;
   Duration deciding_time_{};  // a node decides a message this long after a call would reach it
   std::optional<BackPressure> pressure_;
   double waiting_ = 0;  // messages

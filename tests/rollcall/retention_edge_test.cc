@@ -12,7 +12,7 @@ class SlowUnderSurplus : public PressureRig {
  protected:
   SlowUnderSurplus() : PressureRig(kDeclared) {}
   void SetUp() override {
-    start_with_most_window(5 * MiB);
+    start_with_window(5 * MiB);
     retain_bytes_ = 16 * MiB;
     offered_bytes_per_s_ = 12 * kDeclared;
   }

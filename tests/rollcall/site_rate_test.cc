@@ -19,7 +19,7 @@ class SiteRate : public PressureRig {
 
   SiteRate() : PressureRig(uint64_t(kDeclared)) { offered_bytes_per_s_ = 0.9 * kDeclared; }
   void SetUp() override {
-    start_with_most_window(kShare);
+    start_with_window(kShare);
     run_for(2s);
   }
   void expect_never_held_back() {
@@ -32,7 +32,7 @@ class SiteRate : public PressureRig {
 class OverloadedCluster : public PressureRig {
  protected:
   OverloadedCluster() : PressureRig(uint64_t(10 * kCapacity)) {}
-  void SetUp() override { start_with_most_window(kShare); }
+  void SetUp() override { start_with_window(kShare); }
 };
 
 TEST_F(SiteRate, TwoNodesThatCrawlCostNothingAndAreNamedAsFallingBehind) {
@@ -90,7 +90,7 @@ TEST_F(SiteRate, ANodeThatTakesItNeverLacksMuchMoreThanItsShare) {
 
 TEST_F(SiteRate, OtherStreamsCountAgainstItDownToTheControllersOwnPart) {
   own_part_ = 0.2;
-  start_with_most_window(kShare);
+  start_with_window(kShare);
   offered_bytes_per_s_ = 3 * kDeclared;
   set(10, 1, kDeclared / 100);
   other_streams_bytes_per_s_ = 0.4 * kDeclared;
@@ -138,6 +138,31 @@ TEST_F(OverloadedCluster, NodesThatAreSlowerThanTheRestStayWithinRetention) {
   }
 }
 
+// The nodes' rates are spread evenly from 60% to all of the capacity, so no two are alike.
+TEST_F(OverloadedCluster, UnequalNodesAllStayWithinRetention) {
+  for (const double load : {0.8, 1.05, 4.0}) {
+    for (const uint64_t window : {kShare, 10 * kShare}) {
+      for (size_t id = 1; id < kNodes; ++id)
+        nodes_[id] = {.bytes_per_s = kCapacity * (0.6 + 0.4 * double(id - 1) / (kNodes - 2)),
+                      .decided = double(admitted_)};
+      waiting_ = 0;
+      offered_bytes_per_s_ = load * kCapacity;
+      start_with_window(window);
+      EXPECT_GT(run_for(5min), 0.58 * kCapacity) << load;
+      EXPECT_LT(worst_lag_s_[1] * nodes_[1].bytes_per_s, 1.5 * double(window)) << load;
+    }
+  }
+}
+
+// The other nodes never come near their backstops.
+TEST_F(OverloadedCluster, AMildOverloadOnLongLogsLosesNothingOnASlowerNode) {
+  start_with_window(100 * kShare);
+  offered_bytes_per_s_ = 1.05 * kCapacity;
+  set(10, 1, 0.65 * kCapacity);
+  EXPECT_GT(run_for(20min), 0.65 * kCapacity);
+  EXPECT_LT(worst_lag_s_[10] * 0.65 * kCapacity, 110.0 * kShare);
+}
+
 TEST_F(OverloadedCluster, LiarsCannotHalveTheRateOverAndOver) {
   run_for(20s);
   set(10, 2, kMessageBytes);
@@ -159,10 +184,10 @@ TEST_F(OverloadedCluster, ANodeThatCannotTakeEvenHalfIsSoonLeftBehind) {
 
 TEST_F(OverloadedCluster, SoItIsByAControllerThatSendsLittleOfTheLoad) {
   own_part_ = 1.0 / 40;
-  start_with_most_window(kShare);
+  start_with_window(40 * kShare);
   other_streams_bytes_per_s_ = 8 * kCapacity;
   set(10, 2, kCapacity / 10);
-  run_for(15s);
+  run_for(40s);
   EXPECT_GT(run_for(30s), 0.95 * kCapacity);
 }
 
@@ -188,7 +213,7 @@ TEST_F(OverloadedCluster, ABlockThatAnswersLateIsWaitedForOnlyAtItsBackstop) {
   EXPECT_LT(lag_bytes(8), 1.05 * kShare);
 }
 
-// Its reports are stuck for seconds at a time, so the pace-setter is not among that half.
+// Its reports are stuck for seconds at a time.
 TEST_F(OverloadedCluster, MoreThanAMinorityIsWaitedForAtAnyRate) {
   offered_bytes_per_s_ = kCapacity / 2;
   run_for(2s);
@@ -196,7 +221,7 @@ TEST_F(OverloadedCluster, MoreThanAMinorityIsWaitedForAtAnyRate) {
     set(32, 32, kCapacity / 20, /*is_silent=*/true);
     run_for(spell == 0 ? 2s : 6s);
     set(32, 32, kCapacity / 20);
-    run_for(200ms);
+    run_for(500ms);
     EXPECT_LT(lag_bytes(32), 10.5 * MiB) << spell;
   }
 }

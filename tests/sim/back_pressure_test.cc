@@ -140,6 +140,47 @@ TEST_F(Overload, ANodeThatIsSlowerThanTheOtherSlowNodesNeverFallsPastRetention) 
   EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
 }
 
+// Six controllers offer 3.5 MB a second, and the first twice as much as each other. The site
+// declares more than any node takes.
+class UnequalCaps : public testing::Test {
+ protected:
+  void expect_no_loss(uint64_t least_bytes_per_s) {
+    constexpr int kSeconds = 40;
+    const std::vector<Source> sources = world_.sources();
+    for (int tick = 0; tick < kSeconds * 100; ++tick, world_.run_for(10ms)) {
+      for (const Source source : sources) {
+        if (tick % (source == kSource ? 6 : 12) == 0 &&
+            world_.controller(source).publisher()->waiting() < 4)
+          world_.publish(source, 3 * kMessageBytes, false, Content::kPooled);
+      }
+    }
+    uint64_t sent = 0;
+    for (const Source source : sources) sent += world_.ledger().last_seq(source).value;
+    EXPECT_GT(sent * 3 * kMessageBytes / kSeconds, least_bytes_per_s);
+    EXPECT_TRUE(world_.settle(30s)) << world_.unfinished(world_.nodes(), sources);
+    EXPECT_EQ(world_.violation(), "");
+  }
+  void SetUp() override { ASSERT_TRUE(world_.settle(5s)); }
+
+  World world_{
+      {.shape = *Shape::parse("3x3x3"),
+       .controllers = {NodeId(0), NodeId(5), NodeId(10), NodeId(15), NodeId(22), NodeId(26)},
+       .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 20 * MiB}}}};
+};
+
+TEST_F(UnequalCaps, NoTwoNodesAreAlikeAndNoneLosesAMessage) {
+  for (const NodeId node : world_.nodes())
+    world_.network().set_receive_rate(node, 1'300'000 + node.value * 10 % 27 * 27'000);
+  expect_no_loss(1'000'000);
+}
+
+// So no controller sees how fast the other nodes' logs fill.
+TEST_F(UnequalCaps, NorWhenTheControllersAreTheSlowest) {
+  for (const Source source : world_.sources())
+    world_.network().set_receive_rate(world_.controller(source).id(), 600'000);
+  expect_no_loss(500'000);
+}
+
 // Two faulty nodes, at a load that passes through the logs several times. The site declares the
 // default rate.
 class TwoFaults : public Overload {

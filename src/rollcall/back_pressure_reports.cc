@@ -1,0 +1,283 @@
+// What a controller makes of the nodes' reports: their backstops, and whom it no longer waits for.
+#include <algorithm>
+
+#include "base/limits.h"
+#include "rollcall/back_pressure.h"
+#include "wire/forced_jump.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+// A node lags once it lacks more than it takes in this time, or than this part of the window.
+constexpr float kLaggingS = 1;
+constexpr float kLaggingPartOfWindow = 1.0f / 8;
+// Up to one node in this many may fall silent together without that being a sign of slow rounds.
+constexpr size_t kSilentMinority = 3;
+// A silent node is given up after this long.
+constexpr float kSilentPatienceS = 3;
+// It waits longer for a node that answers, or that was lagging when it last did.
+constexpr float kPatienceS = 10;
+// The time in which a controller was quiet, and did not call, is held against nobody.
+constexpr Duration kLongestCountedGap = 4s;
+// No node fetches more of a source's large values at a time.
+constexpr uint64_t kMostFetchedBytes = 2304 * MiB;
+// A node that has not reported yet may be at its backstop already, from before the controller's
+// start. It is trusted with only this part of a window, until it has been silent for this long.
+constexpr double kPartBeforeReport = 1.0 / 8;
+constexpr float kFirstReportWaitS = 1;
+// A node may lack as much as it takes in this part of the time for which the logs keep an entry.
+constexpr double kPartOfRetainAge = 1.0 / 4;
+// No node is left lacking more than this part of what the controller's log still has of its stream.
+constexpr float kSafePartOfRetention = 0.625;
+
+float seconds(Duration time) { return std::chrono::duration<float>(time).count(); }
+
+unsigned bit_of(BackPressure::GivenUp reason) { return 1U << static_cast<unsigned>(reason); }
+
+// A node that returns at the edge of retention, as after a skip, would lose more at each trim. So
+// until it is clear of that edge, half of what it takes goes to shorten its lag.
+float clear_of_the_edge(float allowed_lag, float lag, float taken, float retained) {
+  const float safe_lag = kSafePartOfRetention * retained;
+  if (allowed_lag <= safe_lag) return allowed_lag;
+  return std::max(safe_lag, std::clamp(allowed_lag - taken / 2, lag - taken / 2, lag + taken / 2));
+}
+
+template <class T>
+T nth_lowest(std::vector<T>& values, size_t n) {
+  const auto place = values.begin() + std::ptrdiff_t(std::min(n, values.size() - 1));
+  std::ranges::nth_element(values, place);
+  return *place;
+}
+
+}  // namespace
+
+// A report has only the low bits of a seq, so it may be read as lying on either side of a forced
+// start's jump. Every earlier seq is therefore moved up to the messages of this run.
+Seq BackPressure::past_jumps(Seq seq) const {
+  return seq < first_admitted_ ? first_admitted_ - without_jumps(first_admitted_ - seq) : seq;
+}
+
+// The messages from before this controller's start lie before fill 0.
+double BackPressure::fill_at_first_lacked(const Follower& node) const {
+  if (node.decided >= last_admitted_) return kNever;
+  if (node.round == 0) return double(fills_.after(first_admitted_));
+  const Seq lacked = past_jumps(node.decided) + 1;
+  if (lacked >= first_admitted_) return double(fills_.after(lacked));
+  return -double(node.earlier_message_bytes) * double(first_admitted_ - lacked);
+}
+
+double BackPressure::window_of(const Follower& node) const {
+  auto window = double(options_.window_bytes);
+  if (options_.retain_age > 0s) {
+    // Only a node that lags has shown all that it can do. Any other takes the declared rate, of
+    // which the fill counts at least half.
+    const double declared = node.lags ? 0 : double(options_.site_bytes_per_s) / 2;
+    const double in_time =
+        std::max<double>(node.rate, declared) * seconds(options_.retain_age) * kPartOfRetainAge;
+    window = std::min(window, std::max<double>(in_time, kMaxDataBytes));
+  }
+  return std::max<double>(window, node.allowed_lag);
+}
+
+double BackPressure::backstop_of(const Follower& node) const {
+  if (node.is_gone || !options_.has_backstop) return kNever;
+  return fill_at_first_lacked(node) + window_of(node);
+}
+
+// A node that lacks three windows has lost messages, unless the logs keep far more than they must.
+bool BackPressure::is_savable(double backstop) const {
+  return rounds_.empty() ||
+         backstop + 2 * double(options_.window_bytes) > double(rounds_.back().fill);
+}
+
+void BackPressure::update_backstops() {
+  static const Follower kUnheard;
+  backstops_ = {};
+  has_open_backstops_ = false;
+  std::vector<std::pair<double, double>> of_cluster;  // each backstop with its window
+  for (const Follower& node : followers_.empty() ? std::span(&kUnheard, 1) : followers_) {
+    const double backstop = backstop_of(node);
+    has_open_backstops_ |= node.decided >= last_admitted_;
+    of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : backstop, window_of(node));
+    if (is_savable(backstop)) backstops_.savable = std::min(backstops_.savable, backstop);
+    const bool is_unheard = node.round == 0 && node.waited_s < kFirstReportWaitS;
+    const double distrust = is_unheard ? (1 - kPartBeforeReport) * window_of(node) : 0;
+    backstops_.slowest = std::min(backstops_.slowest, backstop - distrust);
+  }
+  std::tie(backstops_.cluster, cluster_window_) = nth_lowest(of_cluster, few());
+  if (hidden_position_) {
+    const Follower hidden{.decided = *hidden_position_, .round = last_round_};
+    backstops_.slowest = std::min(backstops_.slowest, backstop_of(hidden));
+  }
+}
+
+const BackPressure::Round* BackPressure::find_round(uint32_t number) const {
+  const uint32_t age = last_round_ - number;
+  return age < rounds_.size() ? &rounds_[rounds_.size() - 1 - age] : nullptr;
+}
+
+bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
+  is_in_round_ = false;
+  const Time begun = rounds_.back().begun;
+  const float round_s = std::max(seconds(now - begun), 0.001f);
+  const float gap_s =
+      seconds(std::min(begun - std::exchange(last_round_ended_, now), kLongestCountedGap));
+
+  size_t missing = 0;
+  size_t late = 0;
+  size_t lagging = 0;
+  for (NodeId id; id.value < followers_.size(); ++id) {
+    Follower& node = followers_[id.value];
+    node.waited_s += node.waited_s > 0 ? gap_s + round_s : round_s;
+    const bool was_gone = node.is_gone;
+    const Seq had = node.decided;
+    const std::optional<Position>& position = positions[id.value];
+    node.is_silent =
+        !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
+    if (!node.is_silent) node.is_hidden = position->is_hidden;
+    if (node.waited_s >= patience_s(node))
+      give_up(node, node.is_silent ? GivenUp::kSilent : GivenUp::kStandsStill);
+    note_left_behind(node);
+
+    missing += node.is_silent || node.is_hidden;
+    late += !node.is_silent && !node.is_hidden && position->rounds_ago > 0;
+    lagging += !node.is_silent && !node.is_gone && node.lags;
+    if (node.is_gone) {
+      values_.note_gone(id);
+    } else {
+      values_.note_position(id, node.decided, was_gone || node.decided < had);
+    }
+  }
+  update_backstops();
+  measure_cluster();
+  // When many are silent, the reports may be stuck in queues. But a plane that is off can hide half
+  // of a small torus too, and then the nodes that answer are up to date.
+  const size_t nodes = followers_.size();
+  const bool is_outage = missing * kSilentMinority <= nodes ||
+                         (lagging <= options_.fault_budget && (nodes - missing) * 4 > nodes);
+  return late <= few() && is_outage;
+}
+
+// The cluster is all but the slowest few of the nodes that are waited for.
+void BackPressure::measure_cluster() {
+  size_t lagging = 0;
+  std::vector<std::pair<Seq, float>> heard;
+  for (const Follower& node : followers_) {
+    if (!node.is_gone) heard.emplace_back(node.decided, node.rate);
+    lagging += !node.is_gone && node.lags;
+  }
+  is_cluster_lagging_ = lagging > few();
+  const Duration without_room_for = std::exchange(without_room_for_, {});
+  held_back_gap_ = Duration::max();
+  if (heard.size() <= few()) return;
+  const auto [position, rate] = nth_lowest(heard, few());
+  // Short logs need calls often enough to keep the nodes busy.
+  const double busy_s = cluster_window_ / 4 / std::max(rate, 1.0f);
+  held_back_gap_ = std::chrono::ceil<Duration>(std::min<double>(busy_s, kPatienceS) * 1s);
+
+  const uint64_t before = admitted_.after(std::exchange(cluster_position_, position));
+  const uint64_t taken = std::max(admitted_.after(position), before) - before;
+  if (const Round* earlier = find_round(last_round_ - 1)) {
+    const Duration interval = rounds_.back().begun - earlier->begun;
+    overload_.note_round(now_, interval, taken,
+                         is_cluster_lagging_ || 2 * without_room_for > interval);
+  }
+}
+
+// False if it is no newer than the last. The lag is measured as of when the report's own round
+// began. So however long the report took, it cannot make the node look slow.
+bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
+  const Round* round = find_round(round_number);
+  if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
+  decided = past_jumps(decided);
+  const auto window = float(options_.window_bytes);
+  const Round* earlier = find_round(node.round);
+  const double before = std::min(fill_at_first_lacked(node), earlier ? double(earlier->fill) : 0);
+  // What it lacks from before this controller's start it may go on lacking, but no more. The sizes
+  // of those messages are not known, so they count for all that the earlier run may have allowed.
+  if (decided + 1 < first_admitted_ && node.earlier_message_bytes == 0) {
+    const auto count = float(first_admitted_ - decided - 1);
+    node.earlier_message_bytes = uint16_t(std::clamp<float>(window / count, 1, UINT16_MAX));
+    if (node.round == 0) node.allowed_lag = float(node.earlier_message_bytes) * count;
+  }
+  const bool has_advanced = decided > node.decided;
+  const bool is_moving = has_advanced && earlier && !node.is_silent;
+  node.decided = decided;
+  node.round = round_number;
+
+  const double position = std::min(fill_at_first_lacked(node), double(round->fill));
+  const auto taken = float(std::max(0.0, position - before));
+  const float took_s = std::max(earlier ? seconds(round->begun - earlier->begun) : 1, 0.001f);
+  const float lag = node.lag =
+      decided < round->committed ? float(double(round->fill) - position) : 0;
+  // The rate is a mean over a second. But a node that had time to spare can do at least the latest.
+  node.rate += (taken / took_s - node.rate) * std::min(1.0f, took_s);
+  if (!node.lags) node.rate = std::max(node.rate, taken / took_s);
+  node.lags = lag > window * kLaggingPartOfWindow ||
+              (earlier && lag > std::max<float>(node.rate * kLaggingS, kMaxDataBytes));
+
+  // A node that is back from an outage holds nothing back unless it loses yet more ground. Any kill
+  // takes what was on its way to the disk. That earns no slack, which would add up.
+  const bool is_back = node.is_gone || (earlier && before - position > kLogBacklogBytes);
+  node.allowed_lag = is_back ? lag + window / 2 : std::min(node.allowed_lag, lag + window / 2);
+  const auto retained = float(round->fill - std::min(round->fill, fills_.after(round->trimmed)));
+  if (round->trimmed >= first_admitted_)
+    node.allowed_lag = clear_of_the_edge(node.allowed_lag, lag, node.is_gone ? 0 : taken, retained);
+  if (decided < round->trimmed) {
+    // Retention has passed it, so a wait would save nothing, unless it moves on just behind this
+    // log's edge. Then it has skipped, or its neighbours keep more.
+    if (has_advanced) node.waited_s = 0;
+    if (lag > 2 * retained || node.waited_s >= kLaggingS) {
+      give_up(node, GivenUp::kPastRetention);
+    } else if (is_moving) {
+      node.is_gone = false;
+    }
+  } else if (has_advanced || decided >= round->committed) {
+    node.waited_s = 0;
+    node.is_gone = false;
+  }
+  return true;
+}
+
+// A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
+// than the site's rate. Nor does its position move while it fetches large values side by side.
+float BackPressure::patience_s(const Follower& node) const {
+  if (node.is_silent && !node.lags) return kSilentPatienceS;
+  const Round* answered = find_round(node.round);
+  if (!answered || seconds(rounds_.back().begun - answered->begun) >= kPatienceS) return kPatienceS;
+  const auto rate = float(std::max<uint64_t>(options_.site_bytes_per_s, kMaxDataBytes));
+  return std::max(kPatienceS, float(kLogBacklogBytes) / rate) +
+         float(std::min(values_.bytes_after(node.decided), kMostFetchedBytes)) / rate;
+}
+
+void BackPressure::give_up(Follower& node, GivenUp reason) {
+  if (node.is_gone) return;
+  node.is_gone = has_given_up_ = true;
+  node.untold |= bit_of(reason);
+}
+
+// A node that is waited for is often just past its backstop, by a message or the guarantee.
+void BackPressure::note_left_behind(Follower& node) {
+  const double excess = double(rounds_.back().fill) - backstop_of(node);
+  const bool is_left_behind = !node.is_silent && excess > double(options_.window_bytes) / 4;
+  if (is_left_behind && !node.is_left_behind) {
+    node.untold |= bit_of(GivenUp::kBelowDeclaredRate);
+    has_given_up_ = true;
+  }
+  node.is_left_behind = is_left_behind;
+}
+
+BackPressure::GivenUpNodes BackPressure::take_given_up() {
+  using enum GivenUp;
+  has_given_up_ = false;
+  GivenUpNodes nodes;
+  for (NodeId id; id.value < followers_.size(); ++id) {
+    for (const GivenUp reason : {kSilent, kStandsStill, kPastRetention, kBelowDeclaredRate}) {
+      if ((followers_[id.value].untold & bit_of(reason)) != 0) nodes[reason].push_back(id);
+    }
+    followers_[id.value].untold = 0;
+  }
+  return nodes;
+}
+
+}  // namespace toruscast::rollcall
