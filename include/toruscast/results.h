@@ -20,8 +20,11 @@ class Reporter {
  public:
   // `name` tells this program from others on the same topics, and must be the same at each start.
   // A message that takes longer than `stuck_after` shows as stuck. With 0, none does.
+  // A program that names keys or prefixes owes no result for any other key.
   Reporter(std::string socket, const std::string& name, const std::vector<std::string>& topics,
-           std::chrono::seconds stuck_after = std::chrono::seconds(60));
+           std::chrono::seconds stuck_after = std::chrono::seconds(60),
+           const std::vector<std::string>& keys = {},
+           const std::vector<std::string>& prefixes = {});
   // Waits up to two seconds for the daemon to save what it has been told.
   ~Reporter();
 
@@ -49,10 +52,9 @@ class Reporter {
   void skipped(const std::string& topic, const Gap& gap);
   // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
   void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
-  // The program holds the newest value of each key that the source has last changed up to `seq`, or
-  // of each such key that it takes. Orders that wait for those then need no single results.
-  void passed_values(uint32_t source, const std::string& topic, uint64_t seq,
-                     bool takes_all_keys = true);
+  // The program holds the newest value of each key that the source has last changed up to `seq`.
+  // Orders that wait for those then need no single results.
+  void passed_values(uint32_t source, const std::string& topic, uint64_t seq);
   // The program shows as stuck, with this phrase, until it gives an empty one.
   void overdue(const std::string& topic, std::string_view phrase);
 

@@ -50,7 +50,8 @@ class Applier {
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure),
         reporter_(options.socket, cursor.name().text, options.topics,
-                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s),
+                  options.only.keys, options.only.prefixes),
         unsaved_results_(cursor, reporter_),
         trials_(options, cursor.path(), reporter_, held) {
     for (const std::string& topic : options.topics)
@@ -554,6 +555,7 @@ class Applier {
 Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   if (options.name.size() > kMaxNameBytes)
     return fail("--name has at most {} bytes", kMaxNameBytes);
+  if (options.only.bytes() > KeyFilter::kMostBytes) return fail("{}", KeyFilter::kTooLarge);
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));

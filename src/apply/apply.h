@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "base/result.h"
+#include "wire/key_filter.h"
 
 namespace toruscast::cli {
 
 struct ApplyOptions {
   std::string socket;
   std::vector<std::string> topics;
+  KeyFilter only;
   std::string cursor;
   std::string name;  // If it is empty, the cursor keeps the name that it has, or takes its path.
   std::vector<std::string> command;

@@ -184,6 +184,7 @@ void OrderReader::subscribe() {
   request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
                              .options = {kAttributes | kDeletions | kProgress | kStateWithoutData |
                                          kLargeValues | kRolloutRecords}};
+  request.only.value = options_.only;
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     const Seq next =
@@ -263,7 +264,9 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
   const Source source(order.source);
   const Seq seq(order.seq);
   Place& place = cursor_.places.at(source);
-  const bool is_due = plan_.is_due(source, seq, order.message.topic);
+  const bool is_taken = options_.only.takes(order.message.key);
+  if (!is_taken) place.unfinished.erase(seq);  // An earlier `apply` may have had other keys.
+  const bool is_due = is_taken && plan_.is_due(source, seq, order.message.topic);
   if (is_due && seq <= place.in_doubt_until) return fail("{}", describe_doubt(source, seq));
   // Its run may end during the wait below, so this is decided first.
   const bool is_wanted = is_due && !queue_.is_running(order.source, order.seq);

@@ -17,8 +17,6 @@ using std::chrono::steady_clock;
 
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kSlowestRetry = 60s;
-// With more keys than this still to come, they are gone through only once a second.
-constexpr size_t kFewKeys = 64;
 
 }  // namespace
 
@@ -176,7 +174,7 @@ Seq Reconciler::holds_orders_after(Source source) const {
 void Reconciler::drop_paid_debts() {
   const auto awaits_turn = [this](const Digest& slot) {
     const auto key = keys_.find(slot);
-    return slot == turn_ || (key != keys_.end() && key->second.queued &&
+    return slot == turn_ || (key != keys_.end() && queue_.contains(slot) &&
                              (key->second.backoff == 0s || options_.stop_on_failure));
   };
   for (auto& [source, owed] : owed_) owed.drop_unless(awaits_turn);
@@ -193,14 +191,16 @@ void Reconciler::list_changes(Source source) try {
       covered[stream.source] = owed_[stream.source].newest();
   }
   const Time asked_at = Trials::now();
-  auto listing = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
+  auto listing =
+      client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()), options_.only);
   const bool has_missed_deletions =
       listed && listing.forgotten > std::max(*listed, forgotten_[source]);
-  if (has_missed_deletions) listing = client::list_keys(options_.socket, topic_, source, Seq());
+  if (has_missed_deletions)
+    listing = client::list_keys(options_.socket, topic_, source, Seq(), options_.only);
   const auto& changes = listing.keys;
   if (!listed || has_missed_deletions) note_missing_keys(source, changes);
   forgotten_[source] = listing.forgotten;
-  listed = changes.empty() ? listed.value_or(Seq()) : changes.back().first;
+  listed = changes.empty() ? std::max(listed.value_or(Seq()), listing.last) : listing.last;
   dates_[source].note(*listed, asked_at);
   std::vector<Digest> records;
   for (const auto& [seq, slot] : changes) {
@@ -258,7 +258,9 @@ void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Se
   std::set<Digest> present;
   for (const auto& [seq, slot] : all) present.insert(slot);
   for (const auto& [slot, held] : held_.by_slot()) {
-    if (held.topic != topic_ || present.contains(slot) || !find_held(slot, source)) continue;
+    if (held.topic != topic_ || present.contains(slot) || !find_held(slot, source) ||
+        !options_.only.takes(held.name))
+      continue;
     keys_[slot].newest.try_emplace(source);
     owed_[source].add(slot, Seq());
     note_change(slot);
@@ -267,11 +269,11 @@ void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Se
 
 // Any key that still waits for a result may be one whose deleted value the program holds.
 void Reconciler::report_passed_deletions() {
-  const auto has_failed = [this](const auto& queued) {
-    const Key& key = keys_.at(queued.second);
+  const auto has_failed = [this](const Digest& slot) {
+    const Key& key = keys_.at(slot);
     return key.backoff > 0s && key.newest.size() == 1;
   };
-  if (!std::ranges::all_of(queue_, has_failed)) return;
+  if (!std::ranges::all_of(queue_.slots(), has_failed)) return;
   const bool has_forgotten =
       std::ranges::any_of(forgotten_, [](const auto& each) { return each.second > Seq(); });
   if (cursor_.with_unlisted_keys.contains(topic_) && has_forgotten) {
@@ -288,10 +290,11 @@ void Reconciler::report_passed_deletions() {
   }
 }
 
+// With many keys still to come, they are gone through only once a second.
 void Reconciler::report_passed_values() {
   const Time now = steady_clock::now();
   if (!knows_every_source_ ||
-      (queue_.size() + expired_.size() > kFewKeys && now < count_passed_at_))
+      (queue_.size() + expired_.size() > DueKeys::kFew && now < count_passed_at_))
     return;
   count_passed_at_ = now + 1s;
   for (const auto& [source, listed] : listed_) {
@@ -302,7 +305,7 @@ void Reconciler::report_passed_values() {
       if (key != keys_.end() && key->second.newest.contains(of))
         first_lacking = std::min(first_lacking, key->second.newest.at(of));
     };
-    for (const auto& [at, slot] : queue_) lacks(slot);
+    std::ranges::for_each(queue_.slots(), lacks);
     std::ranges::for_each(expired_, lacks);
     if (turn_) lacks(*turn_);
     if (first_lacking > Seq())
@@ -319,7 +322,9 @@ void Reconciler::report_orphans(Source source) {
     const bool has_expired = expired_.contains(slot);
     const bool is_served =
         listed_.contains(held.source) && !unanswered.contains(slot) && !has_expired;
-    if (held.topic != topic_ || find_held(slot, source) || is_served) continue;
+    if (held.topic != topic_ || find_held(slot, source) || is_served ||
+        !options_.only.takes(held.name))
+      continue;
     reporter_.finished({.source = source.value,
                         .message = {topic_, held.name},
                         .seq_at_most = forgotten_[source].value},
@@ -347,29 +352,19 @@ void Reconciler::forget(Source source) {
   }
 }
 
-// A key that is already due keeps its place, so that one that changes all the time gets its turn.
 void Reconciler::note_change(const Digest& slot) {
-  Key& key = keys_.at(slot);
-  key.backoff = {};
-  const Time now = steady_clock::now();
-  if (!key.queued || (*key.queued)->first > now) enqueue(slot, now);
-}
-
-void Reconciler::enqueue(const Digest& slot, Time at) {
-  Key& key = keys_.at(slot);
-  if (key.queued) queue_.erase(*key.queued);
-  key.queued = queue_.emplace(at, slot);
+  keys_.at(slot).backoff = {};
+  queue_.note_change(slot, steady_clock::now());
 }
 
 Time Reconciler::due_at() const {
-  const bool waits = queue_.empty() || !knows_every_source_ || plan_.has_last_orders(topic_);
-  return waits ? Time::max() : queue_.begin()->first;
+  const bool waits = !knows_every_source_ || plan_.has_last_orders(topic_);
+  return waits ? Time::max() : queue_.first_due_at();
 }
 
 std::optional<Delivery> Reconciler::take_next() {
   if (due_at() > steady_clock::now()) return std::nullopt;
-  const Digest slot = queue_.extract(queue_.begin()).mapped();
-  keys_.at(slot).queued.reset();
+  const Digest slot = queue_.take_next();
   std::optional<Delivery> chosen = begin_turn(slot);
   if (!chosen) end_turn(/*is_still_owed=*/true);
   return chosen;
@@ -386,7 +381,7 @@ std::optional<Delivery> Reconciler::begin_turn(const Digest& slot) try {
   return chosen;
 } catch (const client::Error& error) {
   report_waiting(error.what());
-  enqueue(slot, steady_clock::now() + kFirstRetry);
+  queue_.put_off(slot, steady_clock::now() + kFirstRetry);
   return std::nullopt;
 }
 
@@ -485,7 +480,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
     return std::nullopt;
   }
   list_rivals(Source(values[0].source));
-  if (key.queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
+  if (queue_.contains(slot) || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
   const Source source(values[0].source);
   const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
   if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
@@ -508,7 +503,7 @@ void Reconciler::list_rivals(Source of) {
 std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery deletion) {
   const Source source(deletion.source);
   list_rivals(source);
-  if (keys_.at(slot).queued) return std::nullopt;
+  if (queue_.contains(slot)) return std::nullopt;
   // A deletion whose seq the node has forgotten is yet later than any value that the key has had.
   const Seq seq(deletion.seq > 0 ? deletion.seq : UINT64_MAX);
   std::optional<Delivery> chosen =
@@ -529,7 +524,7 @@ void Reconciler::note_success(const Delivery& value) {
   const Digest slot = state::slot_of(topic_, value.message.key);
   Key& key = keys_.at(slot);
   key.rejected.reset();
-  if (!key.queued) key.with_news.clear();
+  if (!queue_.contains(slot)) key.with_news.clear();
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
     reporter_.had_nothing_to_undo(deletion);
@@ -545,13 +540,14 @@ void Reconciler::note_success(const Delivery& value) {
 // The trial has taken the turn of a value that is being tried again, or has left the program none.
 void Reconciler::note_trial_run(const Delivery& value) {
   const auto found = keys_.find(state::slot_of(topic_, value.message.key));
-  if (found != keys_.end() && (found->second.rejected || value.seq == 0) && !found->second.queued)
-    enqueue(found->first, steady_clock::now() + kFirstRetry);
+  if (found != keys_.end() && (found->second.rejected || value.seq == 0) &&
+      !queue_.contains(found->first))
+    queue_.put_off(found->first, steady_clock::now() + kFirstRetry);
   if (turn_ == state::slot_of(topic_, value.message.key)) end_turn(/*is_still_owed=*/true);
 }
 
 void Reconciler::erase_if_idle(const Digest& slot) {
-  if (keys_.at(slot).queued) return;
+  if (queue_.contains(slot)) return;
   keys_.erase(slot);
   expired_.erase(slot);
   for (auto& [source, slots] : overwritten_) slots.erase(slot);
@@ -566,7 +562,7 @@ void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::stri
   const std::string failure =
       fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
   // If the key has changed while the program ran, the new value must not wait.
-  keys_.at(slot).queued ? warn(failure) : back_off(slot, failure);
+  queue_.contains(slot) ? warn(failure) : back_off(slot, failure);
   end_turn(/*is_still_owed=*/options_.stop_on_failure);
 }
 
@@ -630,6 +626,10 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
       fetched.deletions.push_back(std::move(*value));
       continue;
     }
+    if (!options_.only.takes(value->message.key)) {
+      newest.erase(source);
+      continue;
+    }
     if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
     newest[source] = Seq(value->seq);
     is_record_key(value->message.key) ? note_record(*value) : values.push_back(std::move(*value));
@@ -647,7 +647,7 @@ void Reconciler::back_off(const Digest& slot, std::string_view reason) {
   Duration& backoff = keys_.at(slot).backoff;
   backoff = std::clamp(2 * backoff, kFirstRetry, kSlowestRetry);
   warn(fmt::format("{}; trying again in {} s, or when the key changes", reason, backoff / 1s));
-  enqueue(slot, steady_clock::now() + backoff);
+  queue_.put_off(slot, steady_clock::now() + backoff);
 }
 
 void Reconciler::report_waiting(const std::string& reason) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "apply/apply_plan.h"
+#include "apply/due_keys.h"
 #include "apply/held_keys.h"
 #include "apply/owed_values.h"
 #include "apply/trials.h"
@@ -48,7 +49,7 @@ class Reconciler {
 
   // When the next key is due, or Time::max().
   Time due_at() const;
-  // The value of the key that has been due for longest, if there is one to hand over now.
+  // The value of the key whose turn it is, if there is one to hand over now.
   std::optional<client::Delivery> take_next();
   // The program has failed on that value, so it comes again.
   void note_failure(const client::Delivery& value, const Exit& exit, std::string_view reason);
@@ -62,16 +63,14 @@ class Reconciler {
   void report_passed_values();
 
  private:
-  using Queue = std::multimap<Time, Digest>;
   struct Rejection {
     client::Delivery value;  // without its data
     Exit exit;
   };
   struct Key {
     std::map<Source, Seq> newest;  // of each source that has published it
-    std::optional<Queue::iterator> queued;
-    Duration backoff{};  // after the last failure, or zero if the key has changed since
-    Index kept_from;     // of the value that was last chosen
+    Duration backoff{};            // after the last failure, or zero if the key has changed since
+    Index kept_from;               // of the value that was last chosen
     std::optional<Rejection> rejected;  // if the last run has failed
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
@@ -115,7 +114,6 @@ class Reconciler {
   // Whether the source's values reach the program: through its own table, or its successor's.
   bool has_values(Source source) const;
   void note_change(const Digest& slot);
-  void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
   void report_waiting(const std::string& reason);
   void report_orphans(Source source);
@@ -135,7 +133,7 @@ class Reconciler {
   CursorFile& cursor_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
-  Queue queue_;
+  DueKeys queue_;
   std::set<Digest> expired_;  // at their last turn, and no source had another value
   Time count_passed_at_;      // while the queue is long
   std::map<Source, OwedValues> owed_;

@@ -203,6 +203,10 @@ void define_apply(CLI::App& app, Commands& commands) {
   command->add_option("--topic", options.topics, "May be repeated")
       ->required()
       ->allow_extra_args(false);
+  command->add_option("--key", options.only.keys, "Only this key. May be repeated")
+      ->allow_extra_args(false);
+  command->add_option("--prefix", options.only.prefixes, "Only keys that begin so. May be repeated")
+      ->allow_extra_args(false);
   command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
   command->add_option("--name", options.name, "What the node calls it; by default its first path");
   auto* from_now = command->add_flag("--from-now", options.from_now,

@@ -182,14 +182,16 @@ struct Reporter::Parts {
 };
 
 Reporter::Reporter(std::string socket, const std::string& name,
-                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after)
+                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after,
+                   const std::vector<std::string>& keys, const std::vector<std::string>& prefixes)
     : parts_(new Parts{.socket = std::move(socket)}) {
   std::random_device random;
   request::BeginApplying greeting{.name = shortened(name),
                                   .run = uint64_t{random()} << 32 | random(),
                                   .stuck_after_s = static_cast<uint32_t>(
                                       std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
-                                  .topics = {topics.begin(), topics.end()}};
+                                  .topics = {topics.begin(), topics.end()},
+                                  .only = {{keys, prefixes}}};
   parts_->greeting = encode(greeting);
   parts_->exchange();
 }
@@ -275,10 +277,9 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
                       .scope = {request::ReportResult::kOtherDeletions}});
 }
 
-void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq,
-                             bool takes_all_keys) {
+void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq) {
   const auto lock = parts_->begin_call();
-  parts_->send_note(topic, Source(source), PassedValues{Seq(seq), takes_all_keys}.to_note());
+  parts_->send_note(topic, Source(source), PassedValues{Seq(seq)}.to_note());
 }
 
 void Reporter::overdue(const std::string& topic, std::string_view phrase) {

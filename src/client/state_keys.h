@@ -21,10 +21,12 @@ struct KeyChanges {
   // By rising seq. A key that changes during the call may be listed twice.
   std::vector<std::pair<Seq, Digest>> keys;
   Seq forgotten;  // when the call began, the node could name every deletion after this seq
+  Seq last;       // The next listing begins after this seq.
 };
 
 // The seq and slot of every key whose newest message, a value or a deletion, is after `after`.
-KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after);
+KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after,
+                     const KeyFilter& only = {});
 // The slot of every key that the source's table has, even if its value is withheld.
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source);
 // The key's value or its deletion. A deletion that the node can only infer from `held` has neither

@@ -289,19 +289,22 @@ std::vector<Digest> list_rows(const std::string& socket, const std::string& topi
   }
 }
 
-KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source,
-                     Seq after) {
+KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after,
+                     const KeyFilter& only) {
   Connection connection(socket);
-  KeyChanges changes;
-  while (true) {
-    const request::ListKeys request{topic, source, after, /*wants_deletions=*/{true}};
-    const auto [page, forgotten] =
-        expect<reply::Keys>(connection, connection.ask(request, kStateTimeout));
-    if (changes.keys.empty()) changes.forgotten = forgotten.value;
-    changes.keys.insert(changes.keys.end(), page.begin(), page.end());
-    if (page.size() < kKeysInReply) return changes;
-    after = page.back().first;
+  KeyChanges changes{.last = after};
+  request::ListKeys request{
+      .topic = topic, .source = source, .wants_deletions = {true}, .only = {only}};
+  for (bool has_more = true, is_first = true; has_more; is_first = false) {
+    request.after = changes.last;
+    const auto page = expect<reply::Keys>(connection, connection.ask(request, kStateTimeout));
+    if (is_first) changes.forgotten = page.forgotten.value;
+    changes.keys.insert(changes.keys.end(), page.keys.begin(), page.keys.end());
+    has_more = only.takes_all() ? page.keys.size() == kKeysInReply : page.scanned.value.first;
+    if (!page.keys.empty()) changes.last = page.keys.back().first;
+    changes.last = std::max(changes.last, page.scanned.value.second);
   }
+  return changes;
 }
 
 }  // namespace toruscast::client

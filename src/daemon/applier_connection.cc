@@ -11,10 +11,12 @@ using results::ResultStore;
 Result<> ApplierConnection::begin(const request::BeginApplying& request, const ClientRights& rights,
                                   Time now) {
   if (!names_.empty()) return fail("this connection has begun to apply already");
+  if (request.only.value.bytes() > KeyFilter::kMostBytes) return fail("{}", KeyFilter::kTooLarge);
   permission_ = {};
   ResultStore::Greeting greeting{.run = request.run,
                                  .stuck_after = request.stuck_after_s * 1s,
-                                 .may_take_reserved_place = rights.applies_any_topic};
+                                 .may_take_reserved_place = rights.applies_any_topic,
+                                 .only = request.only.value};
   for (const Controller& controller : core_.settings().controllers) {
     greeting.delivered.emplace_back(controller.source, core_.log().delivered(controller.source));
   }

@@ -1,5 +1,6 @@
 #include "daemon/get_request.h"
 
+#include "daemon/filtered_keys.h"
 #include "standby/lineage.h"
 #include "state/approval_gate.h"
 #include "wire/reserved_keys.h"
@@ -165,9 +166,14 @@ bool GetRequests::list_keys(const request::ListKeys& request, Core& core, Client
     return renew(kMaxValueAge, core, socket, now);
   if (!request.wants_deletions.value) return finish(socket, reply::Keys{std::move(*keys)});
   const state::Table& table = core.keeper().table(request.source);
-  return finish(socket, reply::Keys{with_deletions(std::move(*keys), table, request.topic,
-                                                   request.after, kKeysInReply),
-                                    {table.tombstones().forgotten_seq()}});
+  std::optional<reply::Keys> page = reply::Keys{
+      with_deletions(std::move(*keys), table, request.topic, request.after, kKeysInReply),
+      {table.tombstones().forgotten_seq()}};
+  if (request.only.value.bytes() > KeyFilter::kMostBytes)
+    return finish(socket, reply::Refused{KeyFilter::kTooLarge});
+  if (request.only.is_set()) page = filter_keys(request, std::move(*page), core);
+  wait_->needs_step = !page;
+  return page && finish(socket, *page);
 }
 
 bool GetRequests::is_awaited(Core& core, Time now) const {

@@ -18,7 +18,8 @@ struct KnownMessage {
   Kind kind = kLost;
   std::string topic{};
   results::KeyHash key{};
-  // Only its result may be left, and these two are then unknown.
+  // Only its result may be left, and these three are then unknown.
+  std::optional<std::string> key_text{};
   std::optional<state::Slot> slot{};
   Index index{};
   size_t earlier = 0;  // If it ends a transaction, so many messages before it belong to that too.
@@ -29,6 +30,7 @@ KnownMessage known_value(std::string_view topic, std::string_view key, Index ind
   return {is_reserved_key(key) ? KnownMessage::kReserved : KnownMessage::kValue,
           std::string(topic),
           results::hash_key(key),
+          std::string(key),
           state::slot_of(topic, key),
           index,
           change.after == 0 ? change.before : size_t{0}};
@@ -43,7 +45,7 @@ KnownMessage known_from_entry(const Entry& entry, Seq seq, const Core& core) {
     return known_value(message.topic, message.key, entry.index(), message.change);
   const Addressee whom = addressee(message.targets, core.settings().epoch, core.settings().self);
   return {whom == Addressee::kThisNode ? KnownMessage::kOrder : KnownMessage::kOrderForOthers,
-          std::string(message.topic), results::hash_key(message.key)};
+          std::string(message.topic), results::hash_key(message.key), std::string(message.key)};
 }
 
 // The state keeps a message past retention for as long as it is its key's newest.
@@ -120,6 +122,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, C
     return {WaitStatus::kFailed, "it is void, since it has been dropped with its topic"};
 
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
+  value.key_text = message.key_text;
   bool has_keeper = true;
   if (core.assembly().owners().has_group(message.topic)) {
     const auto owner = core.assembly().owners().owner(message.topic);
@@ -137,9 +140,11 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
   switch (message.kind) {
     case KnownMessage::kValue:
       return wait_status_of_value(name, message, core);
-    case KnownMessage::kOrder:
-      return results::wait_status_of_order(core.assembly().result_store().result_of(
-          {name.first, name.second, message.topic, message.key}));
+    case KnownMessage::kOrder: {
+      results::Order order{name.first, name.second, message.topic, message.key};
+      if (message.key_text) order.keys = {*message.key_text};
+      return results::wait_status_of_order(core.assembly().result_store().result_of(order));
+    }
     case KnownMessage::kOrderForOthers:
       return {WaitStatus::kFailed, "it is an order for other nodes"};
     case KnownMessage::kReserved:

@@ -21,6 +21,8 @@ Session::Progress Session::subscribe(const request::Subscribe& request, bool fol
     return answer(reply::Refused{
         fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
   }
+  if (request.only.value.bytes() > KeyFilter::kMostBytes)
+    return answer(reply::Refused{KeyFilter::kTooLarge});
   subscription_.emplace(request, /*announces_gaps=*/follows, core_);
   return answer(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
 }

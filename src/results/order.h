@@ -51,6 +51,9 @@ struct Order {
   // If it ends a transaction: the keys of the messages before it, for which the answer is too.
   std::vector<KeyHash> earlier_keys{};
   uint64_t deletions = 0;  // bit N is set if the message `seq` - N deletes its key
+  // A query carries only hashes. If the node has the keys themselves, number N is that of the
+  // message `seq` - N.
+  std::vector<std::string> keys{};
 };
 
 // What this node has to say about orders.

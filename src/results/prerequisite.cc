@@ -51,6 +51,7 @@ std::optional<Order> ResultStore::find_message(Source source, Seq seq) const {
 
 // Nothing if the key is not among those that this program takes.
 std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValue& value) const {
+  if (leaves_out(value.key, value.key_text ? &*value.key_text : nullptr)) return std::nullopt;
   std::optional<WaitStatus> failure;
   const auto has_success = [&](Source source, Seq first) {
     const auto history = histories.find(source);
@@ -81,7 +82,7 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
   const auto mark = history == histories.end() ? std::nullopt : history->second.passed;
   const bool is_known = value.newest && (*value.newest > Seq() || value.is_gone);
   if (is_known && !failing.contains(value.key) && mark && mark->last >= *value.newest)
-    return mark->takes_all_keys ? std::optional(WaitStatus{WaitStatus::kApplied}) : std::nullopt;
+    return WaitStatus{WaitStatus::kApplied};
   return WaitStatus{WaitStatus::kWaiting, is_connected ? "has not installed it" : "is not running"};
 }
 

@@ -28,6 +28,7 @@ struct AwaitedValue {
   std::optional<Seq> newest{};
   bool is_gone = false;  // The key has been deleted, at `newest` or before.
   bool is_newest_withheld = false;
+  std::optional<std::string> key_text{};  // unless only its hash is known
 };
 
 WaitStatus wait_status_of_order(const NodeResult& result);

@@ -65,9 +65,10 @@ std::string_view to_string(State state) {
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
-         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + kMaxNameBytes + kMaxErrorBytes +
-                         sources * (kMapNodeBytes + sizeof(History::passed)) +
-                         4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
+         kMaxAppliers *
+             (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxNameBytes + kMaxNameBytes +
+              kMaxErrorBytes + sources * (kMapNodeBytes + sizeof(History::passed)) +
+              4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
 void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
@@ -116,6 +117,7 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
   applier.has_left = false;
   applier.is_connected = applier.was_connected = applier.has_greeted = true;
   applier.heard_at = now;
+  applier.only = greeting.only;
   applier.stuck_after = greeting.stuck_after;
   note_applier(name);
   return {};
@@ -371,26 +373,51 @@ std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) co
   return NodeResult{is_connected ? Outcome::kNotBegun : Outcome::kNoApply};
 }
 
+bool ResultStore::Applier::leaves_out(KeyHash hash, const std::string* key) const {
+  if (key) return !only.takes(*key);
+  return only.prefixes.empty() && !only.keys.empty() && hash != KeyHash() &&
+         std::ranges::none_of(only.keys, [hash](const std::string& each) {
+           return hash == hash_key(each) || hash == hash_key(record_key(each));
+         });
+}
+
+bool ResultStore::has_prefixes(const std::string& topic) const {
+  return std::ranges::any_of(appliers_, [&](const auto& each) {
+    return each.first.topic == topic && !each.second.only.prefixes.empty();
+  });
+}
+
 NodeResult ResultStore::result_of(const Order& order) const {
-  NodeResult worst = result_of_message(order);
+  const auto key_of = [&](Seq seq) {
+    return order.seq - seq < order.keys.size() ? &order.keys[order.seq - seq] : nullptr;
+  };
+  std::optional<NodeResult> worst = result_of_message(order, key_of(order.seq));
   Order earlier{.source = order.source, .seq = order.seq, .topic = order.topic, .is_state = true};
   for (const KeyHash key : order.earlier_keys | std::views::reverse) {
     earlier.seq = earlier.seq - 1;
     earlier.key = key;
     earlier.deletions = order.deletions >> (order.seq - earlier.seq);
-    NodeResult result = result_of_message(earlier);
-    if (severity(result.outcome) >= severity(worst.outcome)) worst = std::move(result);
+    std::optional<NodeResult> result = result_of_message(earlier, key_of(earlier.seq));
+    if (result && (!worst || severity(result->outcome) >= severity(worst->outcome)))
+      worst = std::move(result);
   }
-  return worst;
+  return worst.value_or(NodeResult{Outcome::kNoApply});
 }
 
-NodeResult ResultStore::result_of_message(const Order& order) const {
+// Nothing if the topic's appliers take only other keys.
+std::optional<NodeResult> ResultStore::result_of_message(const Order& order,
+                                                         const std::string* key) const {
+  bool is_left_out = false;
   std::optional<NodeResult> worst;
   // An applier that came after the order counts only if none was there at the time.
   std::optional<NodeResult> of_latecomers;
   for (auto each = appliers_.lower_bound({order.topic});
        each != appliers_.end() && each->first.topic == order.topic; ++each) {
     const Applier& applier = each->second;
+    if (!applier.find({order.source, {order.seq}}) && applier.leaves_out(order.key, key)) {
+      is_left_out = true;
+      continue;
+    }
     std::optional<NodeResult> result = applier.result_of(order);
     if (!result) continue;
     const bool has_had_it =
@@ -401,6 +428,7 @@ NodeResult ResultStore::result_of_message(const Order& order) const {
     std::optional<NodeResult>& kept = is_late ? of_latecomers : worst;
     if (!kept || severity(result->outcome) > severity(kept->outcome)) kept = std::move(result);
   }
+  if (is_left_out && !worst && !of_latecomers) return std::nullopt;
   return worst.value_or(of_latecomers.value_or(NodeResult{Outcome::kNoApply}));
 }
 

@@ -9,6 +9,7 @@
 #include "results/prerequisite.h"
 #include "results/record_store.h"
 #include "wire/codec.h"
+#include "wire/key_filter.h"
 #include "wire/report_notes.h"
 
 namespace toruscast::results {
@@ -83,6 +84,7 @@ class ResultStore final : public RecordStore {
     // A new applier owes no result for the messages up to these.
     std::vector<std::pair<Source, Seq>> delivered;
     bool may_take_reserved_place = true;
+    KeyFilter only{};
   };
 
   static size_t most_bytes(size_t sources);
@@ -113,6 +115,8 @@ class ResultStore final : public RecordStore {
 
   // The worst of its topic's appliers' results, so an order succeeds only if it does in them all.
   NodeResult result_of(const Order& order) const;
+  // Whether an answer on that topic may need the keys themselves.
+  bool has_prefixes(const std::string& topic) const;
   // By the same rule for several appliers. These two are in prerequisite.cc.
   WaitStatus wait_status_of(const AwaitedValue& value) const;
   // The topic and the key of a message that has a result here.
@@ -166,6 +170,7 @@ class ResultStore final : public RecordStore {
     bool was_connected = false;
     bool has_greeted = false;  // This daemon has heard from the process that `run` names.
     std::string overdue;
+    KeyFilter only;
     Time heard_at;
     Duration stuck_after{};
     std::map<MessageId, Running> running;
@@ -175,6 +180,8 @@ class ResultStore final : public RecordStore {
     uint64_t succeeded = 0;
     uint64_t failed = 0;
 
+    // True only if it is certain. `key` is null if only its hash is known.
+    bool leaves_out(KeyHash hash, const std::string* key) const;
     void note_run(uint64_t new_run);
     const Finished* find(MessageId message) const;
     std::optional<WaitStatus> wait_status_of(const AwaitedValue& value) const;
@@ -197,7 +204,7 @@ class ResultStore final : public RecordStore {
   void erase(Applier& applier, History& history, std::map<ResultId, Finished>::iterator result);
   void make_room_for_results();
   bool make_room_for_applier();
-  NodeResult result_of_message(const Order& order) const;
+  std::optional<NodeResult> result_of_message(const Order& order, const std::string* key) const;
   bool may_track_more() const;
 
   std::map<ApplierName, Applier> appliers_;

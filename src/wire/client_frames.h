@@ -84,8 +84,10 @@ struct Subscribe {
   Extension<1, uint8_t> options;
   Extension<2, bool> wants_withheld{};  // otherwise state that a revocation withholds is a gap
   Extension<3, bool> takes_zstd{};      // otherwise kCompressedData holds only for LZ4
+  Extension<5, KeyFilter> only{};       // of the state messages, only those with these keys
   auto fields() {
-    return std::tie(from_start, with_data, after, topics, options, wants_withheld, takes_zstd);
+    return std::tie(from_start, with_data, after, topics, options, wants_withheld, takes_zstd,
+                    only);
   }
 };
 struct Status {
@@ -129,7 +131,8 @@ struct ListKeys {
   Extension<10, bool> wants_deletions{};  // those that the node remembers are listed like keys
   // In place of that: every row of the table, even one that is withheld.
   Extension<14, bool> wants_all_rows{};
-  auto fields() { return std::tie(topic, source, after, wants_deletions, wants_all_rows); }
+  Extension<16, KeyFilter> only{};  // only with `wants_deletions`
+  auto fields() { return std::tie(topic, source, after, wants_deletions, wants_all_rows, only); }
 };
 // The same as Get, for a key as ListKeys names it.
 struct GetSlot {
@@ -325,7 +328,10 @@ struct Keys {
   std::vector<std::pair<Seq, Digest>> keys;
   // With deletions: up to this seq, keys may have gone without being listed.
   Extension<10, Seq> forgotten{};
-  auto fields() { return std::tie(keys, forgotten); }
+  // For a request with `only`, in place of the count: whether there are more, and the seq after
+  // which to ask next.
+  Extension<16, std::pair<bool, Seq>> scanned{};
+  auto fields() { return std::tie(keys, forgotten, scanned); }
 };
 // The seq after which each source begins.
 struct Following {

@@ -43,21 +43,19 @@ struct SkippedSeqs {
 // It is followed by a phrase that names an order which has waited too long, or by nothing.
 constexpr std::string_view kOverdueNote = "overdue ";
 
-// The program holds the newest value of every key that the source has last changed up to `last`.
+// The program holds the newest value of every key that it takes, and that the source has last
+// changed up to `last`.
 struct PassedValues {
+  static constexpr std::string_view kPrefix = "passed ";
   Seq last;
-  bool takes_all_keys = true;  // Otherwise that is so only of the keys that it takes.
 
-  bool operator==(const PassedValues&) const = default;
-
-  std::string to_note() const {
-    return (takes_all_keys ? "all " : "own ") + std::to_string(last.value);
-  }
+  std::string to_note() const { return std::string(kPrefix) + std::to_string(last.value); }
 
   static std::optional<PassedValues> from_note(std::string_view note) {
-    PassedValues passed{.takes_all_keys = note.starts_with("all ")};
-    if (!passed.takes_all_keys && !note.starts_with("own ")) return std::nullopt;
-    return parse_number(note.substr(4), passed.last.value) ? std::optional(passed) : std::nullopt;
+    PassedValues passed;
+    if (!note.starts_with(kPrefix) || !parse_number(note.substr(kPrefix.size()), passed.last.value))
+      return std::nullopt;
+    return passed;
   }
 };
 

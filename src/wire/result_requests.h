@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "wire/codec.h"
+#include "wire/key_filter.h"
 
 namespace toruscast {
 
@@ -27,7 +28,8 @@ struct BeginApplying {
   // Extension 1 is retired.
   // The program could not start. If it had stopped on purpose, it now counts as dead.
   Extension<2, bool> has_failed{};
-  auto fields() { return std::tie(name, run, stuck_after_s, topics, has_failed); }
+  Extension<3, KeyFilter> only{};  // It owes no result for other keys.
+  auto fields() { return std::tie(name, run, stuck_after_s, topics, has_failed, only); }
 };
 // The outcome is one of succeeded, failed, expired and running.
 struct ReportResult {

@@ -119,9 +119,9 @@ TEST_F(AwaitedTable, TheProgramsMarkStandsInForAResultThatWasDropped) {
 }
 
 TEST_F(AwaitedTable, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
-  connect();
+  ASSERT_TRUE(store->connect(kRoutes, {.only = {.keys = {"other"}}}, now));
   connect(kMirror);
-  store->note_passed(kRoutes, Source(0), {Seq(7), /*takes_all_keys=*/false});
+  store->note_passed(kRoutes, Source(0), {Seq(7)});
   store->disconnect(kMirror, /*on_purpose=*/true, now);
   EXPECT_EQ(verdict(), kWaits);
   store->forget(kMirror.name);

@@ -1,0 +1,31 @@
+#include "apply/due_keys.h"
+
+namespace toruscast::cli {
+
+void DueKeys::note_change(const Digest& slot, Time now) {
+  const auto known = places_.find(slot);
+  if (known == places_.end() || known->second.by_time->first > now) put_off(slot, now);
+  by_change_.erase(std::exchange(places_.at(slot).change, ++changes_));
+  by_change_.emplace_hint(by_change_.end(), changes_, slot);
+}
+
+void DueKeys::put_off(const Digest& slot, Time at) {
+  remove(slot);
+  places_[slot] = {by_time_.emplace(at, slot)};
+}
+
+Digest DueKeys::take_next() {
+  took_newest_ = !took_newest_ && by_change_.size() > kFew;
+  const Digest slot = took_newest_ ? by_change_.rbegin()->second : by_time_.begin()->second;
+  remove(slot);
+  return slot;
+}
+
+void DueKeys::remove(const Digest& slot) {
+  if (const auto place = places_.extract(slot)) {
+    by_time_.erase(place.mapped().by_time);
+    by_change_.erase(place.mapped().change);
+  }
+}
+
+}  // namespace toruscast::cli
