@@ -121,6 +121,35 @@ Results applied(const std::string& socket, uint64_t seq, Until until = Until::kF
                 std::chrono::milliseconds timeout = std::chrono::seconds(30),
                 const std::string& hostlist = {});
 
+struct Following {
+  std::optional<uint64_t> after{};    // By default it begins with the controller's next order.
+  std::vector<std::string> topics{};  // Name those that programs report on. Empty: all.
+  // An order comes after this long with what is known, unless it is running on all targets that it
+  // still waits for.
+  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  // Called inside next(), for seqs that the controller's log cannot tell of.
+  std::function<void(const Gap&)> on_gap{};
+};
+
+// The results of all orders of the controller behind `socket`, each once, as they become complete.
+// It is for one thread, and its calls throw Error once the daemon has gone.
+class ResultFollower {
+ public:
+  explicit ResultFollower(const std::string& socket = default_socket(), Following following = {});
+  ~ResultFollower();
+
+  Results next();
+  std::optional<Results> next(std::chrono::milliseconds timeout);
+  int fd() const;  // for poll(), once next() has timed out
+  // Every order up to this seq has been given. A follower that resumes there misses none, and may
+  // give some again.
+  uint64_t after() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
 // How far this node has come with a message that an order names in its `after`.
 struct Prerequisite {
   enum Status {

@@ -42,6 +42,17 @@ Bytes invert_answers(ResultAnswers frame) {
 
 std::vector<Bytes> falsify_results(ByteSpan frame) {
   if (const auto answers = decode_as<ResultAnswers>(frame)) return {invert_answers(*answers)};
+  if (auto swept = decode_as<SweptAnswers>(frame)) {
+    Bytes answers;
+    for (Reader in(swept->answers);
+         const std::optional<SweptAnswer> each = read_swept_answer(in);) {
+      const Bytes lie = invert_answers({.answers = each->answer.bytes});
+      Writer{answers}(each->seq);
+      Writer(answers).raw(decode_as<ResultAnswers>(lie)->answers);
+    }
+    swept->answers = answers;
+    return {encode_as_frame(*swept)};
+  }
   std::vector<Bytes> frames{{frame.begin(), frame.end()}};
   if (const auto query = decode_as<ResultQuery>(frame)) {
     std::ranges::move(invent_answers(*query), std::back_inserter(frames));

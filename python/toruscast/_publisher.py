@@ -19,8 +19,8 @@ from ._connection import Closeable, Connection, SocketPath, deadline_after, sock
 from ._errors import Error, Refused, Unknown
 from ._large_values import FileChanged, Upload, Value, open_upload
 from ._sharing import Busy, CallLock
-from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Reply, Request, extension, frame_header, listed,
-                    sized, to_bytes)
+from ._wire import (MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, U64, Data, Fields, Reply, Request, extension, frame_header,
+                    listed, sized, to_bytes)
 
 Targets = Union[str, Iterable[Union[str, int]], None]
 Conditions = Optional[Mapping[str, Union[int, tuple[int, int]]]]  # each a seq, or a source and a seq
@@ -45,6 +45,10 @@ class PublishRequest:
     on_progress: OnProgress = None
     data_bytes: int = 0
     end: bytes = b""  # the extensions that follow the one which a ReconnectingPublisher adds
+
+    def frame(self) -> bytes:
+        fields = self.head + sized(self.id) + self.tail + self.end
+        return frame_header(Request.PUBLISH, len(fields)) + fields
 
 
 def _transaction(operations: list[bytes] | None, only_if: Conditions) -> bytes:
@@ -83,6 +87,41 @@ def _request(topic: str, key: str, data: bytes, id: str, expires_unix_ms: int = 
     return PublishRequest(sized(topic) + sized(key), id, tail, upload, data_bytes=len(data), end=end)
 
 
+def _transaction_request(topic: str, put: Mapping[str, Data] | None, delete: str | Iterable[str], only_if: Conditions,
+                         id: str, approvals: Approvals) -> PublishRequest:
+    operations = [b"\1" + sized(key) + sized(b"") for key in ([delete] if isinstance(delete, str) else delete)]
+    operations += [b"\0" + sized(key) + sized(data) for key, data in (put or {}).items()]
+    request = _request(topic, "", b"", id, approvals=approvals)
+    request.tail += _transaction(operations, only_if)
+    return request
+
+
+def _too_long(request: PublishRequest) -> Refused:
+    return Refused(f"the message has {request.data_bytes} bytes; shorten it to at most {MAX_DATA_BYTES}, "
+                   "or use publish_large()")
+
+
+def _read_outcome(answer: Fields) -> tuple[Outcome, int]:
+    """With the flags that an Unknown may have."""
+    if answer.kind == Reply.ACKNOWLEDGED:
+        source, seq = answer.numbers("IQ")
+        return (source, seq, answer.extensions().get(_WARNING_TAG, b"")), 0
+    if answer.kind == Reply.REFUSED:
+        return Refused(answer.text()), 0
+    if answer.kind == Reply.UNKNOWN:
+        return Unknown(answer.text()), int.from_bytes(answer.extensions().get(_FLAGS_TAG, b""), "little")
+    raise Error(f"unexpected reply {answer.kind}")
+
+
+def _unpack(outcome: Outcome) -> tuple[int, int]:
+    if isinstance(outcome, Error):
+        raise outcome
+    source, seq, warning = outcome
+    if warning:
+        warnings.warn(warning.decode(), RuntimeWarning, stacklevel=4)
+    return source, seq
+
+
 class Pending:
     """A message that has been sent, and whose answer may not have come yet."""
 
@@ -114,11 +153,7 @@ class Pending:
             raise Unknown("its answer has not come yet, and another call is using the publisher")
         if isinstance(self._outcome, Error):
             self._publisher._unseen_failures.pop(self, None)
-            raise self._outcome
-        source, seq, warning = self._outcome
-        if warning:
-            warnings.warn(warning.decode(), RuntimeWarning, stacklevel=3)
-        return source, seq
+        return _unpack(self._outcome)
 
 
 class Publisher(Closeable):
@@ -193,10 +228,7 @@ class Publisher(Closeable):
         The seq that it returns is the last of theirs, and stands for them all in applied().
         """
         deadline = deadline_after(timeout)
-        operations = [b"\1" + sized(key) + sized(b"") for key in ([delete] if isinstance(delete, str) else delete)]
-        operations += [b"\0" + sized(key) + sized(data) for key, data in (put or {}).items()]
-        request = _request(topic, "", b"", id, approvals=approvals)
-        request.tail += _transaction(operations, only_if)
+        request = _transaction_request(topic, put, delete, only_if, id, approvals)
         return self._submit(request, deadline, waits=True)._result()
 
     def delete(self, topic: str, *keys: str, id: str = "", timeout: float | None = None,
@@ -296,9 +328,7 @@ class Publisher(Closeable):
     def _send(self, request: PublishRequest, deadline: float) -> Pending:
         pending = Pending(self)
         if request.data_bytes > MAX_DATA_BYTES:
-            pending._outcome = self._unseen_failures[pending] = Refused(
-                f"the message has {request.data_bytes} bytes; shorten it to at most {MAX_DATA_BYTES}, "
-                "or use publish_large()")
+            pending._outcome = self._unseen_failures[pending] = _too_long(request)
             return pending
         while self._is_full():
             self._take_answer(deadline)
@@ -349,8 +379,7 @@ class Publisher(Closeable):
     def _write(self, request: PublishRequest, deadline: float) -> None:
         if self._must_connect and not self._is_closed:
             self._connection, self._must_connect = self._connect(min(30, deadline - time.monotonic())), False
-        fields = request.head + sized(request.id) + request.tail + request.end
-        self._connection.write(frame_header(Request.PUBLISH, len(fields)) + fields, deadline)
+        self._connection.write(request.frame(), deadline)
         if request.upload and request.upload.size <= MAX_VALUE_BYTES:
             self._connection.write(frame_header(Request.VALUE, request.upload.size), deadline)
             for piece in request.upload.pieces():
@@ -364,17 +393,11 @@ class Publisher(Closeable):
     def _read_reply(self, deadline: float) -> tuple[Outcome | None, int]:
         """The next answer on the connection, or None for a Sent, and the flags that an Unknown may have."""
         while True:
-            try:
-                answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.UNKNOWN, Reply.SENT,
-                                               Reply.VALUE_PROGRESS)
-            except Refused as refusal:
-                return refusal, 0
+            answer = self._connection.read(deadline, Reply.ACKNOWLEDGED, Reply.REFUSED, Reply.UNKNOWN, Reply.SENT,
+                                           Reply.VALUE_PROGRESS)
             if answer.kind == Reply.SENT:
                 return None, 0
-            if answer.kind == Reply.ACKNOWLEDGED:
-                source, seq = answer.numbers("IQ")
-                return (source, seq, answer.extensions().get(_WARNING_TAG, b"")), 0
-            if answer.kind == Reply.UNKNOWN:
-                return Unknown(answer.text()), int.from_bytes(answer.extensions().get(_FLAGS_TAG, b""), "little")
+            if answer.kind != Reply.VALUE_PROGRESS:
+                return _read_outcome(answer)
             if self._on_progress:
                 self._on_progress(*answer.numbers("QQ"))

@@ -125,10 +125,13 @@ class Subscriber(Closeable):
             self._unopened = delivery
         return self._open(self._unopened, deadline)
 
+    def _fetch(self, delivery: LargeDelivery, deadline: float) -> None:
+        delivery.fetch(self._path, deadline - time.monotonic())
+
     def _open(self, delivery: LargeDelivery, deadline: float) -> Delivery | Gap | None:
         while True:
             try:
-                delivery.fetch(self._path, deadline - time.monotonic())
+                self._fetch(delivery, deadline)
             except Unknown:  # the node has found the value damaged, and is fetching it again
                 if time.monotonic() >= deadline:
                     return None

@@ -85,6 +85,7 @@ class Assembly {
   const results::ResultStore& result_store() const { return result_store_; }
   const results::ResultFile& result_file() const { return *result_file_; }
   results::Collector* result_collector() const { return result_service_->collector(); }
+  results::Sweeper* result_sweeper() const { return result_service_->sweeper(); }
   results::CursorService& cursor_service() const { return cursors_->service(); }
   const VersionMarks& version_marks() const { return version_marks_; }
   Pacer& pacer() { return pacer_; }

@@ -87,6 +87,37 @@ Result<ChosenMessage> choose_message(const AppliedOptions& options) {
   return fail("node {} is not a controller; ask the one that published the message", node.self);
 }
 
+void print_text(const client::Results& results) {
+  print_line(fmt::format("source {} seq {} has succeeded on {} of {} nodes", results.source,
+                         results.seq, count_nodes(results, true), count_nodes(results, false)));
+  if (!results.all_succeeded()) std::ranges::for_each(results.groups, print_group);
+}
+
+Result<> follow_results(const AppliedOptions& options) {
+  client::Following following{options.after};
+  if (!options.topic.empty()) following.topics = {options.topic};
+  if (options.timeout_s)
+    following.timeout = std::chrono::ceil<std::chrono::milliseconds>(*options.timeout_s * 1.0s);
+  following.on_gap = [](const client::Gap& gap) {
+    warn(fmt::format("gap: the controller's log cannot tell of seq {} to {}", gap.first_seq,
+                     gap.last_seq));
+  };
+  client::ResultFollower follower(options.socket, following);
+  try {
+    for (uint64_t shown = 0; shown < options.count; ++shown) {
+      std::optional<client::Results> results = follower.next(0ms);
+      if (!results) {
+        TRY(flush_output());  // before each wait, and not for each line of a backlog
+        results = follower.next();
+      }
+      options.json ? print_line(to_json(*results, /*is_unsettled=*/false)) : print_text(*results);
+    }
+  } catch (const client::Error& error) {
+    return fail("{}; go on with --after {}", error.what(), follower.after());
+  }
+  return {};
+}
+
 }  // namespace
 
 // The error's lines are indented, so that none can pass for the result of other nodes.
@@ -122,19 +153,14 @@ std::string groups_to_json(const std::vector<ResultGroup>& groups) {
 Result<> print_results(const client::Results& results, bool json, bool is_unsettled) {
   const size_t targets = count_nodes(results, false);
   const size_t succeeded = count_nodes(results, true);
-  if (json) {
-    print_line(to_json(results, is_unsettled));
-  } else {
-    print_line(fmt::format("source {} seq {} has succeeded on {} of {} nodes", results.source,
-                           results.seq, succeeded, targets));
-    if (!results.all_succeeded()) std::ranges::for_each(results.groups, print_group);
-  }
+  json ? print_line(to_json(results, is_unsettled)) : print_text(results);
   if (results.all_succeeded()) return {};
   return fail("seq {} is published, but is not known to have succeeded on {} of its {} nodes",
               results.seq, targets - succeeded, targets);
 }
 
 Result<> applied(const AppliedOptions& options) {
+  if (options.follow) return follow_results(options);
   const Result<ChosenMessage> message = choose_message(options);
   TRY(message);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(

@@ -18,6 +18,9 @@ struct AppliedOptions {
   bool wait = false;
   std::optional<double> timeout_s;
   bool json = false;
+  bool follow = false;
+  std::optional<uint64_t> after;
+  uint64_t count = UINT64_MAX;
 };
 Result<> applied(const AppliedOptions& options);
 

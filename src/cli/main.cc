@@ -259,8 +259,19 @@ void define_applied(CLI::App& app, Commands& commands) {
   command->add_option("--nodes", options.nodes, "Ask only these of its targets")
       ->type_name("HOSTLIST");
   command->add_flag("--wait", options.wait, "Until every target has finished");
-  add_seconds(command, "--timeout", options.timeout_s, "By default 3 s, or 30 s with --wait");
-  command->add_flag("--json", options.json, "Answer in JSON");
+  add_seconds(command, "--timeout", options.timeout_s,
+              "By default 3 s, or 30 s with --wait or --follow");
+  command->add_flag("--json,--jsonl", options.json, "Answer in JSON, a line for each message");
+  auto* follow = command
+                     ->add_flag("--follow", options.follow,
+                                "Show each order, or each of --topic, as its results are complete")
+                     ->excludes(seq)
+                     ->excludes("--key")
+                     ->excludes("--nodes")
+                     ->excludes("--wait");
+  add_number(command, "--after", options.after, "Begin after this seq, and not with the next order")
+      ->needs(follow);
+  add_number(command, "--count", options.count, "Exit after this many orders")->needs(follow);
 
   command = app.add_subcommand("forget-apply", "Stop expecting an `apply` that is gone for good");
   auto& gone = commands.bind(command, forget_apply);

@@ -76,6 +76,14 @@ Result<std::optional<FoundOrder>> find_order(Source source, Seq seq, Core& core)
   return find_in_state(source, seq, core.keeper());
 }
 
+bool is_satisfied(const results::Inquiry& inquiry, uint8_t until) {
+  if (until == request::AskResults::kAnswered) return inquiry.has_all_answers();
+  return inquiry.is_finished() ||
+         (until == request::AskResults::kFirstFailure && inquiry.has_failure());
+}
+
+}  // namespace
+
 Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view hostlist, Core& core) {
   const Config& config = core.config();
   const std::optional<Targets> targets = Targets::decode(encoded);
@@ -84,9 +92,9 @@ Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view host
   }
   std::vector<NodeId> nodes;
   if (hostlist.empty()) {
-    for (NodeId node; node.value < config.shape.nodes(); ++node) {
-      if (!targets || targets->contains(node)) nodes.push_back(node);
-    }
+    if (targets) nodes = targets->nodes();
+    std::erase_if(nodes, [&](NodeId node) { return node.value >= config.shape.nodes(); });
+    for (NodeId node; !targets && node.value < config.shape.nodes(); ++node) nodes.push_back(node);
     if (nodes.empty()) return fail("that message is for no node of this torus");
     return nodes;
   }
@@ -109,28 +117,27 @@ Bytes encode_groups(const results::Inquiry::Groups& groups, const Hosts& hosts) 
   return bytes;
 }
 
-bool is_satisfied(const results::Inquiry& inquiry, uint8_t until) {
-  if (until == request::AskResults::kAnswered) return inquiry.has_all_answers();
-  return inquiry.is_finished() ||
-         (until == request::AskResults::kFirstFailure && inquiry.has_failure());
-}
-
-}  // namespace
-
-Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, Time now) {
+Result<> check_results_can_be_had(Core& core) {
   const std::optional<Source> source = core.node().own_source();
   if (!source) {
     return fail("node {} is not a controller; ask the one that published the message",
                 core.config().node);
   }
-  results::Collector* collector = core.assembly().result_collector();
-  if (!collector) return fail("results need a torus of at most {} nodes", kMaxNodesWithMacs);
+  if (!core.assembly().result_collector())
+    return fail("results need a torus of at most {} nodes", kMaxNodesWithMacs);
   const auto& controllers = core.settings().controllers;
   if (!std::ranges::find(controllers, *source, &Controller::source)->keys.back().mac_key) {
     return fail(
         "the nodes share no keys with this controller, so they cannot vouch for results; its "
         "public_key needs the exchange key after the comma");
   }
+  return {};
+}
+
+Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, Time now) {
+  TRY(check_results_can_be_had(core));
+  const std::optional<Source> source = core.node().own_source();
+  results::Collector* collector = core.assembly().result_collector();
   if (request.until > request::AskResults::kFirstFailure) return fail("`until` is 0, 1 or 2");
   Result<std::optional<FoundOrder>> found = find_order(*source, request.seq, core);
   TRY(found);

@@ -50,6 +50,7 @@ Right needed_for(const request::BeginApplying&) { return Right::kApply; }
 Right needed_for(const request::ReportResult&) { return Right::kApply; }
 Right needed_for(const request::KeepAlive&) { return Right::kRead; }
 Right needed_for(const request::ForgetApplier&) { return Right::kOperate; }
+Right needed_for(const request::FollowResults&) { return Right::kRead; }
 Right needed_for(const request::AskResults&) { return Right::kRead; }
 Right needed_for(const request::AskPrerequisite&) { return Right::kRead; }
 

@@ -141,6 +141,7 @@ class Session {
   Progress handle(const request::ForgetApplier& request, Turn turn);
   Progress handle(const request::AskResults& request, Turn turn);
   Progress handle(const request::AskPrerequisite& request, Turn turn);
+  Progress handle(const request::FollowResults& request, Turn turn);
   Progress handle(const request::OpenValue& request, Turn turn);
   Progress handle(const request::PushChange& request, Turn turn);
   Progress handle(const request::ReadManifest& request, Turn turn);

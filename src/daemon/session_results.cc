@@ -70,6 +70,14 @@ Session::Progress Session::handle(const request::AskResults& request, Turn turn)
   return Progress::kTaken;
 }
 
+Session::Progress Session::handle(const request::FollowResults& request, Turn turn) {
+  if (!results_) results_ = std::make_unique<ResultsRequest>(results::Collector::Priority::kReader);
+  const Result<> fed = results_->follow(request, core_, socket_, turn.now);
+  if (fed) return Progress::kWaiting;
+  results_.reset();
+  return answer(reply::Refused{fed.error()});
+}
+
 Session::Progress Session::handle(const request::AskPrerequisite& request, Turn) {
   const std::optional<results::WaitStatus> found =
       find_wait_status({request.source, request.seq}, core_);

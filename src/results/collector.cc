@@ -89,6 +89,11 @@ void Collector::renew_keys() {
   if (!keys_.empty()) sort_keys();
 }
 
+const MacKey& Collector::key_of(NodeId node) {
+  if (keys_.empty()) sort_keys();
+  return keys_.at(node.value);
+}
+
 void Collector::sort_keys() {
   keys_.resize(settings_.shape.nodes());
   auto key = settings_.mac_keys->begin();
@@ -187,7 +192,8 @@ void Collector::send_query(Inquiry& inquiry, Time now) {
   const Bytes statement = signed_statement(query, settings_.cluster);
   const Bytes signature = settings_.signer->sign(statement);
   query.signature = signature;
-  outbox_.send_query(query, settings_.self, settings_.self, std::nullopt);
+  outbox_.send_along(query.route, encode_as_frame(query), settings_.self, settings_.self,
+                     std::nullopt);
   cost_.spend(query_cost(wanted), now);
 
   Query& standing = standing_[query.number] = {&inquiry, sha256(statement), now};

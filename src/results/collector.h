@@ -69,6 +69,8 @@ class Collector {
                                      Incarnation incarnation, Priority priority, Time now);
   // The keys in the settings may have changed.
   void renew_keys();
+  // The key that this controller shares with the node, or zeros.
+  const MacKey& key_of(NodeId node);
   // False if no healthy neighbour would have sent it.
   bool receive(Port port, const ResultAnswers& frame);
   Time step(Time now);

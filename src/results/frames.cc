@@ -24,6 +24,56 @@ Bytes signed_statement(ResultQuery query, const ClusterId& cluster) {
   return bytes;
 }
 
+const ControllerKey* key_that_signed(const Controller& controller, ByteSpan statement,
+                                     ByteSpan signature) {
+  for (const ControllerKey& key : controller.keys | std::views::reverse) {
+    const bool is_revoked = key.last_seq != ControllerKey().last_seq ||
+                            key.last_version != ControllerKey().last_version;
+    if (key.verifier && !is_revoked && key.verifier->verify(statement, signature)) return &key;
+    if (key.starts_after) break;
+  }
+  return nullptr;
+}
+
+Bytes signed_statement(ResultSweep sweep, const ClusterId& cluster) {
+  sweep.signature = {};
+  Bytes bytes;
+  Writer out(bytes);
+  out.raw(as_bytes("toruscast result sweep"));
+  out(cluster);
+  with_fields(sweep, out);
+  return bytes;
+}
+
+Bytes encode_seqs(const std::set<Seq>& seqs, size_t most_bytes, Seq& left_out) {
+  constexpr size_t kLongestVarint = 10;
+  Bytes bytes;
+  Seq before;
+  left_out = {};
+  for (const Seq seq : seqs) {
+    if (bytes.size() + kLongestVarint > most_bytes) {
+      left_out = seq;
+      break;
+    }
+    uint64_t distance = seq - std::exchange(before, seq);
+    Writer{bytes}(Varint{distance});
+  }
+  return bytes;
+}
+
+std::vector<Seq> decode_seqs(ByteSpan bytes) {
+  std::vector<Seq> seqs;
+  Seq last;
+  for (Reader in(bytes); !in.rest().empty();) {
+    uint64_t distance = 0;
+    Varint field{distance};
+    in(field);
+    if (!in.ok() || last + distance <= last) break;
+    seqs.push_back(last = last + distance);
+  }
+  return seqs;
+}
+
 int64_t query_cost(ByteSpan wanted) {
   int64_t answers = 0;
   for (const uint8_t byte : wanted) answers += std::popcount(byte);
@@ -61,6 +111,25 @@ std::optional<Answer> read_answer(Reader& in) {
   }
   answer.bytes = start.first(start.size() - in.rest().size());
   return answer;
+}
+
+Digest swept_subject(const Digest& sweep, Seq seq, const Digest& entry) {
+  return sha256(FixedBuffer<2 * sizeof(Digest) + sizeof(Seq)>(sweep, seq, entry).bytes());
+}
+
+Bytes make_swept_answer(Seq seq, const Digest& entry, NodeId node, const NodeResult& result,
+                        const MacKey& key, const Digest& sweep) {
+  Bytes bytes;
+  Writer{bytes}(seq);
+  Writer(bytes).raw(make_answer(node, result, key, swept_subject(sweep, seq, entry)));
+  return bytes;
+}
+
+std::optional<SweptAnswer> read_swept_answer(Reader& in) {
+  Seq seq;
+  in(seq);
+  const std::optional<Answer> answer = read_answer(in);
+  return answer ? std::optional(SweptAnswer{seq, *answer}) : std::nullopt;
 }
 
 }  // namespace toruscast::results

@@ -2,6 +2,7 @@
 
 #include "log/log.h"
 #include "results/store.h"
+#include "wire/targets.h"
 
 namespace toruscast::results {
 
@@ -24,6 +25,27 @@ class LoggedResults final : public LocalResults {
     return differs ? NodeResult{Outcome::kForked} : result;
   }
   uint64_t version() const override { return store_.version(); }
+
+  std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const override {
+    return store_.finished_since(seen);
+  }
+  std::vector<Seq> finished_among(Source source, const std::vector<Seq>& seqs) const override {
+    return store_.finished_among(source, seqs);
+  }
+  SweptResult swept_result(Source source, Seq seq) override {
+    std::optional<Order> order = store_.find_message(source, seq);
+    const Cursor cursor{source, seq};
+    const NextEntry own = order ? log_.try_read_next({&cursor, 1}) : NextEntry();
+    if (!order || own.waits_for_disk) return {.waits_for_disk = own.waits_for_disk};
+    if (!own.entry || own.entry->header().first_seq > seq)
+      return {.result = store_.result_of(*order), .targets = 1};
+    const auto place = static_cast<ptrdiff_t>(seq - own.entry->header().first_seq);
+    const StoredMessage message = *std::ranges::next(own.entry->messages().begin(), place);
+    order->keys.emplace_back(message.key);
+    const std::optional<Targets> targets = Targets::decode(message.targets);
+    return {store_.result_of(*order), own.entry->digest(),
+            targets ? std::optional(targets->nodes().size()) : std::nullopt};
+  }
 
  private:
   // False while the disk is being read. The keys stay unknown if the log no longer has them.

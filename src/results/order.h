@@ -56,6 +56,14 @@ struct Order {
   std::vector<std::string> keys{};
 };
 
+// An order's result, for a controller that has not described the order.
+struct SweptResult {
+  NodeResult result{};
+  Digest entry{};                   // that holds the order, or zeros if the log has trimmed it
+  std::optional<size_t> targets{};  // It is empty if the order is for every node.
+  bool waits_for_disk = false;
+};
+
 // What this node has to say about orders.
 class LocalResults {
  public:
@@ -65,6 +73,13 @@ class LocalResults {
   virtual std::optional<NodeResult> result_of(const Order& order) = 0;
   // Goes up whenever some order may have got a final outcome.
   virtual uint64_t version() const = 0;
+
+  // The messages on which programs have reported since `seen` did, which it brings up to date.
+  // After very many, these are only the latest.
+  virtual std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const = 0;
+  // Those of the sorted seqs on which a program has reported.
+  virtual std::vector<Seq> finished_among(Source source, const std::vector<Seq>& seqs) const = 0;
+  virtual SweptResult swept_result(Source source, Seq seq) = 0;
 };
 
 }  // namespace toruscast::results

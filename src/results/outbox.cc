@@ -1,11 +1,6 @@
 #include "results/outbox.h"
 
 namespace toruscast::results {
-namespace {
-
-constexpr size_t kFullFrameBytes = 4 * KiB;
-
-}  // namespace
 
 void Outbox::link_down(Port port) {
   Queue& queue = queues_[port.value];
@@ -19,29 +14,37 @@ void Outbox::push(Queue& queue, Item item) {
   ++items_;
 }
 
-void Outbox::send_query(const ResultQuery& query, NodeId root, NodeId self,
+void Outbox::send_along(const Route& route, const Bytes& frame, NodeId root, NodeId self,
                         std::optional<Port> parent) {
-  const Bytes frame = encode_as_frame(query);
   for (Port port; port.value < shape_.links(); ++port) {
     Queue& queue = queues_[port.value];
     const NodeId child = shape_.neighbour(self, port);
     if (port != parent && queue.takes(frame.size()) &&
-        query.route.allows_parent(shape_, root, child, shape_.opposite(port))) {
+        route.allows_parent(shape_, root, child, shape_.opposite(port))) {
       push(queue, {.bytes = frame});
     }
   }
 }
 
-void Outbox::send_answer(Port port, Source source, uint64_t number, ByteSpan answer) {
+void Outbox::add_answers(Port port, Item kind, ByteSpan answers) {
   Queue& queue = queues_[port.value];
-  if (!queue.takes(answer.size())) return;
-  if (queue.items.empty() || queue.items.back().source != source ||
-      queue.items.back().answers_to != number ||
-      queue.items.back().bytes.size() >= kFullFrameBytes) {
-    push(queue, {.source = source, .answers_to = number});
+  if (!queue.takes(answers.size())) return;
+  const Item* last = queue.items.empty() ? nullptr : &queue.items.back();
+  if (!last || last->source != kind.source || last->answers_to != kind.answers_to ||
+      last->is_swept != kind.is_swept ||
+      last->bytes.size() + answers.size() > kMaxSweptFrameBytes) {
+    push(queue, std::move(kind));
   }
-  Writer(queue.items.back().bytes).raw(answer);
-  queue.bytes += answer.size();
+  Writer(queue.items.back().bytes).raw(answers);
+  queue.bytes += answers.size();
+}
+
+void Outbox::send_answer(Port port, Source source, uint64_t number, ByteSpan answer) {
+  add_answers(port, {.source = source, .answers_to = number}, answer);
+}
+
+void Outbox::send_swept(Port port, Source source, uint64_t number, ByteSpan answers) {
+  add_answers(port, {.source = source, .is_swept = true, .answers_to = number}, answers);
 }
 
 void Outbox::send(Port port, Bytes frame) {
@@ -60,9 +63,10 @@ Time Outbox::flush(Time now) {
       }
       const Item& item = queue.items.front();
       const Bytes frame =
-          item.answers_to
-              ? encode_as_frame(ResultAnswers{item.source, *item.answers_to, item.bytes})
-              : item.bytes;
+          !item.answers_to ? item.bytes
+          : item.is_swept
+              ? encode_as_frame(SweptAnswers{item.source, *item.answers_to, item.bytes})
+              : encode_as_frame(ResultAnswers{item.source, *item.answers_to, item.bytes});
       links_.send(port, ServiceFrame{frame});
       queue.rate.spend(static_cast<int64_t>(item.cost()), now);
       queue.bytes -= item.cost();

@@ -20,9 +20,11 @@ class Outbox {
   void link_down(Port port);
 
   // To each neighbour that may take it from `self`, but for the one that it came from.
-  void send_query(const ResultQuery& query, NodeId root, NodeId self, std::optional<Port> parent);
+  void send_along(const Route& route, const Bytes& frame, NodeId root, NodeId self,
+                  std::optional<Port> parent);
   // Answers to one query that follow each other share a frame.
   void send_answer(Port port, Source source, uint64_t number, ByteSpan answer);
+  void send_swept(Port port, Source source, uint64_t number, ByteSpan answers);
   // Any other frame, whole.
   void send(Port port, Bytes frame);
   // Returns when to call it again.
@@ -31,6 +33,7 @@ class Outbox {
  private:
   struct Item {
     Source source;
+    bool is_swept = false;
     std::optional<uint64_t> answers_to;  // if unset, the bytes are a whole frame
     Bytes bytes;
 
@@ -45,6 +48,7 @@ class Outbox {
     bool takes(size_t more) const { return is_up && bytes + more <= kBytesPerLink; }
   };
 
+  void add_answers(Port port, Item kind, ByteSpan answers);
   void push(Queue& queue, Item item);
 
   const Shape& shape_;

@@ -7,18 +7,6 @@ namespace {
 
 constexpr Duration kWaitForDisk = 2ms;
 
-// Only a key that may sign new entries may ask.
-const ControllerKey* key_that_signed(const Controller& controller, ByteSpan statement,
-                                     ByteSpan signature) {
-  for (const ControllerKey& key : controller.keys | std::views::reverse) {
-    const bool is_revoked = key.last_seq != ControllerKey().last_seq ||
-                            key.last_version != ControllerKey().last_version;
-    if (key.verifier && !is_revoked && key.verifier->verify(statement, signature)) return &key;
-    if (key.starts_after) break;
-  }
-  return nullptr;
-}
-
 void clear_bit(Bytes& bitmap, size_t bit) { bitmap[bit / 8] &= ~(1 << bit % 8); }
 
 }  // namespace
@@ -71,7 +59,7 @@ bool Responder::receive(Port port, const Controller& controller, const ResultQue
   }
   caller.window.note(query);
   caller.cost.spend(query_cost(query.wanted), now);
-  outbox_.send_query(query, controller.node, settings_.self, port);
+  outbox_.send_along(query.route, encode_as_frame(query), controller.node, settings_.self, port);
 
   make_room();
   const Bytes wanted(query.wanted.begin(), query.wanted.end());

@@ -5,6 +5,8 @@
 #include "broadcast/service.h"
 #include "results/collector.h"
 #include "results/responder.h"
+#include "results/sweep_responder.h"
+#include "results/sweeper.h"
 
 namespace toruscast::results {
 
@@ -25,17 +27,22 @@ class ResultService final : public Service {
 
   // Null unless this node is a controller that shares a key with each node.
   Collector* collector() { return collector_ ? &*collector_ : nullptr; }
+  Sweeper* sweeper() { return sweeper_ ? &*sweeper_ : nullptr; }
   const Responder& responder() const { return responder_; }
 
  private:
   bool handle(Port port, const ResultQuery& query);
   bool handle(Port port, const ResultAnswers& answers);
+  bool handle(Port port, const ResultSweep& sweep);
+  bool handle(Port port, const SweptAnswers& answers);
 
   const Settings& settings_;
   LocalResults& local_;
   Outbox outbox_;
   Responder responder_;
+  SweepResponder sweep_responder_;
   std::optional<Collector> collector_;
+  std::optional<Sweeper> sweeper_;  // whenever there is a collector
   Time last_step_;
 };
 

@@ -26,6 +26,7 @@ constexpr uint8_t kIncidentsRecord = 4;
 constexpr int16_t kInterruptedCode = INT16_MIN;
 
 constexpr size_t kMapNodeBytes = 112;
+constexpr size_t kLatestReports = 1024;
 // The sources that a cluster has had while one applier ran.
 constexpr size_t kMaxHistories = 1024;
 
@@ -64,7 +65,8 @@ std::string_view to_string(State state) {
 
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
-  return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
+  return 3 * kMaxResultBytes + kMaxUnsavedBytes + kLatestReports * sizeof(MessageId) +
+         kMaxTracked * kMapNodeBytes +
          kMaxAppliers *
              (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxNameBytes + kMaxNameBytes +
               kMaxErrorBytes + sources * (kMapNodeBytes + sizeof(History::passed)) +
@@ -216,7 +218,32 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   Bytes record;
   write_result(record, report);
   note_record(record);
+  ++final_reports_;
+  latest_.emplace_back(report.source, report.seq);
+  if (latest_.size() > kLatestReports) latest_.pop_front();
   put(applier, std::move(report));
+}
+
+std::vector<std::pair<Source, Seq>> ResultStore::finished_since(uint64_t& seen) const {
+  const uint64_t count = final_reports_ - std::exchange(seen, final_reports_);
+  if (count == 0) return {};
+  return {latest_.end() - static_cast<ptrdiff_t>(std::min<uint64_t>(count, latest_.size())),
+          latest_.end()};
+}
+
+// A node has few of a controller's open orders, so this goes through its own results.
+std::vector<Seq> ResultStore::finished_among(Source source, const std::vector<Seq>& seqs) const {
+  std::vector<Seq> found;
+  for (const auto& [name, applier] : appliers_) {
+    const auto history = applier.histories.find(source);
+    if (seqs.empty() || history == applier.histories.end()) continue;
+    const auto& results = history->second.results;
+    for (auto each = results.lower_bound({seqs.front()});
+         each != results.end() && each->first.seq <= seqs.back(); ++each) {
+      if (std::ranges::binary_search(seqs, each->first.seq)) found.push_back(each->first.seq);
+    }
+  }
+  return found;
 }
 
 void ResultStore::note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs) {

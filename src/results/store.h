@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -121,6 +122,9 @@ class ResultStore final : public RecordStore {
   WaitStatus wait_status_of(const AwaitedValue& value) const;
   // The topic and the key of a message that has a result here.
   std::optional<Order> find_message(Source source, Seq seq) const;
+  // These two are as in LocalResults.
+  std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const;
+  std::vector<Seq> finished_among(Source source, const std::vector<Seq>& seqs) const;
   // All but those that have left on purpose.
   std::vector<ApplierStatus> status(Time now) const;
 
@@ -211,6 +215,8 @@ class ResultStore final : public RecordStore {
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   WallTime clock_zero_;                               // when the steady clock began
   uint64_t version_ = 0;
+  std::deque<std::pair<Source, Seq>> latest_;  // of the final reports
+  uint64_t final_reports_ = 0;
   std::optional<Bytes> records_ = Bytes();
   const Applier* last_written_ = nullptr;  // whose record is the last of its kind in `records_`
 };

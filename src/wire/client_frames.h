@@ -219,16 +219,15 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
-                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
-                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
-                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
-                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
-                 request::KeepAlive, request::ForgetApplier, request::AskResults,
-                 request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
-                 request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence,
-                 request::KeepOrder, request::AnswerEarly, request::AskPrerequisite>;
+using Request = std::variant<
+    request::Publish, request::Subscribe, request::Status, request::SkipGaps, request::CallRoll,
+    request::Get, request::ListKeys, request::GetSlot, request::ForgetIds, request::ForceRecovery,
+    request::LimitWait, request::Follow, request::FindEntry, request::DescribeTopics,
+    request::RegisterCursor, request::ForceRecoveryOf, request::BeginApplying,
+    request::ReportResult, request::KeepAlive, request::ForgetApplier, request::AskResults,
+    request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
+    request::PushChange, request::ReadManifest, request::TakeOver, request::ForceFence,
+    request::KeepOrder, request::AnswerEarly, request::AskPrerequisite, request::FollowResults>;
 
 namespace reply {
 

@@ -77,6 +77,17 @@ struct AskResults {
   Extension<1, bool> is_alone{};
   auto fields() { return std::tie(seq, until, timeout_ms, hostlist, is_alone); }
 };
+// On a controller: send Results for each of its orders, as they become complete. Progress says up
+// to which seq all have been sent, and comes first. A Gap names seqs that the log cannot tell of.
+// The request lasts until the connection ends, or until it is answered by Refused.
+struct FollowResults {
+  static constexpr uint8_t kType = 26;
+  bool resumes = false;  // otherwise it begins with the next order
+  Seq after;
+  uint32_t timeout_ms = 0;
+  std::vector<std::string_view> topics;  // empty: all
+  auto fields() { return std::tie(resumes, after, timeout_ms, topics); }
+};
 // Has this node applied that message, or a newer value of its key? Answered by Prerequisite.
 struct AskPrerequisite {
   static constexpr uint8_t kType = 25;

@@ -26,6 +26,7 @@ Bytes spoil(fuzz::Choices& choose, ByteSpan frame) {
     query->route.barred_256ths = choose.near(query->route.barred_256ths);
     return choose.near(encode_as_frame(*query));
   }
+  if (!is_frame<ResultAnswers>(frame)) return choose.near(Bytes(frame.begin(), frame.end()));
   ResultAnswers answers = decode_as<ResultAnswers>(frame).value();
   answers.number = choose.near(answers.number);
   const Bytes spoilt = choose.near(answers.answers);
@@ -50,9 +51,21 @@ FUZZ(input) {
     for (Bytes& each : frames) each = spoil(choose, frame);
     return frames;
   };
+  const auto stream = torus[0].service.sweeper()->follow(30s);
+  std::vector<NodeId> all;
+  for (uint32_t id = 0; id < 9; ++id) {
+    torus[id].settings.level = kThirdLevel;
+    torus[id].finished[Seq(1)] = torus[id].result;
+    all.emplace_back(id);
+  }
+  stream->add({Source(0), Seq(1), "launch"}, all, /*is_old=*/true, torus.now);
+  decode_seqs(input);
   const auto inquiry = torus.ask();
   torus.run(1s, [&] { return inquiry->is_finished(); });
   for (const auto& [result, nodes] : inquiry->groups(torus.now)) {
+    for (const NodeId node : nodes) INVARIANT(node == liar || result == torus[node.value].result);
+  }
+  for (const auto& [result, nodes] : stream->take().value_or(ResultStream::Complete()).groups) {
     for (const NodeId node : nodes) INVARIANT(node == liar || result == torus[node.value].result);
   }
   for (uint32_t id = 0; id < 9; ++id) {

@@ -375,9 +375,9 @@ TEST(Results, ASuccessIsASuccessWhateverElseItsNodeSays) {
 // A change to any bound belongs in docs/guide/results.md too.
 TEST(Results, TakeTheMemoryThatTheDocumentSays) {
   Settings settings{.shape = *Shape::parse("16x16x16"), .controllers = {{Source(0), NodeId(0)}}};
-  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 8.2, 0.05);
+  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 8.4, 0.05);
   settings.self = NodeId(1);
-  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 1.2, 0.05);
+  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 1.4, 0.05);
 }
 
 }  // namespace

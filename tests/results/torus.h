@@ -40,8 +40,26 @@ class Torus {
       for (const Bytes& each : lie(bytes)) torus.carry(*this, port, each);
     }
     bool has_room(Port) const override { return !is_full; }
-    std::optional<NodeResult> result_of(const Order&) override { return result; }
+    std::optional<NodeResult> result_of(const Order& order) override {
+      return finished.contains(order.seq) ? finished.at(order.seq) : result;
+    }
     uint64_t version() const override { return changes; }
+    std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const override {
+      return {reported.begin() + ptrdiff_t(std::exchange(seen, reported.size())), reported.end()};
+    }
+    std::vector<Seq> finished_among(Source, const std::vector<Seq>& seqs) const override {
+      std::vector<Seq> found;
+      std::ranges::set_intersection(seqs, finished | std::views::keys, std::back_inserter(found));
+      return found;
+    }
+    SweptResult swept_result(Source, Seq seq) override { return {finished.at(seq), entry, 4}; }
+
+    // For one order alone.
+    void finish(Seq seq, NodeResult with) {
+      finished[seq] = std::move(with);
+      reported.emplace_back(Source(0), seq);
+      finish(result);
+    }
 
     void finish(NodeResult with) {
       result = std::move(with);
@@ -53,6 +71,9 @@ class Torus {
     Settings settings;
     ResultService service;
     NodeResult result{Outcome::kSucceeded};
+    std::map<Seq, NodeResult> finished;
+    std::vector<std::pair<Source, Seq>> reported;
+    Digest entry{};  // that holds each order
     uint64_t changes = 0;
     Lie lie;  // a liar's links also take no time, so that it becomes the parent of many
     bool is_dead = false;  // its links stay up, as when it is paused
@@ -114,6 +135,7 @@ class Torus {
   Time now = Time() + 1h;
   Duration latency = 200us;
   size_t query_frames = 0;
+  size_t sweep_frames = 0;
   size_t answer_frames = 0;
   size_t answer_bytes = 0;
   std::function<void(NodeId from, Port port, ByteSpan frame)> on_frame;
@@ -129,7 +151,9 @@ class Torus {
     const NodeId to = shape.neighbour(from.settings.self, port);
     if (on_frame) on_frame(from.settings.self, port, frame);
     from.bytes_sent += frame.size();
-    ++(is_frame<ResultQuery>(frame) ? query_frames : answer_frames);
+    ++(is_frame<ResultQuery>(frame)   ? query_frames
+       : is_frame<ResultSweep>(frame) ? sweep_frames
+                                      : answer_frames);
     if (is_frame<ResultAnswers>(frame)) answer_bytes += frame.size();
     const bool is_rushed = from.lie || members_[to.value]->lie;
     post(now + (is_rushed ? 0us : latency), to, shape.opposite(port), {frame.begin(), frame.end()});

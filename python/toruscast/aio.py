@@ -1,0 +1,228 @@
+"""The client for asyncio. It has the types and the errors of the plain one, and the same code for their bytes.
+
+    async with toruscast.aio.Publisher() as publisher, toruscast.aio.ResultFollower() as results:
+        await asyncio.gather(*(publisher.publish("launch", name, b"...") for name in jobs))
+        async for each in results:
+            ...
+
+Each object connects in its `async with`, and belongs to that event loop.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import collections
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any, Generic, Literal, TypeVar
+
+from . import _connection, _publisher, _results, _state, _subscriber
+from ._approvals import Approvals
+from ._connection import SocketPath
+from ._delivery import Delivery, LargeDelivery
+from ._errors import Error, Refused, Unknown
+from ._large_values import Value
+from ._publisher import After, Conditions, Outcome, PublishRequest, Targets
+from ._wire import MAX_DATA_BYTES, U32, Data, Fields, Reply, to_bytes
+
+__all__ = ["Publisher", "Subscriber", "ResultFollower", "applied", "get", "get_many", "get_prefix", "list_keys",
+           "prerequisites", "status"]
+
+_Item = TypeVar("_Item")
+_Self = TypeVar("_Self", bound="_Stream[Any]")
+
+
+def _in_thread(function: Callable[..., _Item]) -> Callable[..., Awaitable[_Item]]:
+    """These have a connection for each call, so a thread costs them little."""
+    @functools.wraps(function)
+    async def call(*arguments: Any, **options: Any) -> _Item:
+        return await asyncio.to_thread(function, *arguments, **options)
+    return call
+
+
+applied, prerequisites = _in_thread(_results.applied), _in_thread(_results.prerequisites)
+get, get_many = _in_thread(_state.get), _in_thread(_state.get_many)
+get_prefix, list_keys = _in_thread(_state.get_prefix), _in_thread(_state.list_keys)
+status = _in_thread(_connection.status)
+
+
+class Publisher:
+    """As toruscast.Publisher. Calls that run at the same time are pipelined, and are sent in the order of their starts.
+
+    A call that is cancelled may still be delivered. The others are not affected.
+    """
+
+    def __init__(self, path: SocketPath = None, *, max_wait: float | None = None,
+                 wait: Literal["settled", "early"] | None = None) -> None:
+        self._open = functools.partial(_publisher.Publisher, _connection.socket_path(path), max_wait=max_wait,
+                                       wait=wait)
+        self._unanswered: collections.deque[asyncio.Future[Outcome]] = collections.deque()
+        self._lost: str | None = "the publisher is not connected; use it in `async with`"
+
+    async def __aenter__(self) -> Publisher:
+        plain = await asyncio.to_thread(self._open)
+        reader, self._writer = await asyncio.open_unix_connection(sock=plain._connection._socket)
+        self._lost, self._writing = None, asyncio.Lock()
+        self._reading = asyncio.create_task(self._read_answers(reader))
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        try:
+            if exception[0] is None and self._unanswered:
+                await asyncio.wait(self._unanswered)
+        finally:
+            self._give_up("the publisher was closed before the answer came")
+            self._reading.cancel()
+
+    async def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0,
+                      to: Targets = None, only_if: Conditions = None, after: After = None,
+                      approvals: Approvals = ()) -> tuple[int, int]:
+        return await self._submit(_publisher._request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if,
+                                                      after=after, approvals=approvals))
+
+    async def transact(self, topic: str, put: Mapping[str, Data] | None = None, delete: str | Iterable[str] = (), *,
+                       only_if: Conditions = None, id: str = "", approvals: Approvals = ()) -> tuple[int, int]:
+        return await self._submit(_publisher._transaction_request(topic, put, delete, only_if, id, approvals))
+
+    async def delete(self, topic: str, *keys: str, id: str = "", approvals: Approvals = ()) -> tuple[int, int]:
+        return await self.transact(topic, delete=keys, id=id, approvals=approvals)
+
+    async def publish_large(self, topic: str, key: str, value: Value, **options: Any) -> tuple[int, int]:
+        """It has a thread and a connection of its own, so other messages may overtake it."""
+        def publish() -> tuple[int, int]:
+            with self._open() as plain:
+                return plain.publish_large(topic, key, value, **options)
+        return await asyncio.to_thread(publish)
+
+    async def _submit(self, request: PublishRequest) -> tuple[int, int]:
+        if request.data_bytes > MAX_DATA_BYTES:
+            raise _publisher._too_long(request)
+        async with contextlib.AsyncExitStack() as turn:
+            if not self._lost:
+                await turn.enter_async_context(self._writing)
+                with contextlib.suppress(OSError):
+                    await self._writer.drain()
+            if self._lost:
+                # An earlier try with its id may have been sent.
+                raise (Unknown if request.id else Refused)(f"this try was not sent: {self._lost}")
+            answer = asyncio.get_running_loop().create_future()
+            self._unanswered.append(answer)
+            self._writer.write(request.frame())
+        return _publisher._unpack(await answer)
+
+    async def _read_answers(self, reader: asyncio.StreamReader) -> None:
+        try:
+            while True:
+                frame = await reader.readexactly(*U32.unpack(await reader.readexactly(U32.size)))
+                fields = Fields(frame[1:], frame[0])
+                if fields.kind == Reply.GOODBYE:
+                    raise Error(fields.text())
+                outcome = _publisher._read_outcome(fields)[0]
+                if not (answer := self._unanswered.popleft()).done():
+                    answer.set_result(outcome)
+        except (OSError, EOFError, IndexError):
+            self._give_up("the connection to the daemon was lost")
+        except Error as error:
+            self._give_up(str(error))
+
+    def _give_up(self, reason: str) -> None:
+        self._lost = self._lost or reason
+        self._writer.transport.abort()
+        while self._unanswered:
+            if not (answer := self._unanswered.popleft()).done():
+                answer.set_result(Unknown(reason))
+
+
+class _Stream(Generic[_Item]):
+    """Reads a plain subscriber or follower without waiting, whenever the loop finds its socket readable."""
+
+    _ITEMS_BETWEEN_TURNS = 256  # A backlog must not keep the loop's other tasks from running.
+
+    def __init__(self, connect: Callable[[], Any]) -> None:
+        self._connect, self._taken, self._is_waiting = connect, 0, False
+
+    async def __aenter__(self: _Self) -> _Self:
+        self._plain = await asyncio.to_thread(self._connect)
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._plain.close()
+
+    def __aiter__(self: _Self) -> _Self:
+        return self
+
+    async def __anext__(self) -> _Item:
+        return await self.next()
+
+    async def next(self) -> _Item:
+        """Nothing is lost if it is cancelled, as by asyncio.wait_for()."""
+        if self._is_waiting:
+            raise Error("another task is waiting in next()")
+        self._is_waiting = True
+        try:
+            self._taken += 1
+            if self._taken % self._ITEMS_BETWEEN_TURNS == 0:
+                await asyncio.sleep(0)
+            while (item := self._plain.next(0)) is None:
+                await self._wait()
+            return item
+        finally:
+            self._is_waiting = False
+
+    async def _wait(self) -> None:
+        loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+        descriptor = self._plain._connection._socket.fileno()
+        loop.add_reader(descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
+
+
+class _LazySubscriber(_subscriber.Subscriber):
+    """The node hashes a large value before it opens it, so that waits in a thread."""
+
+    fetching: asyncio.Future[Exception | None] | None = None
+
+    def _fetch(self, delivery: LargeDelivery, deadline: float) -> None:
+        def fetch() -> Exception | None:
+            try:
+                delivery.fetch(self._path, 1)
+            except Error as error:
+                return error
+            return None
+
+        self.fetching = self.fetching or asyncio.get_running_loop().run_in_executor(None, fetch)
+        if not self.fetching.done():
+            raise Unknown("it is being opened")
+        error, self.fetching = self.fetching.result(), None
+        if isinstance(error, Unknown):
+            return self._fetch(delivery, deadline)
+        if error:
+            raise error
+
+
+class Subscriber(_Stream[Delivery]):
+    """It takes the arguments of toruscast.Subscriber."""
+
+    def __init__(self, path: SocketPath = None, **options: Any) -> None:
+        super().__init__(functools.partial(_LazySubscriber, path, **options))
+
+    @property
+    def after(self) -> dict[int, int]:
+        return dict(self._plain.after)
+
+    async def _wait(self) -> None:
+        await (asyncio.shield(self._plain.fetching) if self._plain.fetching else super()._wait())
+
+
+class ResultFollower(_Stream[_results.Results]):
+    """It takes the arguments of toruscast.ResultFollower."""
+
+    def __init__(self, path: SocketPath = None, **options: Any) -> None:
+        super().__init__(functools.partial(_results.ResultFollower, path, **options))
+
+    @property
+    def after(self) -> int:
+        return int(self._plain.after)
