@@ -107,32 +107,44 @@ void describe_newest(const KnownMessage& message, results::AwaitedValue& value, 
   value.is_gone = true;
 }
 
+// Why the source's own value no longer counts, if that is so.
+std::optional<std::string> why_void(MessageName name, const KnownMessage& message,
+                                    const Core& core) {
+  const Controller* controller = core.settings().controller(name.first);
+  // Without its index, a message counts as being from before every fence.
+  const Index index = std::max(message.index, Index(1));
+  if (controller && state::is_distrusted(*controller, index, name.second))
+    return "it is void, since its controller has been revoked";
+  const state::Table& table = core.keeper().table(name.first);
+  if (!controller || !state::keeps_topic(*controller, table, message.topic) ||
+      (message.slot && index < table.topics().find(message.topic)->second))
+    return "it is void, since it has been dropped with its topic";
+  return std::nullopt;
+}
+
 WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, Core& core) {
   const auto [source, seq] = name;
   const Controller* controller = core.settings().controller(source);
   if (controller && controller->is_being_revoked())
     return {WaitStatus::kWaiting, "its controller is being revoked"};
-  // Without its index, a message counts as being from before every fence.
-  const Index index = std::max(message.index, Index(1));
-  if (controller && state::is_distrusted(*controller, index, seq))
-    return {WaitStatus::kFailed, "it is void, since its controller has been revoked"};
-  const state::Table& table = core.keeper().table(source);
-  if (!controller || !state::keeps_topic(*controller, table, message.topic) ||
-      (message.slot && index < table.topics().find(message.topic)->second))
-    return {WaitStatus::kFailed, "it is void, since it has been dropped with its topic"};
 
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
   value.key_text = message.key_text;
-  bool has_keeper = true;
-  if (core.assembly().owners().has_group(message.topic)) {
-    const auto owner = core.assembly().owners().owner(message.topic);
-    has_keeper = owner.has_value();
-    if (owner && owner->source() != source) {
-      value.keeper = owner->source();
-      value.keepers_first = owner->copied_after + 1;
-    }
+  const TopicOwner owner = core.assembly().owners().has_group(message.topic)
+                               ? describe_owner(message.topic, core)
+                               : TopicOwner{.source = source};
+  if (owner.obstacle.empty() && owner.source != source) {
+    value.keeper = owner.source;
+    value.keepers_first = owner.copied_after + 1;
   }
-  if (has_keeper) describe_newest(message, value, core);
+  if (owner.obstacle.empty()) describe_newest(message, value, core);
+  // A new owner vouches for what it has copied, whatever has become of the old one since.
+  const bool is_copied = value.keeper != source && message.slot && !value.is_gone &&
+                         std::ranges::any_of(owner.inherits_after, [&](const MessageName& after) {
+                           return after.first == name.first && after.second < name.second;
+                         });
+  if (const auto reason = why_void(name, message, core); reason && !is_copied)
+    return {WaitStatus::kFailed, *reason};
   return core.assembly().result_store().wait_status_of(value);
 }
 

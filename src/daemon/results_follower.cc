@@ -1,8 +1,8 @@
 #include "daemon/results_follower.h"
 
 #include "daemon/results_request.h"
-#include "state/stamp.h"
 #include "wire/end_of_epoch.h"
+#include "wire/stamp.h"
 #include "wire/targets.h"
 
 namespace toruscast {

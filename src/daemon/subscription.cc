@@ -84,6 +84,8 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
       // To `apply`, state without its data is only a prompt to read the table.
       takes_withheld_(request.wants_withheld.value ||
                       (has(kAttributes) && has(kStateWithoutData))) {
+  if (request.only.is_set()) only_ = std::make_unique<KeyFilter>(request.only.value);
+  topic_bytes_ += request.only.value.bytes();
   std::ranges::sort(topics_);
   for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
 
@@ -152,7 +154,7 @@ size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket,
   }
   batch.end();
   if (batch.total_bytes() > 0) work += batch.total_bytes() + kWorkPerWrite;
-  if (!may_have_more(core)) behind_since_.reset();
+  if (!may_have_more(core)) behind_since_ = Time::max();
   return work;
 }
 
@@ -173,6 +175,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
   };
   const auto is_hidden = [&](const StoredMessage& message) {
     if (message.change.is_deletion && !has(kDeletions)) return true;
+    if (only_ && !only_->takes(message.key) && is_state(message.topic)) return true;
     return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
            is_state(message.topic);
   };
@@ -320,11 +323,11 @@ void Subscription::pass_gaps_at_the_end(const Core& core, ReplyBatch& batch) {
 }
 
 Subscription::Rank Subscription::rank(Time now) {
-  if (!behind_since_) behind_since_ = now;
-  return {std::max(now - *behind_since_, kLiveFor), with_data_};
+  behind_since_ = std::min(behind_since_, now);
+  return {std::max(now - behind_since_, kLiveFor), with_data_};
 }
 
-bool Subscription::is_live(Time now) const { return now - behind_since_.value_or(now) < kLiveFor; }
+bool Subscription::is_live(Time now) const { return now - std::min(behind_since_, now) < kLiveFor; }
 
 void Subscription::find_sources_with_news(const Core& core) {
   const auto look_at = [&](Position& position) {

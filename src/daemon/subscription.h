@@ -68,6 +68,7 @@ class Subscription {
   std::vector<Cursor> behind_;
   uint64_t behind_at_version_ = 0;
   std::vector<std::string> topics_;  // sorted
+  std::unique_ptr<KeyFilter> only_;  // if it has one
   uint32_t topic_bytes_ = 0;
   ManifestVersion manifest_;  // it has the sources of this version
   bool with_data_;
@@ -79,7 +80,7 @@ class Subscription {
   bool waits_for_disk_ = false;
   Time next_progress_at_;
   uint64_t ended_at_version_ = 0;
-  std::optional<Time> behind_since_;
+  Time behind_since_ = Time::max();
 };
 
 }  // namespace toruscast

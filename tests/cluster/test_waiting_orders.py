@@ -153,12 +153,14 @@ class Changes(WaitingTest):
         self.assert_released("job")
         self.assert_unmet(self.launch("lost", replaced), "lost", "gap")
 
-    def test_the_copy_of_a_new_owner_counts(self):
+    def test_the_copy_of_a_new_owner_counts_even_if_the_old_one_is_revoked_later(self):
         self.TABLES = "tables"
         change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]),
                         controller_setting(4, standby_topics=["tables"]))
         table = self.slow_table()
         self.nodes[4].command("take-over", "tables")
+        stop([self.nodes[0]])
+        push(self.nodes[4], sign(self, options=["--revoke", 0]))
         self.start_installer()
         self.start_apply()
         self.launch("job", table)

@@ -5,7 +5,7 @@ import subprocess
 from typing import NamedTuple
 
 from harness import BIN, PATIENCE_S
-from model import ORDERS, PROBES, STATE_TOPICS
+from model import JOBS, ORDERS, PROBES, STATE_TOPICS
 
 # It notes each run in the file $1. It rejects a value on trial if the file $1.rejects has its digest.
 PROGRAM = """
@@ -29,7 +29,8 @@ class Run(NamedTuple):
 
 
 class Applier:
-    def __init__(self, node):
+    def __init__(self, node, options=()):
+        self.options = options
         self.node = node
         self.host = node.folder.name
         # This folder has the cursor. Like the program's effects, it is part of the host's backup.
@@ -49,9 +50,10 @@ class Applier:
         self.orders_until = {}
 
     def start(self, *options):
-        topics = [word for topic in (ORDERS, PROBES, *STATE_TOPICS) for word in ("--topic", topic)]
+        topics = [word for topic in (ORDERS, PROBES, JOBS, *STATE_TOPICS) for word in ("--topic", topic)]
         command = [BIN / "toruscast", "apply", "--socket", self.node.socket, "--cursor", self.folder / "cursor",
-                   *topics, "--deletions", "--accept-gaps", *options, "--", "sh", "-c", PROGRAM, "sh", self.runs_file]
+                   *topics, "--deletions", "--accept-gaps", *self.options, *options,
+                   "--", "sh", "-c", PROGRAM, "sh", self.runs_file]
         with open(self.node.folder / "apply.log", "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 

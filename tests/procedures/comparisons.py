@@ -6,7 +6,8 @@ import toruscast
 from applier import digest
 from cluster import NotYet, complaint, eventually
 from harness import json_lines
-from model import KEYS, ORDERS, PROBES, label
+from jobs import judge_job
+from model import JOBS, KEYS, ORDERS, PROBES, label
 
 
 def compare_list(node, topic):
@@ -134,7 +135,9 @@ def judge_order(model, applier, run):
 
 def judge_new_runs(world, applier):
     for run in applier.new_runs():
-        if run.kind == "ordered":
+        if run.topic == JOBS:
+            judge_job(world, applier, run)
+        elif run.kind == "ordered":
             judge_order(world.model, applier, run)
         elif run.kind == "deleted":
             applier.held.pop((run.topic, run.key), None)

@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 
 ORDERS = "orders"
-# The model keeps no record of these two topics. One fills the logs, and the other shows how far a reader is.
-FILLER, PROBES = "filler", "probes"
+# The model keeps no record of these topics. They fill the logs, show how far a reader is, and carry jobs.py's orders.
+FILLER, PROBES, JOBS = "filler", "probes", "jobs"
 STATE_TOPICS = ("a", "b", "c")
 KEYS = tuple(f"k{number}" for number in range(6))
 LARGEST_SMALL_VALUE = 64 << 10
@@ -121,7 +121,8 @@ class Model:
     def inventory(self):
         def table(each):
             lists = {name: getattr(each, name) for name in ("state_topics", "standby_topics", "drop_state_topics")}
-            return {"host": each.host, "source": each.source, "topics": [ORDERS, FILLER, PROBES, *each.state_topics],
+            return {"host": each.host, "source": each.source,
+                    "topics": [ORDERS, FILLER, PROBES, JOBS, *each.state_topics],
                     **{name: topics for name, topics in lists.items() if topics}}
 
         return [table(each) for each in self.active()]
@@ -140,7 +141,7 @@ class Model:
         first_seq = last_seq + 1 - len(changes)
         assert first_seq > controller.last_seq, f"source {controller.source} gives seq {first_seq} a second time"
         controller.last_seq = last_seq
-        if topic in (FILLER, PROBES):
+        if topic in (FILLER, PROBES, JOBS):
             return
         for seq, (key, data) in enumerate(changes, first_seq):
             message = controller.stream[seq] = Message(controller.source, seq, topic, key, data, self.step)

@@ -14,6 +14,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests/cluster"), str(ROOT / "python")]
 
+import jobs  # noqa: E402
 import steps_approvals  # noqa: E402
 import steps_clients  # noqa: E402
 import steps_hosts  # noqa: E402
@@ -74,6 +75,7 @@ def play(world, seed, steps):
         world.random = random.Random(f"{seed} after {number}")
         compare_all(world, *filter(None, [host]))
         steps_clients.send_usual_traffic(world)
+        jobs.launch(world, seed)
         compare_all(world)
     print(f"seed {seed} has passed {len(steps)} steps in {time.monotonic() - began:.0f} s")
 

@@ -7,6 +7,7 @@ import random
 from applier import Applier, digest
 from cluster import HOSTS, Cluster, NotYet, complaint, eventually
 from harness import PATIENCE_S
+from jobs import note_change
 from model import KEYS, PROBES, Model
 
 
@@ -23,6 +24,7 @@ class World:
         self.steady_host, self.flaky_host = self.random.sample(self.plain_hosts(), 2)
         self.flaky_host_left_in_epoch = self.flaky_host_left_in_step = None
         self.backup = None
+        self.jobs = {}
         # By host, where its subscriber stands in each source.
         self.positions = {host: {} for host in HOSTS}
         # The topic, key and digest of each value that has been in force or on trial since the last comparison.
@@ -32,8 +34,10 @@ class World:
 
     def install(self):
         self.cluster.install(self.model.inventory())
-        for host in (self.steady_host, self.flaky_host):
-            self.appliers[host] = Applier(self.cluster.nodes[host])
+        # This takes every key that is used, by the code that leaves others out.
+        by_filter = ["--key", "", "--prefix", "k"]
+        for host, options in ((self.steady_host, []), (self.flaky_host, by_filter)):
+            self.appliers[host] = Applier(self.cluster.nodes[host], options)
             self.appliers[host].start()
 
     def close(self):
@@ -100,6 +104,7 @@ class World:
     def acknowledge(self, controller, seq, topic, changes):
         self.model.acknowledge(controller, seq, topic, changes)
         for key, data in changes:
+            note_change(self, topic, key, data)
             if data is not None:
                 self.offer(topic, key, data)
 
