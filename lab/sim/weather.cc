@@ -35,9 +35,13 @@ Weather::Weather(World& world, Budget& budget, Traffic traffic, uint64_t seed)
 }
 
 void Weather::publish(Source source) {
-  // No two of these fit in one entry, so they make a stretch. They compress, which keeps it cheap.
-  for (size_t left = random_.one_in(12) ? random_.spread(2, 6) : 0; left > 0; --left) {
-    world_.publish(source, kMaxEntryBytes / 2, !random_.one_in(4), Content::kCompressible);
+  // No two of these fit in one entry by their full size. So they make a stretch, unless they
+  // compress and the level is 3: then they make one dense entry.
+  const size_t burst = random_.one_in(12) ? random_.spread(2, 6) : 0;
+  const bool compresses = burst % 2 == 0 || world_.options().level < kThirdLevel;
+  for (size_t left = burst; left > 0; --left) {
+    world_.publish(source, kMaxEntryBytes / 2, !random_.one_in(4),
+                   compresses ? Content::kCompressible : Content::kRandom);
   }
   for (size_t left = random_.spread(1, traffic_.largest_burst); left > 0; --left) {
     const size_t bytes =
