@@ -63,11 +63,11 @@ Time next_slot(Time now, WallTime wall_time, double phase, Duration interval) {
 
 }  // namespace
 
-Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval)
-    : is_fixed_(fixed_interval.has_value()),
+Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> pace)
+    : shortest_interval_(pace.value_or(kUsualInterval)),
       diameter_(shape.diameter()),
       phase_(phase_of(shape, self)),
-      interval_(fixed_interval.value_or(kUsualInterval)) {
+      interval_(shortest_interval_) {
   for (Port port; port.value < shape.links(); ++port)
     neighbours_.push_back({.phase = phase_of(shape, shape.neighbour(self, port))});
 }
@@ -142,7 +142,8 @@ bool Pacer::allow_interruption() {
 void Pacer::note_core_waits(CoreWaits waits, Time now) {
   const int64_t intervals = (now - std::exchange(core_waits_noted_at_, now)) / interval_;
   const Duration mean = waits.time / std::max({waits.count, intervals, int64_t{1}});
-  typical_core_wait_ += (std::min(mean, interval_ / 2) - typical_core_wait_) / kCoreWaitSmoothing;
+  const Duration most_counted = std::max(interval_, kUsualInterval) / 2;
+  typical_core_wait_ += (std::min(mean, most_counted) - typical_core_wait_) / kCoreWaitSmoothing;
   const Duration tolerated = is_starved() ? Duration() : kUsualInterval;
   if (diameter_ >= kDeepDiameter && interval_for_cores() > tolerated)
     starved_until_ = now + kStarvedLingers;
@@ -150,7 +151,7 @@ void Pacer::note_core_waits(CoreWaits waits, Time now) {
 }
 
 bool Pacer::wants_core_waits(Time now) const {
-  return !is_fixed_ && now >= core_waits_noted_at_ + kCoreWaitPeriod;
+  return shortest_interval_ > 0s && now >= core_waits_noted_at_ + kCoreWaitPeriod;
 }
 
 // The kernel and any tunnel lack cores as the node does, once on the way out and once on the way
@@ -161,7 +162,7 @@ Duration Pacer::packet_wait() const {
 
 void Pacer::set_slow_links(bool are_slow) {
   has_slow_links_ = are_slow;
-  if (!is_fixed_) choose_interval();
+  choose_interval();
 }
 
 Duration Pacer::interval_for_cores() const {
@@ -170,13 +171,22 @@ Duration Pacer::interval_for_cores() const {
 
 bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInterval; }
 
-void Pacer::choose_interval() {
-  interval_ = has_slow_links_ ? 2 * kUsualInterval : kUsualInterval;
-  Duration starved = kStarvedInterval;
-  for (Time until = starved_until_; starved > interval_; starved /= 2, until += kHalvingTime) {
-    if (core_waits_noted_at_ < until) interval_ = starved;
+// Zero once the node has come all the way back.
+Duration Pacer::starved_interval() const {
+  Time until = starved_until_;
+  for (Duration interval = kStarvedInterval; interval > kUsualInterval; interval /= 2) {
+    if (core_waits_noted_at_ < until) return interval;
+    until += kHalvingTime;
   }
-  while (interval_ < std::min(interval_for_cores(), kLongestInterval)) interval_ *= 2;
+  return {};
+}
+
+void Pacer::choose_interval() {
+  if (shortest_interval_ == 0s) return;
+  const Duration needed = std::max({has_slow_links_ ? 2 * kUsualInterval : Duration(),
+                                    starved_interval(), interval_for_cores()});
+  interval_ = shortest_interval_;
+  while (interval_ < needed && 2 * interval_ <= kLongestInterval) interval_ *= 2;
 }
 
 }  // namespace toruscast

@@ -27,7 +27,8 @@ struct CoreWaits {
 // the work and the wire besides. See journal/phased-turns.md.
 class Pacer {
  public:
-  Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval);
+  // `pace` is the interval while cores and links suffice. With zero the node never rests.
+  Pacer(const Shape& shape, NodeId self, std::optional<Duration> pace);
 
   // `frames` counts all that the links have brought so far. A turn without new ones is free, so
   // local clients never make a node rest.
@@ -74,9 +75,10 @@ class Pacer {
   Duration interval_for_cores() const;
   bool is_short_of_cores() const;
   bool is_starved() const { return core_waits_noted_at_ < starved_until_; }
+  Duration starved_interval() const;
   void choose_interval();
 
-  const bool is_fixed_;
+  const Duration shortest_interval_;
   const uint32_t diameter_;
   const double phase_;                 // where in each interval this node's turn lies, from 0 to 1
   std::vector<Neighbour> neighbours_;  // by port

@@ -7,7 +7,7 @@ namespace {
 
 const Shape kShape = *Shape::parse("16x16x16");
 
-Pacer make_pacer(std::optional<Duration> fixed = {}) { return {kShape, NodeId(0), fixed}; }
+Pacer make_pacer(std::optional<Duration> pace = {}) { return {kShape, NodeId(0), pace}; }
 
 WallTime wall_at(Time now) { return WallTime(now.time_since_epoch() + 500'000h + 77us); }
 
@@ -162,9 +162,17 @@ TEST(Pacer, TakesHalfAsManyTurnsWhileTheLinksAreSlow) {
   EXPECT_EQ(busy_interval(pacer, 100us), 1250us);
 }
 
-TEST(Pacer, KeepsToAFixedInterval) {
-  EXPECT_EQ(busy_interval(make_pacer(5ms), 100us, 3ms), 5ms);
-  EXPECT_EQ(busy_interval(make_pacer(0ms), 100us), 0ms);
+TEST(Pacer, KeepsToTheSitesPaceWhileCoresSuffice) {
+  for (const Duration pace : std::array<Duration, 5>{0ms, 300us, 5ms, 10ms, 100ms})
+    EXPECT_EQ(busy_interval(make_pacer(pace), 100us, 100us), pace);
+}
+
+TEST(Pacer, DoublesTheSitesPaceWhenTheyDoNot) {
+  EXPECT_EQ(busy_interval(make_pacer(300us), 100us, 3ms), 19200us);
+  EXPECT_EQ(busy_interval(make_pacer(10ms), 100us, 1ms), 10ms);
+  EXPECT_EQ(busy_interval(make_pacer(10ms), 100us, 3ms), 20ms);
+  EXPECT_EQ(busy_interval(make_pacer(15ms), 100us, 3ms), 15ms);
+  EXPECT_EQ(busy_interval(make_pacer(0ms), 100us, 3ms), 0ms);
 }
 
 TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
