@@ -18,6 +18,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [forced-starts.md](forced-starts.md): A forced start leaves out seqs
 - [confirming-large-values.md](confirming-large-values.md): When a large value counts as on a quorum
 - [checking-every-promise.md](checking-every-promise.md): One check for every promise
+- [one-alert-for-an-outage.md](one-alert-for-an-outage.md): Naming a cable that corrupts, and one alert for one outage
 - [approvals.md](approvals.md): A stolen controller cannot install a table
 - [standby-controllers.md](standby-controllers.md): Standby controllers
 - [one-chain-walk.md](one-chain-walk.md): One walk of the hash chain

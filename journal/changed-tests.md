@@ -372,3 +372,8 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - `interim_test.cc` is now `settling_orders_test.cc`, and three of its limits are tighter. Every node, and not only the median, checks one statement of each sentinel a second. Beside two paused neighbours an answer takes under 20 ms, where 400 were allowed. The serial publisher must get its 75 answers a second, which was expected to fail.
 - `KnownIssueOfSlowBlocks` compared the busiest controller's wait with that of one quiet controller. With acks that one happens to be held back too, by 20 s against 29, while four others do not wait at all. It now compares with the shortest wait, so it still shows the issue, and asks more of a fix.
+
+## One alert for one outage
+
+- `alerts_test.yml` keeps every input and time. Ten alerts now count their nodes, so their expected labels have no `instance`, and the annotation `which` must name the same node. The test of ToruscastLinkDown has both ends of each cable.
+- `test_prometheus_scrapes_them_and_fires_an_alert` waited for a pending ToruscastDown while ToruscastStuck was firing, which now silences it. It waits for `toruscast_up` to be 0 instead, and `alerts_test.yml` covers the rule.

@@ -1,39 +1,205 @@
 # For the metrics of `toruscast metrics --listen`. See docs/guide/monitoring.md, and docs/guide/runbook.md for
 # what to do about each. One faulty node is a warning, since the cluster outvotes it; what stalls
 # other nodes, or shows that the promises are at stake, is critical.
+#
+# One outage fires one alert. So a trouble that many nodes can share is first recorded for each of them, and its
+# alert counts and names them. An `offset` asks that the same node has had it for a while.
+# The alerts of an outage come gravest first, and each is silent while a graver one fires.
 groups:
   - name: toruscast
     rules:
+      - record: toruscast:trouble
+        labels: {trouble: down}
+        expr: max_over_time(toruscast_up[1m]) == 0 or max_over_time(up{job="toruscast"}[1m]) == 0
+      - record: toruscast:trouble
+        labels: {trouble: no-quorum}
+        expr: toruscast_sentinels_working < toruscast_sentinels_needed
+      - record: toruscast:trouble
+        labels: {trouble: owner-down}
+        expr: >-
+          min by (job, topic) (toruscast_torus_owner_down) == 1 or max by (job, topic) (toruscast_owner_up) == 0
+      - record: toruscast:trouble
+        labels: {trouble: stuck}
+        expr: toruscast_stuck_seconds > 10
+      - record: toruscast:trouble
+        labels: {trouble: budget-spent}
+        expr: max_over_time(toruscast_budget_left[45s]) <= 0 and toruscast_budget_left < toruscast_fault_budget
+      - record: toruscast:trouble
+        labels: {trouble: few-sentinels}
+        expr: toruscast_sentinels_working < toruscast_sentinels_needed + toruscast_fault_budget
+      - record: toruscast:trouble
+        labels: {trouble: catching-up}
+        expr: min_over_time(toruscast_state{state="catching-up"}[4m]) == 1 and toruscast_state offset 4m
+      - record: toruscast:trouble
+        labels: {trouble: state-missing}
+        expr: min_over_time(toruscast_state_missing[4m]) > 0 and toruscast_state_missing offset 4m
+      - record: toruscast:trouble
+        labels: {trouble: apply-unwell}
+        expr: min_over_time(toruscast_appliers_unwell[90s]) > 0 and toruscast_appliers_unwell offset 90s > 0
+      - record: toruscast:trouble
+        labels: {trouble: corrupting}
+        expr: sum by (job, cable) (increase(toruscast_link_damaged_records_total[10m])) > 0
+      # Both ends must say so, or it is a node that is down.
+      - record: toruscast:trouble
+        labels: {trouble: link-down}
+        expr: >-
+          count by (job, cable) (toruscast_link_up + toruscast_link_up offset 90s == 0) == 2
+          unless on (job, cable) toruscast:trouble{trouble="corrupting"}
+      - record: toruscast:trouble
+        labels: {trouble: flapping}
+        expr: >-
+          max by (job, cable) (increase(toruscast_link_connects_total[10m])) > 5
+          unless on (job, cable) toruscast:trouble{trouble="corrupting"}
+
+      - alert: ToruscastNoQuorum
+        expr: count by (job, trouble) (toruscast:trouble{trouble="no-quorum"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "nodes that hear no quorum of the sentinels: {{ $value }}"
+          which: &which >-
+            {{ range $i, $each := printf "topk(32, toruscast:trouble{job=%q, trouble=%q})" $labels.job $labels.trouble
+            | query | sortByLabel "topic" | sortByLabel "cable" | sortByLabel "instance" }}{{ if $i }}, {{ end
+            }}{{ .Labels.instance }}{{ .Labels.cable }}{{ .Labels.topic }}{{ end }}
+          down: &down >-
+            {{ range $i, $each := printf "topk(32, toruscast:trouble{job=%q, trouble=%q})" $labels.job "down"
+            | query | sortByLabel "topic" | sortByLabel "cable" | sortByLabel "instance" }}{{ if $i }}, {{ end
+            }}{{ .Labels.instance }}{{ .Labels.cable }}{{ .Labels.topic }}{{ end }}
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastnoquorum'
+
+      - alert: ToruscastOwnerDown
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="owner-down"})
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum)", alertstate="firing"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "state topics whose owner is down: {{ $value }}"
+          which: *which
+          down: *down
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastownerdown'
+
+      - alert: ToruscastStuck
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="stuck"})
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown)", alertstate="firing"}
+        labels: {severity: critical}
+        annotations:
+          summary: "nodes that cannot decide a message: {{ $value }}"
+          which: *which
+          down: *down
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscaststuck'
+
+      - alert: ToruscastBudgetSpent
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="budget-spent"})
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck)", alertstate="firing"}
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "nodes that one more fault may stall: {{ $value }}"
+          which: *which
+          down: *down
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastbudgetspent'
+
+      - alert: ToruscastFewSentinels
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="few-sentinels"})
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck|BudgetSpent)", alertstate="firing"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "nodes that hear few sentinels more than a quorum: {{ $value }}"
+          which: *which
+          down: *down
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastfewsentinels'
+
+      # The count is a label, so that a node which has long been down hides no new outage.
       - alert: ToruscastDown
-        expr: toruscast_up == 0 or up{job="toruscast"} == 0
+        expr: >-
+          count_values by (job, trouble) ("nodes", count by (job, trouble) (toruscast:trouble{trouble="down"}))
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck|BudgetSpent|FewSentinels)", alertstate="firing"}
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "nodes that do not answer: {{ $labels.nodes }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdown'
+
+      - alert: ToruscastCatchingUp
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="catching-up"})
+          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|Stuck)", alertstate="firing"}
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "nodes that are behind the cluster: {{ $value }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastcatchingup'
 
-      - alert: ToruscastStuck
-        expr: toruscast_stuck_seconds > 10
+      - alert: ToruscastStateMissing
+        expr: count by (job, trouble) (toruscast:trouble{trouble="state-missing"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "nodes that lack part of the current state: {{ $value }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscaststatemissing'
+
+      # A restart or a retry may mend it, so it gets two minutes.
+      - alert: ToruscastApplyUnwell
+        expr: count by (job, trouble) (toruscast:trouble{trouble="apply-unwell"})
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot decide a message"
+          summary: "nodes with an apply that is failing, stuck or dead: {{ $value }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastapplyunwell'
+
+      - alert: ToruscastCableCorrupts
+        expr: toruscast:trouble{trouble="corrupting"}
+        labels: {severity: warning}
+        annotations:
+          summary: "the cable from {{ $labels.cable }} damages records"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastcablecorrupts'
+
+      - alert: ToruscastLinkDown
+        expr: count by (job, trouble) (toruscast:trouble{trouble="link-down"})
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "cables that are down between running nodes: {{ $value }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastlinkdown'
+
+      - alert: ToruscastLinkFlapping
+        expr: count by (job, trouble) (toruscast:trouble{trouble="flapping"})
+        labels: {severity: warning}
+        annotations:
+          summary: "cables that keep reconnecting: {{ $value }}"
+          which: *which
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastlinkflapping'
 
       - alert: ToruscastDiskHung
         expr: toruscast_disk_wait_seconds > 10
         labels: {severity: critical}
         annotations:
           summary: "the disk of {{ $labels.instance }} does not finish its writes"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdiskhung'
 
       - alert: ToruscastAlarm
         expr: toruscast_alarms > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} saw a compromised controller, or liars beyond the budget"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastalarm'
 
       - alert: ToruscastForked
         expr: toruscast_state{state="forked"} == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has another history of a stream than the cluster"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastforked'
 
       - alert: ToruscastBehindRetention
         expr: toruscast_state{state="behind-retention"} == 1
@@ -41,20 +207,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} needs messages that its neighbours no longer keep"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastbehindretention'
 
       - alert: ToruscastControllerRecovering
-        expr: toruscast_state{state="recovering"} == 1
+        expr: >-
+          toruscast_state{state="recovering"} == 1
+          unless on (job) ALERTS{alertname="ToruscastNoQuorum", alertstate="firing"}
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "the controller {{ $labels.instance }} takes no publishes"
-
-      - alert: ToruscastCatchingUp
-        expr: toruscast_state{state="catching-up"} == 1
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} is behind the cluster"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastcontrollerrecovering'
 
       - alert: ToruscastFallingBehind
         expr: toruscast_retention_left_seconds > 0 < 3600
@@ -62,40 +225,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "retention will pass {{ $labels.instance }} in {{ $value | humanizeDuration }}"
-
-      - alert: ToruscastBudgetSpent
-        expr: toruscast_budget_left <= 0 and toruscast_budget_left < toruscast_fault_budget
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "one more fault beside {{ $labels.instance }} may stall it"
-
-      - alert: ToruscastFewSentinels
-        expr: toruscast_sentinels_working < toruscast_sentinels_needed + toruscast_fault_budget
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} hears few sentinels more than a quorum"
-
-      - alert: ToruscastNoQuorum
-        expr: toruscast_sentinels_working < toruscast_sentinels_needed
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} hears no quorum of the sentinels"
-
-      - alert: ToruscastLinkDown
-        expr: toruscast_link_up == 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "link {{ $labels.port }} of {{ $labels.instance }} is down"
-
-      - alert: ToruscastLinkFlapping
-        expr: increase(toruscast_link_connects_total[10m]) > 5
-        labels: {severity: warning}
-        annotations:
-          summary: "link {{ $labels.port }} of {{ $labels.instance }} keeps reconnecting"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastfallingbehind'
 
       # The controllers trace forgeries to their origin, and each may find the same liar.
       - alert: ToruscastLiar
@@ -103,28 +233,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "node {{ $labels.node }} of {{ $labels.cluster }} forges messages"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastliar'
 
       - alert: ToruscastTooManyLiars
         expr: max by (job, cluster) (toruscast_torus_beyond_budget) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.cluster }} has more liars than its fault budget"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscasttoomanyliars'
 
       # The nodes that outvote a forgery are innocent, so this is one alert, and names none of them.
       - alert: ToruscastBadCopies
         expr: >-
-          count by (job) (sum without (port) (increase(toruscast_link_bad_copies_total[5m])) > 0)
+          count by (job) (sum without (port, cable) (increase(toruscast_link_bad_copies_total[5m])) > 0)
           unless on (job) toruscast_torus_node_unwell{condition="lying"}
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes have outvoted forged copies, and no liar is named yet"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastbadcopies'
 
       - alert: ToruscastBadFrames
         expr: increase(toruscast_link_bad_frames_total[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "the neighbour on {{ $labels.port }} of {{ $labels.instance }} breaks the protocol"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastbadframes'
 
       - alert: ToruscastLogDamaged
         expr: toruscast_log_has_holes == 1
@@ -132,19 +266,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "the log of {{ $labels.instance }} has holes that are not yet filled"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastlogdamaged'
 
       - alert: ToruscastDiskTooSmall
         expr: toruscast_log_limited_by_disk == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no room for as much history as it should keep"
-
-      - alert: ToruscastStateMissing
-        expr: toruscast_state_missing > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} lacks part of the current state"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdisktoosmall'
 
       - alert: ToruscastHeldBack
         expr: rate(toruscast_held_back_seconds_total[5m]) > 0.5
@@ -152,6 +281,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "the publishers on {{ $labels.instance }} mostly wait for slow nodes"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastheldback'
 
       - alert: ToruscastCrawling
         expr: avg_over_time(toruscast_crawling[2m]) > 0.5
@@ -159,11 +289,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "the messages of {{ $labels.instance }} reach the torus seconds late"
-
-      # A restart or a retry may mend it, so it gets two minutes.
-      - alert: ToruscastApplyUnwell
-        expr: toruscast_appliers_unwell > 0
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "an apply on {{ $labels.instance }} is failing, stuck or dead"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastcrawling'

@@ -15,6 +15,9 @@ struct TreeInEntry {
   state::Stamp stamp;
 
   const std::string& topic() const { return term.policy.topic; }
+  bool has_messages() const {
+    return entry.has_topic([this](std::string_view each) { return each == topic(); });
+  }
   Digest root_in(const state::Stamp& any) const {
     return any.approval_root(approval_tree_id(topic(), since));
   }
@@ -49,6 +52,7 @@ std::optional<Digest> root_after(const ApprovalMessage& message, const Digest& r
 }
 
 Digest first_root(const TreeInEntry& tree) {
+  if (!tree.has_messages()) return tree.root_in(tree.stamp);
   for (const StoredMessage& message : tree.entry.messages()) {
     if (message.topic != tree.topic() || !is_approval_key(message.key)) continue;
     const std::optional<ApprovalMessage> first = ApprovalMessage::decode(message);
@@ -59,6 +63,9 @@ Digest first_root(const TreeInEntry& tree) {
 
 // The other reserved keys may hold anything, since they are judged when they are read.
 bool has_approvals_in(const TreeInEntry& tree, const Settings& settings) {
+  if (tree.root_in(tree.stamp) != Digest() && !tree.stamp.topics.contains(tree.topic()))
+    return false;
+  if (!tree.has_messages()) return true;
   std::optional<Digest> root = first_root(tree);
   std::map<Digest, Digest> approved;  // the contents whose messages are yet to come, by subject
   for (const StoredMessage& message : tree.entry.messages()) {
@@ -77,8 +84,7 @@ bool has_approvals_in(const TreeInEntry& tree, const Settings& settings) {
         return false;
     }
   }
-  return approved.empty() && root == tree.root_in(tree.stamp) &&
-         (root == Digest() || tree.stamp.topics.contains(tree.topic()));
+  return approved.empty() && root == tree.root_in(tree.stamp);
 }
 
 // A revoked controller may have left a table that nobody has, so its successor may begin empty for

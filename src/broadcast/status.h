@@ -119,6 +119,9 @@ struct PortStatus {
   // Malformed, or outside the window. No healthy neighbour sends these.
   uint64_t bad_frames = 0;
   bool bad_frames_lately = false;
+  // Each has ended a connection. The fault is in the cable or a card, and not in the protocol.
+  uint64_t damaged_records = 0;
+  bool damaged_lately = false;
 };
 
 struct Status {

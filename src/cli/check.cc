@@ -66,18 +66,22 @@ std::string name_of_link(const NodeStatus& node, const Json& link) {
   return fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
 }
 
-std::vector<std::string> links_down(const NodeStatus& node) {
+std::vector<std::string> faulty_links(const NodeStatus& node) {
   std::vector<std::string> phrases;
   for (const Json& link : node.json.at("links")) {
-    if (link.at("up") == false)
+    if (link.value("damaged_lately", false)) {
+      phrases.push_back(fmt::format("{} corrupts, and has brought {} damaged records",
+                                    name_of_link(node, link), text(link, "damaged_records")));
+    } else if (link.at("up") == false) {
       phrases.push_back(name_of_link(node, link) + " is down: " + text(link, "problem"));
+    }
   }
   return phrases;
 }
 
 // It tells of what is wrong nearby, which is no reason to take this node out of service.
 std::string describe_fit_node(const NodeStatus& node) {
-  std::vector<std::string> notes = links_down(node);
+  std::vector<std::string> notes = faulty_links(node);
   for (const Json& source : node.json.at("sources")) {
     if (source.at("stall") != "") notes.push_back(text(source, "stall"));
   }
@@ -109,9 +113,9 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   if (const std::string left = node.time_left(); !left.empty()) {
     judgement.worsen(kWarning, left + "; " + state);
   }
-  const std::vector<std::string> down = links_down(node);
-  if (!down.empty() && (options.links || status.at("budget_left_after_lies") < 0))
-    judgement.worsen(kWarning, down.front());
+  const std::vector<std::string> faulty = faulty_links(node);
+  if (!faulty.empty() && (options.links || status.at("budget_left_after_lies") < 0))
+    judgement.worsen(kWarning, faulty.front());
   for (const Json& link : status.at("links")) {
     if (link.at("up") == true && link.at("bad_frames_lately") == true) {
       judgement.worsen(kWarning,
@@ -196,10 +200,15 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
   if (quorum.is_thin()) phrases.push_back(quorum.advice());
   if (const std::string change = quorum.unfinished_change(); !change.empty())
     phrases.push_back(change);
+  bool is_an_owner_down = false;
+  for (const auto& [topic, is_down] : find_owners_down(node, findings)) {
+    if (is_down) phrases.push_back(printable(topic) + " cannot be changed, for its owner is down");
+    is_an_owner_down |= is_down;
+  }
   if (phrases.empty()) return {kOk, fmt::format("all {} nodes are well", node.shape.nodes())};
   // A controller that is cut off hears of nobody who is stuck, so its own links count too.
   const bool grave = (quorum.is_lost() && !quorum.is_forced()) || !findings.alarms.empty() ||
-                     findings.blame.beyond_budget ||
+                     findings.blame.beyond_budget || is_an_owner_down ||
                      !findings.nodes_that_are(Condition::kStuck).empty() ||
                      findings.outage.usable_links(node.shape, node.self) < node.shape.majority();
   return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};

@@ -68,6 +68,7 @@ constexpr Field kOfLink[] = {
     {"link_spare_copies_total", "/spare_copies", "Copies received in spare trees."},
     {"link_bad_copies_total", "/bad_copies", "Copies that were outvoted."},
     {"link_bad_frames_total", "/bad_frames", "Frames that no healthy neighbour sends."},
+    {"link_damaged_records_total", "/damaged_records", "Records that the cable has damaged."},
 };
 constexpr Field kOfSource[] = {
     {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
@@ -96,6 +97,35 @@ class NodeScrape : public Scrape {
       for (const Json& object : objects) {
         add(field.name, field.help, value_of(field, object), {{label, text(object, label)}});
       }
+    }
+  }
+
+  // Both ends give a cable the same name, so that it can fire one alert.
+  void add_links(const NodeStatus& node) {
+    for (const Field& field : kOfLink) {
+      for (const Json& link : node.json.at("links")) {
+        if (!link.contains(Json::json_pointer(field.pointer))) continue;
+        const NodeId neighbour(link.at("neighbour").get<uint32_t>());
+        const std::string cable = node.hosts.name(std::min(node.self, neighbour)) + " to " +
+                                  node.hosts.name(std::max(node.self, neighbour));
+        add(field.name, field.help, value_of(field, link),
+            {{"port", text(link, "port")}, {"cable", cable}});
+      }
+    }
+  }
+
+  // A cluster may have no other controller, whose roll call would miss the owner.
+  void add_owners(const NodeStatus& node) {
+    for (const auto& [topic, owners] : node.topic_owners()) {
+      std::optional<bool> is_up;
+      for (const NodeId owner : owners) {
+        const std::optional<Port> port = node.shape.port_to(node.self, owner);
+        if (!port && owner != node.self) continue;
+        is_up = is_up == true || !port || node.json.at("links").at(port->value).at("up") == true;
+      }
+      if (!is_up) continue;
+      add("owner_up", "On and beside a state topic's owners: 1 if one is this node or is linked.",
+          *is_up, {{"topic", topic}});
     }
   }
 
@@ -179,7 +209,6 @@ class NodeScrape : public Scrape {
       add_back_pressure(pressure);
     }
     add_appliers(status.value("appliers", Json::array()));
-    add_each(kOfLink, status.at("links"), "port");
     if (per_source) add_each(kOfSource, sources, "source");
   }
 };
@@ -190,6 +219,8 @@ std::string collect(const MetricsOptions& options) {
   std::optional<NodeStatus> node;
   try {
     scrape.add_status(node.emplace(options.socket).json, options.per_source);
+    scrape.add_links(*node);
+    scrape.add_owners(*node);
   } catch (const std::exception& error) {
     warn(error.what());
     scrape = {};

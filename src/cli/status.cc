@@ -78,7 +78,10 @@ void print_back_pressure(const NodeStatus& node) {
 }
 
 std::string link_state(const Json& link, const Json& sources) {
-  if (link.at("up") == false) return "down: " + text(link, "problem");
+  const bool corrupts = link.value("damaged_lately", false);
+  if (link.at("up") == false)
+    return (corrupts ? "down, and the cable corrupts: " : "down: ") + text(link, "problem");
+  if (corrupts) return "up, but the cable corrupts";
   if (link.at("bad_frames_lately") == true) return "up, but the neighbour breaks the protocol";
   for (const Json& source : sources) {
     for (const Json& port : source.at("outvoted_lately")) {
@@ -89,13 +92,15 @@ std::string link_state(const Json& link, const Json& sources) {
 }
 
 void print_links(const NodeStatus& node) {
-  constexpr std::string_view kRow = "{:<4} {:>12} {:>12} {:>10} {:>9} {:>10}  {}\n";
+  constexpr std::string_view kRow = "{:<4} {:>12} {:>12} {:>10} {:>9} {:>10} {:>8}  {}\n";
   fmt::print("\n");
-  fmt::print(kRow, "link", "neighbour", "received", "copies", "outvoted", "bad frames", "state");
+  fmt::print(kRow, "link", "neighbour", "received", "copies", "outvoted", "bad frames", "damaged",
+             "state");
   for (const Json& link : node.json.at("links")) {
     fmt::print(kRow, text(link, "port"), node.name(link, "neighbour"),
                mebibytes(link, "bytes_received"), text(link, "copies"), text(link, "bad_copies"),
-               text(link, "bad_frames"), link_state(link, node.json.at("sources")));
+               text(link, "bad_frames"), link.value("damaged_records", uint64_t{0}),
+               link_state(link, node.json.at("sources")));
   }
 }
 

@@ -40,6 +40,18 @@ Json ids(const std::vector<NodeId>& nodes) {
   return list;
 }
 
+std::map<std::string, bool> find_owners_down(const NodeStatus& node,
+                                             const rollcall::Findings& findings) {
+  const auto is_down = [&](NodeId owner) {
+    const Condition condition = findings.conditions[owner.value];
+    return condition == Condition::kDead || condition == Condition::kSilent;
+  };
+  std::map<std::string, bool> down;
+  for (const auto& [topic, owners] : node.topic_owners())
+    down[topic] = std::ranges::all_of(owners, is_down);
+  return down;
+}
+
 std::vector<std::string> describe(const rollcall::Findings& findings, const Hosts& hosts) {
   std::vector<std::string> phrases;
   const auto list = [&](std::string_view label, const std::vector<NodeId>& nodes) {
@@ -64,6 +76,9 @@ std::vector<std::string> describe(const rollcall::Findings& findings, const Host
   list("another release", findings.other_release);
   for (const auto& [a, b] : findings.cables_down) {
     phrases.push_back(fmt::format("cable down: {} to {}", hosts.name(a), hosts.name(b)));
+  }
+  for (const auto& [a, b] : findings.corrupting_cables) {
+    phrases.push_back(fmt::format("cable corrupts: {} to {}", hosts.name(a), hosts.name(b)));
   }
   return phrases;
 }

@@ -21,4 +21,8 @@ Json ids(const std::vector<NodeId>& nodes);
 // One phrase for each thing that is wrong, worst first: "dead: cn[07-08]".
 std::vector<std::string> describe(const rollcall::Findings& findings, const Hosts& hosts);
 
+// For each state topic, whether no controller that may change it answers.
+std::map<std::string, bool> find_owners_down(const NodeStatus& node,
+                                             const rollcall::Findings& findings);
+
 }  // namespace toruscast::cli

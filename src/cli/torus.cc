@@ -13,7 +13,7 @@ constexpr std::string_view kMarks = ".?l!sXL";  // by Condition
 constexpr std::string_view kLegend =
     ". well  C this controller  l lagging  ! stuck  s silent  X dead  ? suspect  L lying\n"
     "after a node, its + cable is down along x (-), y (|), z or w (/), or several (*); or is "
-    "suspect (~)";
+    "suspect (~) or corrupts (%)";
 
 // Planes of x by y, side by side. A node takes two columns: itself, and its + cables.
 class Drawing {
@@ -26,6 +26,8 @@ class Drawing {
     for (const auto& [nodes, accuser, accused] : findings.blame.suspicions) {
       if (nodes.size() > 1) cells_[plus_end(accuser, accused).first.value][1] = '~';
     }
+    for (const auto& [a, b] : findings.corrupting_cables)
+      cells_[plus_end(a, b).first.value][1] = '%';
     for (const auto& [a, b] : findings.cables_down) {
       const auto [end, axis] = plus_end(a, b);
       char& mark = cells_[end.value][1];
@@ -79,6 +81,8 @@ Json to_json(const Findings& findings) {
   }
   Json cables = Json::array();
   for (const auto& [a, b] : findings.cables_down) cables.push_back(ids({a, b}));
+  Json corrupting = Json::array();
+  for (const auto& [a, b] : findings.corrupting_cables) corrupting.push_back(ids({a, b}));
   const auto that_are = [&](Condition condition) {
     return ids(findings.nodes_that_are(condition));
   };
@@ -98,7 +102,8 @@ Json to_json(const Findings& findings) {
           {"other_manifest", ids(findings.other_manifest)},
           {"other_release", ids(findings.other_release)},
           {"highest_level", findings.highest_level.value},
-          {"cables_down", cables}};
+          {"cables_down", cables},
+          {"corrupting_cables", corrupting}};
 }
 
 }  // namespace

@@ -60,6 +60,10 @@ class TorusScrape {
     }
     add("torus_cables_down", "Links that are down between nodes that both answer.",
         double(findings_.cables_down.size()));
+    for (const auto& [topic, is_down] : find_owners_down(node_, findings_)) {
+      add("torus_owner_down", "1 if no controller that may change this state topic answers.",
+          is_down, {{"topic", topic}});
+    }
   }
 
   void add_suspects() {

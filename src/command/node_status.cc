@@ -21,6 +21,24 @@ bool NodeStatus::is_controller_of(const Json& source) const {
   return source.at("node") == self.value && source.at("removed") == false;
 }
 
+std::map<std::string, std::vector<NodeId>> NodeStatus::topic_owners() const {
+  std::map<std::string, Json> only_owner;
+  for (const Json& owner : json.value("owners", Json::array()))
+    only_owner[owner.at("topic")] = owner.at("source");
+  std::map<Json, const Json*> sources;
+  for (const Json& source : json.at("sources")) sources[source.at("source")] = &source;
+  std::map<std::string, std::vector<NodeId>> owners;
+  for (const Json& kept : json.at("kept")) {
+    const Json* source = sources[kept.at("source")];
+    if (!source || source->at("removed") == true) continue;
+    for (const std::string topic : kept.at("topics")) {
+      if (!only_owner.contains(topic) || only_owner[topic] == kept.at("source"))
+        owners[topic].emplace_back(source->at("node").get<uint32_t>());
+    }
+  }
+  return owners;
+}
+
 std::string NodeStatus::lost_messages() const {
   std::vector<std::string> ranges;
   for (const Json& loss : json.at("log").at("lost")) {

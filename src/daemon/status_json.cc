@@ -100,7 +100,9 @@ Json describe(Port port, const LinkStatus& link, const PortStatus& traffic, cons
           {"spare_copies", traffic.spare_copies},
           {"bad_copies", traffic.bad_copies},
           {"bad_frames", traffic.bad_frames},
-          {"bad_frames_lately", traffic.bad_frames_lately}};
+          {"bad_frames_lately", traffic.bad_frames_lately},
+          {"damaged_records", traffic.damaged_records},
+          {"damaged_lately", traffic.damaged_lately}};
 }
 
 Json ids_of(const std::vector<NodeId>& nodes) {

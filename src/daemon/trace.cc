@@ -59,6 +59,7 @@ class TracedMesh final : public Mesh, private LinkListener {
   void link_up(Port port) override { listener_->link_up(port); }
   void link_down(Port port) override { listener_->link_down(port); }
   void link_held_by_twin(Port port) override { listener_->link_held_by_twin(port); }
+  void link_damaged(Port port) override { listener_->link_damaged(port); }
 
   void receive(Port port, ByteSpan bytes) override {
     const bool is_traced = is_frame<Copy, Accept, Certificate>(bytes);

@@ -72,6 +72,7 @@ class Channel {
   void close(std::string reason);
   bool is_open() const { return static_cast<bool>(socket_); }
   const std::string& failure() const { return failure_; }
+  bool has_read_damage() const { return tls_.has_read_damage(); }
 
   bool is_connecting() const { return connecting_; }
   const NodeKeyBytes& peer_key() const { return tls_.peer_key(); }  // once a frame has come

@@ -421,6 +421,7 @@ class TlsMesh final : public Mesh {
     // A link that falls as soon as it is up must not be redialled at full speed.
     if (connection.ticks >= 2) link.backoff = kFirstRedial;
     listener_has_news_ = true;
+    if (connection.channel->has_read_damage()) listener_->link_damaged(connection.port);
     listener_->link_down(connection.port);
   }
 

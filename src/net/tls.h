@@ -39,6 +39,9 @@ class TlsSession {
   // failure is final, and may queue an alert.
   Result<TlsReader::Decrypted> decrypt(ByteSpan input, std::span<uint8_t> plain);
 
+  // Whether that failure was over a record of the established session that no peer sends so.
+  bool has_read_damage() const { return reader_ && reader_->alert(); }
+
   // Queues application data, which waits until the session is established.
   void append(ByteSpan bytes) { writer_.append(bytes); }
   // Encrypts what is queued, lists what is to go to the peer, and returns how many spans it filled.

@@ -104,6 +104,7 @@ struct Node::Parts {
     Time lately_until;
   };
   std::array<BadFrames, kMaxLinks> bad_frames;  // by port, as of the last step
+  std::array<Time, kMaxLinks> damaged_lately_until{};
 };
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
@@ -423,6 +424,11 @@ void Node::link_down(Port port) {
   for (IdSync& sync : parts_->id_syncs) sync.link_down(port);
 }
 
+void Node::link_damaged(Port port) {
+  ++parts_->context.port_status[port.value].damaged_records;
+  parts_->damaged_lately_until[port.value] = parts_->context.now + kLately;
+}
+
 void Node::link_held_by_twin(Port port) {
   if (parts_->proposer) parts_->proposer->link_held_by_twin(port);
 }
@@ -665,6 +671,7 @@ Status Node::status(Time now) const {
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;
+    status.ports.back().damaged_lately = now < parts.damaged_lately_until[port.value];
   }
   return status;
 }

@@ -41,6 +41,7 @@ class Node final : public LinkListener {
   void link_up(Port port) override;
   void link_down(Port port) override;
   void link_held_by_twin(Port port) override;
+  void link_damaged(Port port) override;
   void receive(Port port, ByteSpan frame) override;
   // A service has had a frame that no healthy neighbour sends.
   void count_bad_frame(Port port);

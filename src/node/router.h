@@ -23,6 +23,7 @@ class Router final : public LinkListener {
   void link_up(Port port) override;
   void link_down(Port port) override;
   void link_held_by_twin(Port port) override { protocol_.link_held_by_twin(port); }
+  void link_damaged(Port port) override { protocol_.link_damaged(port); }
   void receive(Port port, ByteSpan frame) override;
   // Returns the earliest time at which the protocol or a service needs another step.
   Time step(Time now);

@@ -42,6 +42,8 @@ class LinkListener {
   virtual void link_down(Port port) = 0;
   // The neighbour has refused the link, because another process has it under this node's name.
   virtual void link_held_by_twin(Port) {}
+  // A record has failed its check, and the link is about to go down for that.
+  virtual void link_damaged(Port) {}
   // Any bytes at all: what is not a frame is counted against the link and dropped.
   virtual void receive(Port port, ByteSpan frame) = 0;
 };

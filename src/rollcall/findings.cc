@@ -54,6 +54,8 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
     for (Port port; report.answered && port.value < shape.links(); ++port) {
       const NodeId neighbour = shape.neighbour(node, port);
       const Report& other = survey[neighbour.value];
+      if (has_port(report.damaged_links(node), port))
+        corrupting_cables.insert(std::minmax(node, neighbour));
       if (node < neighbour && other.answered &&
           (has_port(report.links_down, port) || has_port(other.links_down, shape.opposite(port)))) {
         cables_down.emplace_back(node, neighbour);

@@ -38,8 +38,9 @@ struct Findings {
   std::vector<NodeId> stalled_streams;
   std::vector<NodeId> other_manifest;  // than the caller's
   std::vector<NodeId> other_release;
-  Level highest_level;                                 // that every node which answers supports
-  std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
+  Level highest_level;                                    // that every node which answers supports
+  std::vector<std::pair<NodeId, NodeId>> cables_down;     // between nodes that both answer
+  std::set<std::pair<NodeId, NodeId>> corrupting_cables;  // each with the lower id first
   Blame blame;
   Outage outage;  // all that cannot be counted on to relay
 };

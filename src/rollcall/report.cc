@@ -53,9 +53,11 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   report.release = checksum_of(release());
   report.highest_level = supported_levels().newest;
   if (status.lacked_manifest) report.troubles |= Report::kLacksManifest;
+  Ports damaged = 0;
   for (size_t port = 0; port < status.ports.size(); ++port) {
     report.links_down |= !status.ports[port].up << port;
     report.bad_frames |= status.ports[port].bad_frames_lately << port;
+    damaged |= status.ports[port].damaged_lately << port;
   }
   if (status.disk_hangs()) report.stuck_s = at_most_a_byte(status.disk_wait / 1s);
   std::vector<const SourceStatus*> others;
@@ -76,6 +78,10 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
     const SourceStatus& other = *others[scattered % others.size()];
     report.other_forged = other.outvoted_lately.to_ulong();
     report.other_root = other.node.value;
+  } else if (damaged != 0) {
+    report.troubles |= Report::kHasDamagedLinks;
+    report.other_forged = damaged;
+    report.other_root = self.value;
   }
   return report;
 }

@@ -44,6 +44,7 @@ struct Report {
     kApplyIsHalted = 4,  // stuck or dead
     kAlarm = 8,
     kLacksManifest = 16,  // the sentinels have a version that it lacks, perhaps of the same number
+    kHasDamagedLinks = 32,  // See damaged_links().
   };
   uint8_t troubles = 0;
   Ports links_down = 0;
@@ -65,6 +66,11 @@ struct Report {
   }
   bool holds(Seq seq) const {
     return seq <= delivered && delivered - seq < (has_time() ? held & UINT8_MAX : held);
+  }
+  // The ports that have lately brought damaged records. They take the place of `other_forged` while
+  // that is empty, with the node itself as the root, for which no release accuses anybody.
+  Ports damaged_links(NodeId self) const {
+    return (troubles & kHasDamagedLinks) != 0 && other_root == self.value ? other_forged : 0;
   }
   bool lacks_manifest(ManifestVersion version) const {
     return static_cast<int8_t>(manifest - version.value) < 0 || (troubles & kLacksManifest) != 0;

@@ -11,8 +11,11 @@ tests:
       - alertname: ToruscastDown
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: a does not answer}
+          - exp_labels: {trouble: down, severity: warning, nodes: "1"}
+            exp_annotations:
+              summary: "nodes that do not answer: 1"
+              which: "a"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastdown
 
   - interval: 1m
     input_series:
@@ -23,8 +26,12 @@ tests:
       - alertname: ToruscastStuck
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: a cannot decide a message}
+          - exp_labels: {trouble: stuck, severity: critical}
+            exp_annotations:
+              summary: "nodes that cannot decide a message: 1"
+              which: "a"
+              down: ""
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscaststuck
 
   - interval: 1m
     input_series:
@@ -36,7 +43,9 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "a saw a compromised controller, or liars beyond the budget"}
+            exp_annotations:
+              summary: "a saw a compromised controller, or liars beyond the budget"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastalarm
 
   - interval: 1m
     input_series:
@@ -49,7 +58,9 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical, state: forked}
-            exp_annotations: {summary: a has another history of a stream than the cluster}
+            exp_annotations:
+              summary: "a has another history of a stream than the cluster"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastforked
 
   - interval: 1m
     input_series:
@@ -61,7 +72,9 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical, state: "behind-retention"}
-            exp_annotations: {summary: a needs messages that its neighbours no longer keep}
+            exp_annotations:
+              summary: "a needs messages that its neighbours no longer keep"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastbehindretention
 
   - interval: 1m
     input_series:
@@ -73,7 +86,9 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical, state: "recovering"}
-            exp_annotations: {summary: the controller a takes no publishes}
+            exp_annotations:
+              summary: "the controller a takes no publishes"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastcontrollerrecovering
 
   - interval: 1m
     input_series:
@@ -84,8 +99,11 @@ tests:
       - alertname: ToruscastCatchingUp
         eval_time: 6m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning, state: "catching-up"}
-            exp_annotations: {summary: a is behind the cluster}
+          - exp_labels: {trouble: catching-up, severity: warning}
+            exp_annotations:
+              summary: "nodes that are behind the cluster: 1"
+              which: "a"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastcatchingup
 
   - interval: 1m
     input_series:
@@ -97,7 +115,9 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: retention will pass a in 10m 0s}
+            exp_annotations:
+              summary: "retention will pass a in 10m 0s"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastfallingbehind
 
   - interval: 1m
     input_series:
@@ -110,32 +130,44 @@ tests:
       - alertname: ToruscastBudgetSpent
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: one more fault beside a may stall it}
+          - exp_labels: {trouble: budget-spent, severity: critical}
+            exp_annotations:
+              summary: "nodes that one more fault may stall: 1"
+              which: "a"
+              down: ""
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastbudgetspent
 
   - interval: 1m
     input_series:
-      - {series: 'toruscast_link_up{instance="a", port="+x"}', values: '1 0x6'}
-      - {series: 'toruscast_link_up{instance="b", port="+x"}', values: '1 1 1 0 0 1'}
+      - {series: 'toruscast_link_up{instance="a", port="+x", cable="a to c"}', values: '1 0x6'}
+      - {series: 'toruscast_link_up{instance="c", port="-x", cable="a to c"}', values: '1 0x6'}
+      - {series: 'toruscast_link_up{instance="b", port="+x", cable="b to d"}', values: '1 1 1 0 0 1'}
+      - {series: 'toruscast_link_up{instance="d", port="-x", cable="b to d"}', values: '1 1 1 0 0 1'}
     alert_rule_test:
       - {alertname: ToruscastLinkDown, eval_time: 2m}
       - alertname: ToruscastLinkDown
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning, port: "+x"}
-            exp_annotations: {summary: link +x of a is down}
+          - exp_labels: {trouble: link-down, severity: warning}
+            exp_annotations:
+              summary: "cables that are down between running nodes: 1"
+              which: "a to c"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastlinkdown
 
   - interval: 1m
     input_series:
-      - {series: 'toruscast_link_connects_total{instance="a", port="+x"}', values: '1+1x12'}
-      - {series: 'toruscast_link_connects_total{instance="b", port="+x"}', values: '40x5 1 2x5'}
+      - {series: 'toruscast_link_connects_total{instance="a", port="+x", cable="a to c"}', values: '1+1x12'}
+      - {series: 'toruscast_link_connects_total{instance="b", port="+x", cable="b to d"}', values: '40x5 1 2x5'}
     alert_rule_test:
       - {alertname: ToruscastLinkFlapping, eval_time: 2m}
       - alertname: ToruscastLinkFlapping
         eval_time: 11m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning, port: "+x"}
-            exp_annotations: {summary: link +x of a keeps reconnecting}
+          - exp_labels: {trouble: flapping, severity: warning}
+            exp_annotations:
+              summary: "cables that keep reconnecting: 1"
+              which: "a to c"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastlinkflapping
 
   - interval: 1m
     input_series:
@@ -152,7 +184,9 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "2 nodes have outvoted forged copies, and no liar is named yet"}
+            exp_annotations:
+              summary: "2 nodes have outvoted forged copies, and no liar is named yet"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastbadcopies
       - {alertname: ToruscastLiar, eval_time: 8m}
       - {alertname: ToruscastTooManyLiars, eval_time: 8m}
       - {alertname: ToruscastBadCopies, eval_time: 9m}
@@ -160,12 +194,16 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: h, node: cn7, severity: warning}
-            exp_annotations: {summary: node cn7 of h forges messages}
+            exp_annotations:
+              summary: "node cn7 of h forges messages"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastliar
       - alertname: ToruscastTooManyLiars
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: h, severity: critical}
-            exp_annotations: {summary: h has more liars than its fault budget}
+            exp_annotations:
+              summary: "h has more liars than its fault budget"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscasttoomanyliars
 
   - interval: 1m
     input_series:
@@ -177,7 +215,9 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning, port: "+x"}
-            exp_annotations: {summary: the neighbour on +x of a breaks the protocol}
+            exp_annotations:
+              summary: "the neighbour on +x of a breaks the protocol"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastbadframes
 
   - interval: 1m
     input_series:
@@ -189,7 +229,9 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: the log of a has holes that are not yet filled}
+            exp_annotations:
+              summary: "the log of a has holes that are not yet filled"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastlogdamaged
 
   - interval: 1m
     input_series:
@@ -204,18 +246,25 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: the disk of a does not finish its writes}
+            exp_annotations:
+              summary: "the disk of a does not finish its writes"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastdiskhung
       - alertname: ToruscastDiskTooSmall
         eval_time: 1m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: a has no room for as much history as it should keep}
+            exp_annotations:
+              summary: "a has no room for as much history as it should keep"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastdisktoosmall
       - {alertname: ToruscastStateMissing, eval_time: 4m}
       - alertname: ToruscastStateMissing
         eval_time: 6m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: a lacks part of the current state}
+          - exp_labels: {trouble: state-missing, severity: warning}
+            exp_annotations:
+              summary: "nodes that lack part of the current state: 1"
+              which: "a"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscaststatemissing
 
   - interval: 1m
     input_series:
@@ -227,7 +276,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: the publishers on a mostly wait for slow nodes}
+            exp_annotations:
+              summary: "the publishers on a mostly wait for slow nodes"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastheldback
 
   - interval: 1m
     input_series:
@@ -239,7 +290,9 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: the messages of a reach the torus seconds late}
+            exp_annotations:
+              summary: "the messages of a reach the torus seconds late"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastcrawling
 
   - interval: 1m
     input_series:
@@ -250,8 +303,11 @@ tests:
       - alertname: ToruscastApplyUnwell
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "an apply on a is failing, stuck or dead"}
+          - exp_labels: {trouble: apply-unwell, severity: critical}
+            exp_annotations:
+              summary: "nodes with an apply that is failing, stuck or dead: 1"
+              which: "a"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastapplyunwell
 
   - interval: 1m
     input_series:
@@ -266,11 +322,97 @@ tests:
       - alertname: ToruscastFewSentinels
         eval_time: 7m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: a hears few sentinels more than a quorum}
+          - exp_labels: {trouble: few-sentinels, severity: warning}
+            exp_annotations:
+              summary: "nodes that hear few sentinels more than a quorum: 1"
+              which: "a"
+              down: ""
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastfewsentinels
       - {alertname: ToruscastNoQuorum, eval_time: 7m}
       - alertname: ToruscastNoQuorum
         eval_time: 10m
         exp_alerts:
-          - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: a hears no quorum of the sentinels}
+          - exp_labels: {trouble: no-quorum, severity: critical}
+            exp_annotations:
+              summary: "nodes that hear no quorum of the sentinels: 1"
+              which: "a"
+              down: ""
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastnoquorum
+
+  # Two nodes die, and one of their neighbours loses a link. Later a second link of it goes, and then the quorum.
+  - interval: 15s
+    input_series:
+      - {series: 'toruscast_up{job="t", instance="a"}', values: '1 0x99'}
+      - {series: 'toruscast_up{job="t", instance="b"}', values: '1 0x99'}
+      - {series: 'toruscast_link_up{job="t", instance="c", port="+x", cable="a to c"}', values: '1 0x99'}
+      - {series: 'toruscast_budget_left{job="t", instance="c"}', values: '2 1x23 0x75'}
+      - {series: 'toruscast_fault_budget{job="t", instance="c"}', values: '2x100'}
+      - {series: 'toruscast_sentinels_working{job="t", instance="c"}', values: '16x48 10x51'}
+      - {series: 'toruscast_sentinels_needed{job="t", instance="c"}', values: '11x100'}
+      - {series: 'toruscast_sentinels_working{job="t", instance="d"}', values: '16x48 10x51'}
+      - {series: 'toruscast_sentinels_needed{job="t", instance="d"}', values: '11x100'}
+      - {series: 'toruscast_state{job="t", instance="c", state="catching-up"}', values: '0x48 1x51'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="ToruscastDown"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="ToruscastBudgetSpent"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 24m
+        exp_samples: [{labels: '{alertname="ToruscastNoQuorum"}', value: 1}]
+    alert_rule_test:
+      - alertname: ToruscastNoQuorum
+        eval_time: 24m
+        exp_alerts:
+          - exp_labels: {job: t, trouble: no-quorum, severity: critical}
+            exp_annotations:
+              summary: "nodes that hear no quorum of the sentinels: 2"
+              which: "c, d"
+              down: "a, b"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastnoquorum
+
+  # The roll call misses the owner of routes, and only its neighbours that of policy. That of quota has lost a cable.
+  - interval: 15s
+    input_series:
+      - {series: 'toruscast_up{job="t", instance="a"}', values: '1 0x40'}
+      - {series: 'toruscast_torus_owner_down{job="t", instance="b", topic="routes"}', values: '0 1x40'}
+      - {series: 'toruscast_owner_up{job="t", instance="c", topic="policy"}', values: '1 0x40'}
+      - {series: 'toruscast_owner_up{job="t", instance="c", topic="quota"}', values: '1 0x40'}
+      - {series: 'toruscast_owner_up{job="t", instance="d", topic="quota"}', values: '1x41'}
+    external_labels: {runbook: "https://wiki/runbook"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="ToruscastOwnerDown"}', value: 1}]
+    alert_rule_test:
+      - alertname: ToruscastOwnerDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: t, trouble: owner-down, severity: critical}
+            exp_annotations:
+              summary: "state topics whose owner is down: 2"
+              which: "policy, routes"
+              down: "a"
+              runbook_url: https://wiki/runbook#toruscastownerdown
+
+  # Each damaged record ends a connection.
+  - interval: 15s
+    input_series:
+      - {series: 'toruscast_link_connects_total{instance="a", cable="a to b"}', values: '0+1x40'}
+      - {series: 'toruscast_link_damaged_records_total{instance="a", cable="a to b"}', values: '0+1x40'}
+      - {series: 'toruscast_link_connects_total{instance="b", cable="a to b"}', values: '0+1x40'}
+      - {series: 'toruscast_link_damaged_records_total{instance="b", cable="a to b"}', values: '0+1x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="ToruscastCableCorrupts"}', value: 1}]
+    alert_rule_test:
+      - alertname: ToruscastCableCorrupts
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {cable: a to b, trouble: corrupting, severity: warning}
+            exp_annotations:
+              summary: "the cable from a to b damages records"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastcablecorrupts

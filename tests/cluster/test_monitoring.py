@@ -19,7 +19,8 @@ from scripted_client import toruscast
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_manifest": [], "other_release": [],
-                 "stalled_streams": [], "cables_down": [], "failing_apply": [], "halted_apply": [],
+                 "stalled_streams": [], "cables_down": [], "corrupting_cables": [],
+                 "failing_apply": [], "halted_apply": [],
                  "highest_level": 3}
 
 
@@ -275,7 +276,7 @@ class Metrics(ClusterTest):
         self.nodes[0].publish(b"stuck", "--wait", "early")
         wait_until(lambda: query('ALERTS{alertname="ToruscastStuck",alertstate="firing"}'), "it fires")
         stop([self.nodes[8]])
-        wait_until(lambda: query('ALERTS{alertname="ToruscastDown"}'), "it is seen to be down")
+        wait_until(lambda: query("toruscast_up == 0"), "it is seen to be down")
         exporter.terminate()
         self.assertEqual(exporter.wait(), 0)
 
