@@ -72,7 +72,7 @@ set_tests_properties(stalls stalls_scattered stalls_boxes PROPERTIES LABELS sim 
 
 toruscast_unit_tests(net toruscast_net)
 toruscast_unit_tests(config toruscast_site)
-toruscast_unit_tests(daemon toruscast_daemon)
+toruscast_unit_tests(daemon toruscast_daemon toruscast_client)
 
 toruscast_unit_tests(lab toruscast_lab_fleet)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")

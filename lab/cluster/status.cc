@@ -2,9 +2,21 @@
 
 #include <nlohmann/json.hpp>
 
+#include "client/connection.h"
 #include "toruscast/client.h"
 
 namespace toruscast::lab {
+
+Result<NodeStatus> ask_state(const Path& socket, std::chrono::milliseconds timeout) {
+  try {
+    client::Connection connection(socket);
+    const Reply reply = connection.ask(request::Status{.is_brief = {true}}, timeout);
+    const auto json = nlohmann::json::parse(client::expect<reply::Status>(connection, reply).json);
+    return NodeStatus{json.at("state"), json.at("reason")};
+  } catch (const std::exception& error) {
+    return fail("{}", error.what());
+  }
+}
 
 Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds timeout) {
   try {

@@ -36,6 +36,8 @@ struct NodeStatus {
   bool ready() const { return state == "ready"; }
 };
 
+// Only the state and its reason.
+Result<NodeStatus> ask_state(const Path& socket, std::chrono::milliseconds timeout);
 Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds timeout);
 
 }  // namespace toruscast::lab

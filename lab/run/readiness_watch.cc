@@ -25,7 +25,7 @@ void ReadinessWatch::watch(RunTime until, std::stop_token stop) {
     due = std::max(due + kAskEachNodeEvery / std::ssize(nodes), clock_.now());
     const NodeId node = nodes[turn % nodes.size()];
     if (!is_healthy(node)) continue;
-    const Result<NodeStatus> status = ask_status(cluster_.folder().socket(node), 2s);
+    const Result<NodeStatus> status = ask_state(cluster_.folder().socket(node), 2s);
     if ((status && status->ready()) || !is_healthy(node)) continue;
     const double now_s = to_seconds(clock_.now());
     const Unreadiness first{node.value, now_s, now_s, 0, status ? status->reason : status.error()};

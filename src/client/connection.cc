@@ -11,6 +11,7 @@
 #include "base/unix_socket.h"
 #include "client/while_waiting.h"
 #include "toruscast/client.h"
+#include "wire/frame_set.h"
 
 namespace toruscast::client {
 namespace {
@@ -139,33 +140,66 @@ void Connection::give_up_on_nonsense() {
   give_up(socket_ + " does not speak this version of the toruscast client protocol");
 }
 
-std::optional<Reply> Connection::take_reply() {
+std::optional<ByteSpan> Connection::take_frame() {
+  if (shared_ && shared_->has_more()) {
+    const std::optional<ByteSpan> frame = shared_->take();
+    if (!frame) give_up("the connection to " + socket_ + " was lost");
+    return frame;
+  }
   const ByteSpan unread = ByteSpan(buffer_).subspan(begin_, end_ - begin_);
   const std::optional<size_t> length = peek_length(unread);
   if (length > kMaxReplyBytes) give_up_on_nonsense();
   if (!length || unread.size() < kLengthBytes + *length) return std::nullopt;
-
   begin_ += kLengthBytes + *length;
-  std::optional<Reply> reply = decode_reply(unread.subspan(kLengthBytes, *length));
+  return unread.subspan(kLengthBytes, *length);
+}
+
+// False unless the frame is about the shared buffer.
+bool Connection::follow_shared_buffer(ByteSpan frame) {
+  if (const auto opened = decode_as<reply::SharedBufferOpened>(frame)) {
+    shared_ = SharedFrames::map(take_descriptor(), opened->bytes);
+    if (!shared_) give_up(std::string(kCannotShareMemory));
+    return true;
+  }
+  const auto place = decode_as<reply::InSharedBuffer>(frame);
+  if (place && (!shared_ || shared_->has_more() || !shared_->turn_to(*place)))
+    give_up_on_nonsense();
+  return place.has_value();
+}
+
+std::optional<Reply> Connection::take_reply() {
+  std::optional<ByteSpan> frame = take_frame();
+  while (frame && follow_shared_buffer(*frame)) frame = take_frame();
+  if (!frame) return std::nullopt;
+  std::optional<Reply> reply = decode_reply(*frame);
   if (!reply) give_up_on_nonsense();
   if (auto* goodbye = std::get_if<reply::Goodbye>(&*reply)) give_up(std::string(goodbye->reason));
   return reply;
 }
 
-// False if nothing has arrived, not even the end.
+// False if nothing has arrived, not even the end. The daemon uses the shared buffer again once the
+// socket is empty. So with one, bytes stay in the socket until all that they announce is read.
 bool Connection::receive() {
   if (begin_ > 0) {
     std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
   }
-  if (buffer_.size() < end_ + kReadBytes) buffer_.resize(end_ + kReadBytes);
+  const size_t room_bytes = std::max(kReadBytes, peeked_bytes_);
+  if (buffer_.size() < end_ + room_bytes) buffer_.resize(end_ + room_bytes);
+  while (peeked_bytes_ > 0) {
+    const ssize_t taken = ::recv(fd(), &buffer_[end_], peeked_bytes_, MSG_DONTWAIT);
+    ended_ = taken <= 0;
+    if (ended_) return true;
+    peeked_bytes_ -= taken;
+  }
   iovec room{&buffer_[end_], buffer_.size() - end_};
   alignas(cmsghdr) std::array<uint8_t, CMSG_LEN(sizeof(int))> control{};
   msghdr message{.msg_iov = &room,
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
-  const ssize_t got = ::recvmsg(fd(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const ssize_t got =
+      ::recvmsg(fd(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC | (shared_ ? MSG_PEEK : 0));
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header && header->cmsg_type == SCM_RIGHTS) {
     int passed = -1;
     std::memcpy(&passed, CMSG_DATA(header), sizeof passed);
@@ -173,6 +207,7 @@ bool Connection::receive() {
   }
   if (got < 0 && errno == EAGAIN) return false;
   if (got > 0) end_ += got;
+  if (got > 0 && shared_) peeked_bytes_ = got;
   ended_ = got <= 0;
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include "base/fd.h"
 #include "base/time.h"
+#include "client/shared_frames.h"
 #include "wire/client_frames.h"
 
 namespace toruscast::client {
@@ -28,6 +29,8 @@ class WaitLimit {
 // It has few places, so it is not for programs that stay connected. Call it before any thread
 // starts.
 void prefer_operator_socket();
+
+constexpr std::string_view kCannotShareMemory = "cannot map the memory that the daemon shares";
 
 // Frames to and from the daemon. One thread may write while another reads.
 class Connection {
@@ -61,6 +64,8 @@ class Connection {
 
  private:
   std::optional<Reply> take_reply();
+  std::optional<ByteSpan> take_frame();
+  bool follow_shared_buffer(ByteSpan frame);
   bool receive();
   bool wait_for(short events, Time deadline) const;
 
@@ -70,6 +75,8 @@ class Connection {
   Bytes buffer_;
   size_t begin_ = 0;  // of what is unread in buffer_
   size_t end_ = 0;
+  std::unique_ptr<SharedFrames> shared_;
+  size_t peeked_bytes_ = 0;  // that have been received, and are still in the socket
   bool ended_ = false;
   bool is_widened_ = false;
   std::string lost_;  // why, once it is

@@ -101,7 +101,7 @@ Delivery to_delivery(const reply::Delivery& frame) {
 }
 
 reply::Following follow(Connection& connection, const Subscription& subscription,
-                        const std::map<uint32_t, uint64_t>& after, bool takes_zstd) {
+                        const std::map<uint32_t, uint64_t>& after, bool is_plain) {
   using enum request::Subscribe::Option;
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
@@ -110,7 +110,8 @@ reply::Following follow(Connection& connection, const Subscription& subscription
                           (subscription.with_deletions ? kDeletions : 0) |
                           (subscription.all_targets ? kAllTargets : 0);
   request.wants_withheld = {subscription.with_withheld};
-  request.takes_zstd = {takes_zstd};
+  request.takes_zstd = {!is_plain};
+  request.takes_shared_buffer = {!is_plain};
   for (const auto& [source, seq] : after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
   const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
@@ -131,15 +132,16 @@ struct Subscriber::Parts {
   SoleCaller caller{};
 
   // Release 0.3.0, which still runs while its package is being replaced, hangs up on an extension
-  // that it does not know.
+  // that it does not know. And a sandbox may forbid this program to map the shared buffer.
   reply::Following follow_any_release() {
     try {
       return follow(connection, resumption, passed);
     } catch (const Error& error) {
-      if (std::string_view(error.what()).find(kUnknownRequest) == std::string_view::npos) throw;
+      const std::string_view reason = error.what();
+      if (reason.find(kUnknownRequest) == reason.npos && reason != kCannotShareMemory) throw;
     }
     connection = Connection(socket);
-    return follow(connection, resumption, passed, /*takes_zstd=*/false);
+    return follow(connection, resumption, passed, /*is_plain=*/true);
   }
 
   void subscribe() {

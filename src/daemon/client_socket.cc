@@ -125,7 +125,12 @@ void ClientSocket::queue(const Reply& reply) {
 void ClientSocket::send_with(const Reply& reply, const Fd& file, Time now) {
   Bytes frame;
   append_reply(frame, reply);
-  iovec bytes{frame.data(), frame.size()};
+  gone_ |= !try_send_with(frame, file);
+  last_active_ = now;
+}
+
+bool ClientSocket::try_send_with(ByteSpan frame, const Fd& file) {
+  iovec bytes{const_cast<uint8_t*>(frame.data()), frame.size()};
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
   const msghdr message{.msg_iov = &bytes,
                        .msg_iovlen = 1,
@@ -137,9 +142,15 @@ void ClientSocket::send_with(const Reply& reply, const Fd& file, Time now) {
   header->cmsg_type = SCM_RIGHTS;
   const int passed = file.get();
   std::memcpy(CMSG_DATA(header), &passed, sizeof passed);
-  gone_ |= ::sendmsg(fd_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) != std::ssize(frame);
+  const ssize_t sent = ::sendmsg(fd_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  gone_ |= sent > 0 && sent < std::ssize(frame);
   unread_bytes_ += charge_for(frame.size());
-  last_active_ = now;
+  return sent == std::ssize(frame);
+}
+
+bool ClientSocket::is_empty() const {
+  int unread = 0;
+  return output_.empty() && ::ioctl(fd_.get(), SIOCOUTQ, &unread) == 0 && unread == 0;
 }
 
 bool ClientSocket::has_room() const {

@@ -41,6 +41,10 @@ class ClientSocket {
   void queue(const Reply& reply);
   // Sends a short reply at once, and passes the file with it. Nothing may be queued.
   void send_with(const Reply& reply, const Fd& file, Time now);
+  // The same for an encoded reply. If the kernel refuses, nothing is sent and the client stays.
+  bool try_send_with(ByteSpan frame, const Fd& file);
+  // Whether the client has taken all replies out of its socket. It asks the kernel.
+  bool is_empty() const;
   size_t queued_bytes() const { return output_.size(); }
   // Whether the socket can take what is queued, and the largest message after it.
   bool has_room() const;

@@ -6,6 +6,7 @@
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
 #include "daemon/settings_updater.h"
+#include "daemon/shared_buffer.h"
 #include "daemon/target_resolver.h"
 #include "daemon/trace.h"
 #include "rollcall/delivery_latency.h"
@@ -57,6 +58,7 @@ class Core {
   LargeValues& large_values() const { return assembly_.large_values(); }
   BlobWorkers& blob_workers() { return blob_workers_; }
   TargetResolver& targets() { return targets_; }
+  SharedBuffer& shared_buffer() { return shared_buffer_; }
   CursorRegistry& cursors() { return cursors_; }
 
   void trace(const TraceRecord& record) const {
@@ -97,6 +99,7 @@ class Core {
 
   TargetResolver targets_{manifest()};
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
+  SharedBuffer shared_buffer_;
   DeliveryTimes delivery_times_;
   rollcall::AdmissionTimes admission_times_;
   uint64_t payload_bytes_ = 0;

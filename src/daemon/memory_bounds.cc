@@ -78,6 +78,13 @@ size_t proposer_bytes(size_t links) {
 
 }  // namespace
 
+// Controllers and their neighbours have no memory to spare for it.
+bool may_share_memory(const Settings& settings) {
+  return std::ranges::none_of(settings.controllers, [&](const Controller& each) {
+    return each.node == settings.self || settings.port_to(each.node);
+  });
+}
+
 std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits& limits) {
   const size_t links = settings.shape.links();
   const size_t sources = settings.controllers.size();
@@ -106,6 +113,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the write buffer", SegmentWriter::kMaxWriteBytes},
       {"links", links * Channel::kMostBytes},
       {"clients", ClientServer::most_bytes(sources)},
+      {"the subscribers' shared buffer", may_share_memory(settings) ? SharedBuffer::kBytes : 0},
       {"delivery times", kRememberedDeliveryTimes * DeliveryTimes::kBytesPerMark},
       {"the roll call", roll_call_bytes(settings)},
       {"the quorum", quorum_bytes(settings)},

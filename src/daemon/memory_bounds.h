@@ -14,5 +14,7 @@ struct MemoryBound {
 // Each is computed from the constant that enforces it. A part that this node lacks has 0 bytes.
 std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits& limits);
 size_t total_bytes(const std::vector<MemoryBound>& bounds);
+// Whether this node offers its subscribers a SharedBuffer.
+bool may_share_memory(const Settings& settings);
 
 }  // namespace toruscast

@@ -38,10 +38,11 @@ struct ReplyBatch::Sink {
   size_t borrowed_bytes = 0;
 };
 
-void ReplyBatch::begin(ClientSocket& socket, Time now) {
+void ReplyBatch::begin(ClientSocket& socket, SharedBuffer::Writer* shared, Time now) {
   if (!copies_) copies_ = std::make_unique_for_overwrite<uint8_t[]>(kCopiesBytes);
   piece_begin_ = piece_end_ = copies_.get();
   socket_ = &socket;
+  shared_ = shared;
   now_ = now;
   written_bytes_ = 0;
   write();
@@ -49,6 +50,7 @@ void ReplyBatch::begin(ClientSocket& socket, Time now) {
 
 void ReplyBatch::end() {
   if (bytes_ > 0) write();
+  if (shared_) shared_->announce(now_);
   lender_.reset();
   socket_ = nullptr;
 }
@@ -95,7 +97,10 @@ void ReplyBatch::end_copied_piece() {
 
 bool ReplyBatch::write() {
   end_copied_piece();
-  socket_->write(pieces_, now_);
+  if (!shared_ || !shared_->append(pieces_, bytes_)) {
+    if (shared_) shared_->announce(now_);
+    socket_->write(pieces_, now_);
+  }
   written_bytes_ += std::exchange(bytes_, 0);
   pieces_.clear();
   lenders_.clear();

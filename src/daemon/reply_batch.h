@@ -2,20 +2,20 @@
 
 #include <sys/uio.h>
 
-#include "daemon/client_socket.h"
+#include "daemon/shared_buffer.h"
 
 namespace toruscast {
 
-// Gathers a subscriber's replies for one write. A message's data is not copied here: the kernel
-// takes it from the log's own entry. One batch serves all subscribers, one after the other, and
-// holds nothing in between. See journal/feeding-subscribers.md.
+// Gathers a subscriber's replies for one write. A message's data is not copied here: it goes
+// from the log's own entry to the socket or the shared buffer. One batch serves all subscribers,
+// one after the other, and holds nothing in between. See journal/feeding-subscribers.md.
 class ReplyBatch {
  public:
   // A batch is written once it has this much, unless the socket has less room.
   static constexpr size_t kFullBytes = 64 * KiB;
 
-  // Until end(), all replies to this client must go through the batch.
-  void begin(ClientSocket& socket, Time now);
+  // Until end(), all replies to this client must go through the batch. `shared` may be null.
+  void begin(ClientSocket& socket, SharedBuffer::Writer* shared, Time now);
   void end();
 
   // Whether the socket can take the largest message. If need be, it writes what has gathered.
@@ -43,6 +43,7 @@ class ReplyBatch {
   bool write();
 
   ClientSocket* socket_ = nullptr;
+  SharedBuffer::Writer* shared_ = nullptr;
   Time now_;
   size_t room_bytes_ = 0;
   size_t bytes_ = 0;

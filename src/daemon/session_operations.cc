@@ -1,10 +1,18 @@
 // The handlers of the requests with which an operator inspects a cluster and repairs a node.
+#include <nlohmann/json.hpp>
+
 #include "daemon/session.h"
 #include "daemon/status_json.h"
 
 namespace toruscast {
 
-Session::Progress Session::handle(const request::Status&, Turn turn) {
+Session::Progress Session::handle(const request::Status& request, Turn turn) {
+  if (request.is_brief.value) {
+    const Status status = core_.status(turn.now);
+    const nlohmann::json brief = {{"state", to_string(status.state)}, {"reason", status.reason}};
+    return answer(
+        reply::Status{brief.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
+  }
   return answer(reply::Status{status_json(core_, turn.now)});
 }
 

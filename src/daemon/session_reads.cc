@@ -1,4 +1,5 @@
 // The handlers of the requests that read the log and the current state.
+#include "daemon/memory_bounds.h"
 #include "daemon/session.h"
 
 namespace toruscast {
@@ -24,6 +25,8 @@ Session::Progress Session::subscribe(const request::Subscribe& request, bool fol
   if (request.only.value.bytes() > KeyFilter::kMostBytes)
     return answer(reply::Refused{KeyFilter::kTooLarge});
   subscription_.emplace(request, /*announces_gaps=*/follows, core_);
+  if (request.takes_shared_buffer.value && may_share_memory(core_.settings()))
+    subscription_->share(core_.shared_buffer().share_with(socket_));
   return answer(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
 }
 

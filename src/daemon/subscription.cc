@@ -76,8 +76,7 @@ int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core&
 }  // namespace
 
 Subscription::Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core)
-    : topics_(request.topics.begin(), request.topics.end()),
-      with_data_(request.with_data),
+    : with_data_(request.with_data),
       announces_gaps_(announces_gaps),
       options_(request.options.value),
       takes_zstd_(request.takes_zstd.value),
@@ -86,8 +85,12 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
                       (has(kAttributes) && has(kStateWithoutData))) {
   if (request.only.is_set()) only_ = std::make_unique<KeyFilter>(request.only.value);
   topic_bytes_ += request.only.value.bytes();
-  std::ranges::sort(topics_);
-  for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
+  if (!request.topics.empty()) {
+    topics_ =
+        std::make_unique<std::vector<std::string>>(request.topics.begin(), request.topics.end());
+    std::ranges::sort(*topics_);
+    for (const std::string& topic : *topics_) topic_bytes_ += sizeof(std::string) + topic.size();
+  }
 
   const std::set<Source> sources = all_sources(core);
   positions_.reserve(sources.size());
@@ -131,7 +134,7 @@ std::vector<std::pair<Source, Seq>> Subscription::after() const {
 
 size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket, Time now) {
   ReplyBatch& batch = shared_batch();
-  batch.begin(socket, now);
+  batch.begin(socket, shared_.get(), now);
   find_sources_with_news(core);
   pass_gaps_at_the_end(core, batch);
   waits_for_disk_ = false;
@@ -353,7 +356,7 @@ Subscription::Position* Subscription::find(Source source) {
 }
 
 bool Subscription::wants(std::string_view topic) const {
-  return topics_.empty() || std::binary_search(topics_.begin(), topics_.end(), topic);
+  return !topics_ || std::binary_search(topics_->begin(), topics_->end(), topic);
 }
 
 }  // namespace toruscast

@@ -14,6 +14,9 @@ class Subscription {
 
   Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core);
 
+  // Its replies may go through this from now on.
+  void share(std::unique_ptr<SharedBuffer::Writer> writer) { shared_ = std::move(writer); }
+
   // For each source, the last seq that it has passed.
   std::vector<std::pair<Source, Seq>> after() const;
 
@@ -67,8 +70,9 @@ class Subscription {
   // The positions that are short of what the log has delivered. Only these are worth a search.
   std::vector<Cursor> behind_;
   uint64_t behind_at_version_ = 0;
-  std::vector<std::string> topics_;  // sorted
-  std::unique_ptr<KeyFilter> only_;  // if it has one
+  std::unique_ptr<std::vector<std::string>> topics_;  // sorted; null for all
+  std::unique_ptr<KeyFilter> only_;                   // if it has one
+  std::unique_ptr<SharedBuffer::Writer> shared_;
   uint32_t topic_bytes_ = 0;
   ManifestVersion manifest_;  // it has the sources of this version
   bool with_data_;
@@ -80,7 +84,7 @@ class Subscription {
   bool waits_for_disk_ = false;
   Time next_progress_at_;
   uint64_t ended_at_version_ = 0;
-  Time behind_since_ = Time::max();
+  Time behind_since_ = Time::max();  // the maximum while it is not behind
 };
 
 }  // namespace toruscast

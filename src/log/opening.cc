@@ -3,6 +3,11 @@
 #include "wire/codec.h"
 
 namespace toruscast {
+namespace {
+
+constexpr uint64_t kStateChecksInASegment = 16;
+
+}  // namespace
 
 SegmentHeader SegmentedLog::next_header(WallTime now) const {
   SegmentHeader header{
@@ -157,6 +162,12 @@ void SegmentedLog::note_wait_for_state(WallTime now) {
   const bool may_wait = disk_bytes() > kLogBacklogBytes ||
                         (room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_));
   const size_t due = may_wait ? retention_.next_surplus(segments_, now) : 0;
+  // To ask about every source takes longer than the rest of a small commit. While the same segments
+  // are due, the answer seldom turns bad, and the trim itself asks again.
+  const std::pair question(
+      due > 0 ? segments_[due - 1].number : SegmentNumber(),
+      committed_bytes_ / (retention_.segment_bytes() / kStateChecksInASegment));
+  if (std::exchange(last_state_check_, question) == question && !waits_for_state_) return;
   const bool waited = std::exchange(waits_for_state_, without_unsaved_state(due) < due);
   // Those who found the log congested look again after a commit.
   if (waited && !waits_for_state_) wake_readers(streams_.begin()->first);

@@ -266,6 +266,8 @@ class SegmentedLog final : public Log {
   std::optional<uint64_t> room_bytes_;  // what the files may grow to, as last measured
   uint64_t cap_bytes_ = UINT64_MAX;
   bool waits_for_state_ = false;
+  // The last segment that was due when that was found, and how far the commits had come.
+  std::pair<SegmentNumber, uint64_t> last_state_check_;
   SegmentNumber room_from_;  // the segment whose opening is to make room for other files
   // Segments up to `last` are to make such room without an opening, once `written` is durable.
   struct EarlyTrim {

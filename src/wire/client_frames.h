@@ -82,17 +82,19 @@ struct Subscribe {
     kRolloutRecords = 128,  // also the state messages that hold a rollout's record
   };
   Extension<1, uint8_t> options;
-  Extension<2, bool> wants_withheld{};  // otherwise state that a revocation withholds is a gap
-  Extension<3, bool> takes_zstd{};      // otherwise kCompressedData holds only for LZ4
-  Extension<5, KeyFilter> only{};       // of the state messages, only those with these keys
+  Extension<2, bool> wants_withheld{};       // otherwise state that a revocation withholds is a gap
+  Extension<3, bool> takes_zstd{};           // otherwise kCompressedData holds only for LZ4
+  Extension<5, KeyFilter> only{};            // of the state messages, only those with these keys
+  Extension<6, bool> takes_shared_buffer{};  // see shared_buffer_frames.h
   auto fields() {
-    return std::tie(from_start, with_data, after, topics, options, wants_withheld, takes_zstd,
-                    only);
+    return std::tie(from_start, with_data, after, topics, options, wants_withheld, takes_zstd, only,
+                    takes_shared_buffer);
   }
 };
 struct Status {
   static constexpr uint8_t kType = 3;
-  auto fields() { return std::tie(); }
+  Extension<1, bool> is_brief{};  // only "state" and "reason", which is far less work
+  auto fields() { return std::tie(is_brief); }
 };
 struct SkipGaps {
   static constexpr uint8_t kType = 4;

@@ -65,7 +65,7 @@ TEST_F(ReplyBatchTest, AClientThatDoesNotReadLosesNothingAndLeavesNothingInTheDa
   for (const bool is_lent : {true, false}) {
     for (const size_t bytes : {kMaxDataBytes, size_t{0}, size_t{511}, size_t{512}, size_t{3000}}) {
       const size_t before = expected_.size();
-      batch_.begin(*socket_, Time());
+      batch_.begin(*socket_, nullptr, Time());
       while (queue(bytes, is_lent)) continue;
       batch_.end();
       EXPECT_EQ(batch_.total_bytes(), expected_.size() - before);
@@ -81,7 +81,7 @@ TEST_F(ReplyBatchTest, WhatTheKernelDoesNotTakeIsSentLaterAndInOrder) {
   const int narrow = 4 * KiB;
   ASSERT_EQ(::setsockopt(socket_->fd(), SOL_SOCKET, SO_SNDBUF, &narrow, sizeof narrow), 0);
   for (size_t bytes = 1000; bytes < kMaxDataBytes; bytes *= 3) {
-    batch_.begin(*socket_, Time());
+    batch_.begin(*socket_, nullptr, Time());
     while (queue(bytes, /*is_lent=*/true)) continue;
     batch_.end();
     EXPECT_GT(socket_->queued_bytes(), 0);
@@ -94,7 +94,7 @@ TEST_F(ReplyBatchTest, KeepsAnEntryUntilItsBytesAreWrittenAndNoLonger) {
   EntryPtr entry = make_entry(3000);
   const std::weak_ptr<const Entry> watched = entry;
   const reply::Delivery delivery{.message = {.data = (*entry->messages().begin()).data.stored}};
-  batch_.begin(*socket_, Time());
+  batch_.begin(*socket_, nullptr, Time());
   batch_.borrow_from(std::move(entry));
   batch_.queue(delivery);
   batch_.borrow_from(nullptr);
