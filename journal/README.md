@@ -91,7 +91,8 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [data-path-bounds.md](data-path-bounds.md): where time and CPU go at peak, and the most that each redesign could gain
 - [cost-after-deciding.md](cost-after-deciding.md): commits, subscribers, the heap and the cryptographic calls, and why BLAKE3 lost
 - [payload.md](payload.md): six copies, shards, or one path with pull
-- [compression.md](compression.md): LZ4 with our own decoder, although zstd is smaller
+- [compression.md](compression.md): LZ4 and then Zstandard, each with our own decoder
+- [dense-entries.md](dense-entries.md): filling by stored size, rarer seals, and parsing a body once
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
 - [tls-records.md](tls-records.md): framing TLS records ourselves, and whose AES-GCM to call
 - [cost-of-an-entry.md](cost-of-an-entry.md): cold state, a smaller tally, and the allocators and flags that did not help

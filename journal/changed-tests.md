@@ -377,3 +377,10 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - `alerts_test.yml` keeps every input and time. Ten alerts now count their nodes, so their expected labels have no `instance`, and the annotation `which` must name the same node. The test of ToruscastLinkDown has both ends of each cable.
 - `test_prometheus_scrapes_them_and_fires_an_alert` waited for a pending ToruscastDown while ToruscastStuck was firing, which now silences it. It waits for `toruscast_up` to be 0 instead, and `alerts_test.yml` covers the rule.
+
+## Dense entries
+
+- `Entry.MustFitEvenIfItsMessagesWereNotCompressed` demanded that decoding refuse an entry that expands past 68 KiB. Level 3 allows that, so it now demands the refusal at 512 KiB, to the byte, and that an entry past 68 KiB needs level 3. `DenseEntries.AreValidOnlyAtLevelThree` shows that level 2 still refuses it. The fuzzer's bound follows.
+- `Pacer.GathersMessagesLonger...` expects 102 ms in place of 54.5 at turns of 10 ms.
+- `test_only_a_subscriber_that_asks_gets_the_data_compressed` now also asks for Zstandard, and demands plain data for a client that asks as 0.3.0 does.
+- At level 3 the simulator's bursts of large messages would all fit in one entry. Those of an odd number are now random bytes, so that they still make stretches. Level 2 has the old bursts.

@@ -4,6 +4,8 @@ At peak every node logs 2.7 TB a day, and real orders are text. So a controller 
 message once, and the entry stays that way on the links, in the log and in the state's files.
 [The format](../docs/reference/wire-format.md#compression) has the rules.
 
+Level 2 has only LZ4, and the next five sections say why it was chosen. [Level 3 has Zstandard](#zstandard-after-all), and [denser entries](dense-entries.md).
+
 ## zstd or LZ4
 
 Commit b0e3a2d has both. It builds with zstd at level 1 given `cmake -DTORUSCAST_ZSTD=ON` and
@@ -84,3 +86,72 @@ The log gains less than the links, because at this rate most commits hold one en
 | real orders | 27.0 (27.0) | 0.403 (0.408) | 0.56 | 0.37 |
 
 A hostile block of 64 KB can take about 300 microseconds to decode (a rough figure), and each subscriber pays that.
+
+## Zstandard after all
+
+On 128 machines a third of each machine went to its network and kernel, and every byte also wears 4,096 disks. So we tried both stronger compressors.
+The objection above still stands, and we met it as we had for LZ4: **the decoder is ours.** We had overrated that work. A message is one block with no dictionary and no earlier tables, and
+decoding that takes about 540 lines. They also keep libzstd out of the client library.
+
+### The compressors
+
+These are 1,500 of the lab's orders with a mean of 11 KB, and the least CPU time of five passes on a very busy machine, where times vary by a third. Compressing here leaves out the controller's check.
+
+| | ratio | compress, µs | our decoder, µs | libzstd's | context, KiB |
+|---|--:|--:|--:|--:|--:|
+| LZ4 | 3.28 | 14 | 3.9 | | |
+| LZ4 HC, level 4 | 4.05 | 75 | 3.5 | | |
+| LZ4 HC, level 9 | 4.09 | 147 | 4.1 | | |
+| zstd 1, matches from 6 bytes, small tables | 5.13 | 32 | 16.1 | 10.4 | 292 |
+| zstd 3 | 5.22 | 40 | 15.2 | 13.7 | 644 |
+| zstd 5 | 5.39 | 67 | 11.6 | 9.1 | 1,028 |
+| zstd 5, matches from 6 bytes, small tables | 5.48 | 65 | 9.5 | 8.4 | 308 |
+| zstd 9 | 5.75 | 192 | 10.1 | 9.3 | 1,028 |
+| zstd 15 | 6.00 | 1,575 | 9.1 | 8.7 | 1,744 |
+
+The two rows with small tables are what a controller uses. `compression_bench` gives them 5.09 and 5.35 on the lab's mix, where LZ4 has 3.33.
+We did not try a dictionary: one that is trained on the lab's generator would say nothing of a site's orders.
+
+### On a cluster
+
+This is the peak on 3x3x3 with eight controllers and `pace_us = 10000`, with dense entries and seals every 100 ms. The variants took turns, three runs of 6 s each, on cores that builds were also using.
+So the bytes are exact, and CPU figures that differ by less than a fifth mean little. They are medians, with the range for the relay.
+
+| | `wire_ratio` | `log_ratio` | a relay, cores | the busiest controller | a C++ subscriber that reads all, µs a message |
+|---|--:|--:|--:|--:|--:|
+| LZ4 | 0.308 | 0.318 | 0.056 (0.053 to 0.058) | 0.155 | 7.0 |
+| LZ4 HC 4 | 0.257 | 0.265 | 0.052 (0.052 to 0.056) | 0.226 | 6.3 |
+| **Zstandard** | **0.200** | **0.206** | 0.057 (0.046 to 0.061) | 0.195 | 15.7 |
+
+A second subscriber, which asked for a topic that had no orders, took 0.001 core with each of the three. That is nearer the usual case, since a node decodes only the orders that name it.
+One that reads the whole peak pays 0.03 core more with Zstandard. On loopback the relay's CPU does not tell the three apart. We kept Zstandard because it alone brings the log under 0.25,
+and it costs a controller less than HC does. [The patch](patches/lz4-hc.patch) has HC, and the switches of these trials.
+
+The daemon decodes for Python clients and for C++ clients of 0.3.0, on its loop. Such a subscriber that reads everything now costs it about 10 µs more for each message.
+
+### A storm
+
+Zstandard would halve the rate at which a controller can take text. So `CompressionBudget` gives the thorough setting 2 MB a second and the quick one 14, and the rest takes LZ4.
+By the times above, that adds at most about 0.05 core to a controller at any rate. We did not time a storm of text. Random bytes are still not tried, which takes 0.2 to 0.4 µs with any compressor.
+A controller that was starved of cores took its orders in bursts, and up to a tenth of the bytes then got LZ4.
+
+The context takes 0.3 MiB, which a controller's bound did not have. Sealing now frees each draft as soon as its entry exists, and that gave back 1 MiB.
+
+### What is left
+
+For each byte of orders, a relay's log held this in one run with 40 controllers on 4x4x5 and 10 ms turns:
+
+| | |
+|---|--:|
+| compressed blocks | 0.191 |
+| topics, keys, ids and lengths | 0.005 |
+| the entries' headers and seals | 0.004 |
+| the log's records, and the padding of commits | 0.007 |
+
+So a tighter encoding of the fields could gain 2% at most. The blocks are mostly the generator's random addresses and hashes, and zstd 15 takes only a tenth more off them.
+The next large step is a delta against the key's last value, which needs a real site's trace.
+
+### Checking the decoder
+
+Unit tests have it decode what libzstd makes at 17 levels, and spoil 20,000 blocks. Whatever it takes, libzstd must decode to the same bytes. The fuzzer asks the same.
+A separate run of 500,000 inputs under ASan and UBSan, from 200 seeds, found nothing.

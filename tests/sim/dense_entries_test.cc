@@ -91,6 +91,19 @@ TEST(DenseEntries, AreValidOnlyAtLevelThree) {
   EXPECT_EQ(third.judge(*third.forge(kMaxEntryMessages + 1, zstd)), Validity::kTooLarge);
 }
 
+TEST(DenseEntries, OnlyTheSealThatTakesALonePublishIsHurried) {
+  Leader leader(kThirdLevel);
+  Node& node = *leader.solo.node;
+  node.hurry_seal();  // as for a retry, which adds no message
+  EXPECT_FALSE(node.is_seal_hurried());
+  ASSERT_TRUE(node.publish({.topic = "routes"}));
+  EXPECT_FALSE(node.is_seal_hurried());
+  node.hurry_seal();
+  EXPECT_TRUE(node.is_seal_hurried());
+  leader.seal(0, {});
+  EXPECT_FALSE(node.is_seal_hurried());
+}
+
 TEST(DenseEntries, AStormTakesTheCheapCompressorAndLaterOrdersTheGoodOne) {
   CompressionBudget budget;
   std::array<size_t, 3> bytes{};
