@@ -28,6 +28,12 @@ Checking k signatures is the easy part. These are the ways round that check, fou
 
 What remains is denial of service until the revocation, which a thief always had. The guide lists the two cases in which ranks are forgotten, and the one in which former approvers still count.
 
+## What the tests found
+
+Nine of the checks were switched off in turn, and each time the simulated thief got through in at least one test.
+
+The random procedures found one bug on their first run. A takeover's copy with the signatures of former approvers was compared with the newest approval of any controller, its own included. So it left the history once its key changed again. It is now compared only with the others.
+
 ## Options
 
 None of the rejected options was built. Each fails by argument.

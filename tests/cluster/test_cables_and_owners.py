@@ -24,7 +24,7 @@ class CorruptingCable(FolderTest):
         shape = "3x3"
         controllers = [0]
         expect = "safe-only"
-        retain_mib = 8
+        log = { segment_mib = 1, retain_mib = 8 }
         traffic = { per_s = 20, mean_kb = 3, duration_s = 250 }
         fault = [{ kind = "corrupt", at_s = 0.1, links = [[4, 5]], percent = 2 }]
     """
