@@ -1,6 +1,7 @@
 // toruscast approve, and the reading of what it writes. See docs/guide/approvals.md.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
