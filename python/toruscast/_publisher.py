@@ -199,7 +199,8 @@ class Publisher(Closeable):
         values of their keys.
         """
         deadline = deadline_after(timeout)
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after, approvals=approvals)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after,
+                           approvals=approvals)
         return self._submit(request, deadline, waits=True)._result()
 
     def publish_large(self, topic: str, key: str, value: Value, *, id: str = "", expires_unix_ms: int = 0,
@@ -239,7 +240,8 @@ class Publisher(Closeable):
              timeout: float | None = None, only_if: Conditions = None, after: After = None,
              approvals: Approvals = ()) -> Pending:
         """As publish(), but it does not wait for the answer. It blocks only while the cluster pushes back."""
-        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after, approvals=approvals)
+        request = _request(topic, key, to_bytes(data), id, expires_unix_ms, to, only_if, after=after,
+                           approvals=approvals)
         return self._submit(request, deadline_after(timeout), waits=False)
 
     def flush(self, timeout: float | None = None) -> None:

@@ -19,7 +19,8 @@ import toruscast  # noqa: E402
 TOPIC = "tables"
 # It keeps a file for each key, and a line for each run. It rejects a value that begins with "bad".
 PROGRAM = ('cd "$0"; if [ "$TORUSCAST_KIND" = deleted ]; then rm "$TORUSCAST_KEY"; else cat >new; '
-           'head -c 9 new | tr -cd a-z0-9 >>../runs; echo >>../runs; ! grep -qa ^bad new && mv new "$TORUSCAST_KEY"; fi')
+           'head -c 9 new | tr -cd a-z0-9 >>../runs; echo >>../runs; '
+           '! grep -qa ^bad new && mv new "$TORUSCAST_KEY"; fi')
 
 
 class ApprovalTest(ClusterTest):
