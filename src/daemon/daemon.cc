@@ -16,6 +16,7 @@
 #include "daemon/sealer.h"
 #include "daemon/standby.h"
 #include "daemon/supervisor.h"
+#include "daemon/time_slice.h"
 #include "daemon/worker.h"
 
 namespace toruscast {
@@ -168,7 +169,10 @@ class Daemon {
     TRY(check_files(now));
     reload_config();
     const Time clients = clients_.serve(now);
-    if (pacer_.wants_core_waits(now)) pacer_.note_core_waits(take_core_waits(), now);
+    if (pacer_.wants_core_waits(now)) {
+      pacer_.note_core_waits(take_core_waits(), now);
+      ask_for_time_slice(time_slice_for(core_.settings(), pacer_.long_interval()));
+    }
     news_.report(core_.assembly(), now);
     const Time watchdog = supervisor_.step(core_.assembly(), now);
     if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once

@@ -11,6 +11,7 @@
 
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "base/limits.h"
 #include "base/operator_socket.h"
@@ -49,13 +50,18 @@ void tame_allocator() {
   ::mallopt(M_ARENA_MAX, 1);
 }
 
+void ask_for_prompt_wake_ups() {
+  constexpr uint64_t kTimerSlackNs = 5'000;
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  ask_for_time_slice(kShortestSlice);
+}
+
 // Since Linux 6.12 a thread may choose its time slice, and one with a short slice preempts one with
 // a long slice when it wakes. Its share of the CPU stays the same. Older kernels ignore the
 // request.
-void ask_for_prompt_wake_ups() {
-  constexpr uint64_t kTimerSlackNs = 5'000;
-  constexpr uint64_t kSliceNs = 200'000;
-  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+void ask_for_time_slice(Duration slice) {
+  thread_local Duration asked{};
+  if (std::exchange(asked, slice) == slice) return;
 
   struct {  // the kernel's sched_attr, which glibc 2.36 lacks
     uint32_t size, policy;
@@ -66,7 +72,7 @@ void ask_for_prompt_wake_ups() {
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  attributes.runtime_ns = kSliceNs;
+  attributes.runtime_ns = slice / 1ns;
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -13,6 +13,10 @@ namespace toruscast {
 void tame_allocator();
 // For this thread and those that it starts. It is only a hint.
 void ask_for_prompt_wake_ups();
+// The same, for this thread alone. When cores are short, the threads with the shortest slices run
+// first, and are interrupted most often.
+constexpr Duration kShortestSlice = 200us;
+void ask_for_time_slice(Duration slice);
 
 // The system's time when this was first called, plus the time that has really passed since. The log
 // ages its segments by it, so that setting the system's clock neither stops nor hastens retention.
