@@ -1,7 +1,6 @@
 #include "lab/host/process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -78,14 +77,6 @@ void await_change(pid_t child, int changes) {
 }
 
 }  // namespace
-
-Lifetime tied_lifetime_for(size_t daemons) {
-  constexpr size_t kCrowdOnACore = 2;
-  cpu_set_t cores;
-  const bool is_crowded = ::sched_getaffinity(0, sizeof cores, &cores) == 0 &&
-                          daemons > kCrowdOnACore * CPU_COUNT(&cores);
-  return is_crowded ? Lifetime::kTiedInSession : Lifetime::kTied;
-}
 
 void take_children_along_when_interrupted() {
   sigset_t signals;

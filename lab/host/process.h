@@ -16,12 +16,6 @@ enum class Lifetime {
   kTiedInSession,  // like kTied, and it stays in this process's session
 };
 
-// For so many daemons that are to end with this process. Linux's sched_autogroup shares the cores
-// out by session. If each daemon had its own on a crowded machine, all the lab's publishers and
-// subscribers together would get about as much time as one of them. A few daemons do get their own,
-// so that other work on the machine does not crowd them out. See journal/the-labs-subscribers.md.
-Lifetime tied_lifetime_for(size_t daemons);
-
 // From now on SIGINT, SIGTERM and SIGHUP kill every child, wait for them, and exit. Call it before
 // any thread is started.
 void take_children_along_when_interrupted();

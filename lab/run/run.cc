@@ -1,5 +1,7 @@
 #include "lab/run/run.h"
 
+#include <sched.h>
+
 #include <list>
 
 #include "lab/cluster/small_disk.h"
@@ -20,6 +22,21 @@ namespace toruscast::lab {
 namespace {
 
 constexpr RunTime kTick = 20ms;
+
+// Linux's sched_autogroup shares the cores out by session. If each node had its own in a heavy run
+// on a crowded machine, all the lab's publishers and subscribers together would get little more
+// time than one node. In any other run each does get its own, so that other work on the machine
+// does not crowd them out. See journal/the-labs-subscribers.md.
+Lifetime lifetime_of_nodes(const Scenario& scenario, size_t nodes) {
+  constexpr size_t kCrowdOnACore = 2;
+  constexpr double kHeavyDeliveriesPerS = 40'000;
+  cpu_set_t cores;
+  const bool is_crowded = ::sched_getaffinity(0, sizeof cores, &cores) == 0 &&
+                          nodes > kCrowdOnACore * CPU_COUNT(&cores);
+  const bool is_heavy = double(nodes * scenario.messages.size()) >
+                        kHeavyDeliveriesPerS * to_seconds(scenario.duration);
+  return is_crowded && is_heavy ? Lifetime::kTiedInSession : Lifetime::kTied;
+}
 
 class Run {
  public:
@@ -257,7 +274,7 @@ class Run {
   Narrator narrator_{scenario_, options_.say};
   Shaper shaper_{scenario_};
   Cabling cabling_{scenario_.shape, venue_.addresses()};
-  Cluster cluster_{folder_, venue_.nodes(), tied_lifetime_for(venue_.nodes().size()),
+  Cluster cluster_{folder_, venue_.nodes(), lifetime_of_nodes(scenario_, venue_.nodes().size()),
                    options_.before_start};
   Watcher watcher_{scenario_, cluster_, ledger_, payloads_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
