@@ -66,6 +66,9 @@ class Network {
   void send(NodeId from, Port port, const Frame& frame);
   void send_bytes(NodeId from, Port port, Bytes bytes);
   bool has_room(NodeId from, Port port) const;
+  Duration path_round_trip(NodeId from, Port port) const {
+    return 2 * options_.delay + end(from, port).extra + end(from, port).peer->extra;
+  }
   bool is_up(NodeId node, Port port) const { return end(node, port).up; }
   size_t queued_bytes(NodeId from, Port port) const {
     return end(from, port).peer->bytes_under_way();

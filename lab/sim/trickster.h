@@ -38,6 +38,9 @@ class Trickster final : public Links {
 
   void send(Port port, const Frame& frame) override;
   bool has_room(Port port) const override { return network_.has_room(settings_.self, port); }
+  Duration path_round_trip(Port port) const override {
+    return network_.path_round_trip(settings_.self, port);
+  }
 
  private:
   enum Trick {

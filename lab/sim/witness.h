@@ -30,6 +30,7 @@ class Witness final : public Store, public Links {
 
   void send(Port port, const Frame& frame) override;
   bool has_room(Port port) const override { return links_->has_room(port); }
+  Duration path_round_trip(Port port) const override { return links_->path_round_trip(port); }
 
   void append(EntryPtr entry) override;
   void stage(StagedEntry staged) override;

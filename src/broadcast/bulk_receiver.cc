@@ -10,19 +10,25 @@ namespace {
 // A node that lacks this many entries is behind, and counts as such for kBulkHold afterwards.
 constexpr uint64_t kBulkLagEntries = kWindowEntries / 4;
 constexpr Duration kBulkHold = 1s;
+// A node that has found the trees without shards tries them again after this time.
+constexpr Duration kShardlessHold = 5s;
 // A run takes the place of the shards, which fill four lanes. A longer one would gain nothing.
 constexpr size_t kMostRunBytes = 2 * MiB;
 constexpr size_t kLargestEntryCost = bulk_cost(kMaxEntryBytes);
 // A supplier may trail another neighbour by this many round trips, and at least by this time.
-constexpr int kTrialRoundTrips = 3;
-constexpr Duration kShortestTrial = 30ms;
+constexpr int kTrialRoundTrips = 2;
+constexpr Duration kShortestTrial = 20ms;
 // Nodes that share a machine fall behind together. If each then turned to a neighbour outside, the
 // machine would take every byte many times. So a distant neighbour must lead by this much more.
-constexpr int kTrialsForDistance = 8;
+constexpr int kTrialsForDistance = 4;
 // A supplier is passed over for this long, doubled at each further failure up to four times.
 constexpr Duration kShunOfSlow = 500ms;
 constexpr Duration kShunOfFalse = 10s;
 constexpr uint8_t kMostDoublings = 4;
+// After a false run, the node takes only decided entries for this long.
+constexpr Duration kDecidedOnlyFor = 2s;
+// Each change of what the neighbours are asked to tell costs a frame on every link.
+constexpr Duration kPositionsLinger = 200ms;
 // If no entry comes for this long, the node leaves the bulk path for kBulkAbsence.
 constexpr Duration kLongestStall = 1s;
 constexpr Duration kBulkAbsence = 3s;
@@ -40,13 +46,15 @@ uint32_t hops_between(const Shape& shape, NodeId one, NodeId other) {
 }  // namespace
 
 BulkReceiver::BulkReceiver(Context& context, const Controller& controller, const TreeFamily& own,
-                           const SpareTrees& spares, const HeadTracker& heads)
+                           const SpareTrees& spares, const HeadTracker& heads,
+                           const BulkSender& sender, EntryRun& run)
     : context_(context),
       controller_(controller),
       own_(own),
       spares_(spares),
       heads_(heads),
-      run_(controller.source, next()) {
+      sender_(sender),
+      run_(run) {
   const Shape& shape = context.settings.shape;
   const NodeId self = context.settings.self;
   for (Port port : context.ports) {
@@ -79,9 +87,13 @@ bool BulkReceiver::receive(Port port, const BulkPiece& piece) {
   if (piece.offset == 0) received_ += bulk_cost(piece.entry_bytes);
   const Index end = run_.end();
   // planted: a-run-has-no-end
-  if (received_ > credit_ || !run_.add(piece)) {
+  if (received_ > credit_) {
     ++context_.port_status[port.value].bad_frames;
     shun_supplier(kShunOfFalse);
+    return true;
+  }
+  if (!run_.add(piece)) {
+    reject_run();
     return true;
   }
   if (run_.end() == end) return piece.index < next();  // It may be owed credit.
@@ -90,7 +102,12 @@ bool BulkReceiver::receive(Port port, const BulkPiece& piece) {
 }
 
 void BulkReceiver::note_position(Port port) {
-  if (!supplier_ || position(port) <= next() || !can_supply(port)) return;
+  if (!supplier_ || port == supplier_) return;
+  // Bytes seldom flow towards the source for more than one hop, so a neighbour that is nearer to it
+  // need only be level. If they do, the circle is broken like any other stall.
+  const bool is_level = neighbours_[port.value].is_upstream && position(port) >= next();
+  if (!(is_level || position(port) > run_.end()) || sender_.supplies(port) || !can_supply(port))
+    return;
   auto its = rank(port);
   auto best = rank(better_supplier_.value_or(*supplier_));
   std::get<3>(its) = std::get<3>(best) = 0;  // The tie-break is not worth a change.
@@ -106,9 +123,7 @@ EntryPtr BulkReceiver::proven_entry() {
   const auto try_family = [this](const TreeFamily& family) {
     if (run_.first_proven()) return;
     proven_by_ = family.id();
-    if (run_.prove(family.tally())) return;
-    ++context_.port_status[supplier_->value].bad_copies;
-    shun_supplier(kShunOfFalse);
+    if (!run_.prove(family.tally())) reject_run();
   };
   try_family(own_);
   for (const SpareFamily* spare : spares_.active()) try_family(spare->trees());
@@ -143,7 +158,20 @@ bool BulkReceiver::is_wanted() {
           context_.settings.fault_budget) {
     behind_until_ = now + kBulkHold;
   }
-  return context_.has_long_turns || (now < behind_until_ && !context_.is_congested());
+  // Trees that lead through nodes on this path bring no shards, and a pull for each entry is dear.
+  if (!is_active_ && own_.tally().is_starved() && has_neighbour_on_long_turns()) {
+    const auto majority = own_.tally().majority_for(next());
+    if (majority && majority->votes - majority->shards > context_.coder.parity_trees())
+      context_.lacks_shards_until = now + kShardlessHold;
+  }
+  return context_.has_long_turns || now < context_.lacks_shards_until ||
+         (now < behind_until_ && !context_.is_congested());
+}
+
+bool BulkReceiver::has_neighbour_on_long_turns() const {
+  return std::ranges::any_of(context_.ports, [this](Port port) {
+    return context_.links.neighbours_interval(port) >= kLongTurn;
+  });
 }
 
 // The run up to the next vote must fit into the credit, even if all its entries are the largest.
@@ -180,7 +208,10 @@ BulkReceiver::Rank BulkReceiver::rank(Port port) const {
                           uint64_t{port.value} * 131071) *
                          0x9e3779b97f4a7c15;
   const auto spread = static_cast<uint32_t>((mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 >> 33);
-  return {context_.now < neighbour.shunned_until, context_.distant_links[port.value],
+  // The longest turns show a starved machine, whose delay all the nodes below would share.
+  const bool is_starved =
+      context_.distant_links[port.value] && context_.links.neighbours_interval(port) > kLongTurn;
+  return {context_.now < neighbour.shunned_until || is_starved, context_.distant_links[port.value],
           !neighbour.is_upstream, port == own_.root_port() ? UINT32_MAX : spread};
 }
 
@@ -208,12 +239,15 @@ Time BulkReceiver::step(Situation situation) {
   }
 
   choose_stride();
-  Time wake = context_.has_long_turns ? Time::max() : behind_until_;
+  Time wake =
+      context_.has_long_turns ? Time::max() : std::max(behind_until_, context_.lacks_shards_until);
   if (const auto better = std::exchange(better_supplier_, std::nullopt);
       better && can_supply(*better)) {
     set_supplier(better);
   }
+  if (is_decided_only_ && context_.now >= decided_only_until_) restart_session();
   awaits_bytes_ = has_majority_past_run();
+  if (awaits_bytes_) needs_positions_until_ = context_.now + kPositionsLinger;
   if (situation.is_held_up) {
     restart_timers();
   } else {
@@ -291,6 +325,14 @@ Time BulkReceiver::watch_for_stall() {
   return due;
 }
 
+// An honest supplier may have passed on a liar's entries, so it is first asked for decided ones.
+void BulkReceiver::reject_run() {
+  decided_only_until_ = context_.now + kDecidedOnlyFor;
+  if (!is_decided_only_) return restart_session();
+  ++context_.port_status[supplier_->value].bad_copies;
+  shun_supplier(kShunOfFalse);
+}
+
 void BulkReceiver::shun_supplier(Duration least) {
   Neighbour& neighbour = neighbours_[supplier_->value];
   if (context_.now > neighbour.shunned_until + least * (1 << kMostDoublings))
@@ -306,10 +348,15 @@ void BulkReceiver::set_supplier(std::optional<Port> port) {
   if (supplier_ && credit_ > 0) to_cancel_.set(supplier_->value);
   supplier_ = port;
   better_supplier_.reset();
-  run_.drop_unproven();
   trials_ = {};
+  restart_session();
+}
+
+void BulkReceiver::restart_session() {
+  run_.drop_unproven();
   received_ = credit_ = 0;
-  if (port) session_ = ++context_.bulk_sessions;
+  session_ = ++context_.bulk_sessions;
+  is_decided_only_ = context_.now < decided_only_until_;
 }
 
 // Returns false if a link had no room.
@@ -325,7 +372,8 @@ bool BulkReceiver::send_requests() {
   if (credit >= credit_ + budget / 4) {
     if (to_cancel_[supplier_->value] || !context_.can_send(*supplier_)) return false;
     credit_ = credit;
-    context_.links.send(*supplier_, BulkRequest{controller_.source, session_, run_.end(), credit});
+    context_.links.send(*supplier_, BulkRequest{controller_.source, session_, run_.end(), credit,
+                                                is_decided_only_});
   }
   return to_cancel_.none();
 }

@@ -2,31 +2,38 @@
 // docs/design/flow-control.md.
 #pragma once
 
-#include "broadcast/entry_run.h"
+#include "broadcast/bulk_sender.h"
 #include "broadcast/head_tracker.h"
 #include "broadcast/spare_trees.h"
 
 namespace toruscast {
 
 // Only votes need independent paths. So a node that is behind, or short of cores, takes no shards.
-// One neighbour, its *supplier*, sends it each entry whole as soon as that neighbour has decided
+// One neighbour, its *supplier*, sends it each entry whole as soon as that neighbour has
 // it. The node decides an entry once a majority of the trees have voted for it or for a later entry
 // of the same run. The further behind it is, the fewer entries it takes votes for.
 //
 // At first the supplier is a neighbour that is nearer to the source, so the suppliers form a tree.
-// The node changes only to a neighbour that has decided what it lacks, which cannot be below it in
-// that tree. If no supplier brings the bytes, it leaves this path, so no delivery depends on one.
+// The node leaves it only for a neighbour that has decided what it lacks, which cannot be below it
+// in that tree, and returns when it can. If no supplier brings the bytes, it leaves this path, so
+// no delivery depends on one.
 class BulkReceiver {
  public:
+  // A node with such turns is short of cores.
+  static constexpr Duration kLongTurn = 10ms;
+
   // The children's windows in `own` tell how far each neighbour has decided.
   BulkReceiver(Context& context, const Controller& controller, const TreeFamily& own,
-               const SpareTrees& spares, const HeadTracker& heads);
+               const SpareTrees& spares, const HeadTracker& heads, const BulkSender& sender,
+               EntryRun& run);
 
   bool is_active() const { return is_active_; }
   // It needs the votes for each entry whose index is a multiple of this. It is 0 unless active.
   uint8_t vote_stride() const { return stride_; }
   // Whether it has a majority for an entry that has yet to come, as of the last step.
   bool awaits_bytes() const { return awaits_bytes_; }
+  // Whether the neighbours should tell this node at once of each entry that they decide.
+  bool needs_positions() const { return stride_ == 1 && context_.now < needs_positions_until_; }
 
   // Returns whether this calls for a step.
   bool receive(Port port, const BulkPiece& piece);
@@ -75,6 +82,7 @@ class BulkReceiver {
   size_t budget_bytes() const;
   Duration patience() const;
   bool is_wanted();
+  bool has_neighbour_on_long_turns() const;
   void choose_stride();
   bool has_majority_past_run() const;
   Index position(Port port) const;
@@ -83,8 +91,10 @@ class BulkReceiver {
   std::optional<Port> best_of(const auto& is_candidate) const;
   Time judge_supplier();
   Time watch_for_stall();
+  void reject_run();
   void shun_supplier(Duration least);
   void set_supplier(std::optional<Port> port);
+  void restart_session();
   bool send_requests();
 
   Context& context_;
@@ -92,7 +102,8 @@ class BulkReceiver {
   const TreeFamily& own_;
   const SpareTrees& spares_;
   const HeadTracker& heads_;
-  EntryRun run_;
+  const BulkSender& sender_;
+  EntryRun& run_;
   Family proven_by_;
 
   bool is_active_ = false;
@@ -100,12 +111,15 @@ class BulkReceiver {
   uint8_t stride_ = 0;
   Time behind_until_;
   Time given_up_until_;
+  Time decided_only_until_;
+  Time needs_positions_until_;
   std::optional<Time> stalled_since_;
 
   std::optional<Port> supplier_;
-  std::optional<Port> better_supplier_;  // It has been seen ahead of this node since the last step.
+  std::optional<Port> better_supplier_;  // It has shown itself since the last step.
   PortSet to_cancel_;
   uint32_t session_ = 0;
+  bool is_decided_only_ = false;  // The supplier vouches for all that it sends in this session.
   // These two count from the start of the session, by bulk_cost().
   uint64_t received_ = 0;
   uint64_t credit_ = 0;

@@ -7,22 +7,44 @@ namespace toruscast {
 void BulkSender::receive(Port port, const BulkRequest& request) {
   Follower& follower = followers_[port.value];
   if (request.session != follower.session)
-    follower = {.session = request.session, .cursor = request.from};
+    follower = {
+        .session = request.session, .cursor = request.from, .decided_only = request.decided_only};
   follower.credit = request.credit;
 }
 
-Sending BulkSender::send_next(Port port, Index next, Index child_next) {
+Index BulkSender::end_for(const Follower& follower) const {
+  if (follower.decided_only) return own_.tally().next();
+  return own_.root_port() ? std::max(run_.end(), own_.last_vote().index + 1) : run_.end();
+}
+
+// At the controller's neighbour, the path begins with the staged entries that it has voted for.
+EntryPtr BulkSender::undecided(Index index) const {
+  if (EntryPtr entry = run_.find(index)) return entry;
+  const StagedEntry* staged = context_.store.find_staged(source_, index);
+  const Tally::Vote* vote =
+      staged && own_.root_port()
+          ? own_.tally().find(own_.routes().in[own_.root_port()->value], index)
+          : nullptr;
+  return vote && vote->certified && vote->digest == staged->entry->digest() ? staged->entry
+                                                                            : nullptr;
+}
+
+Sending BulkSender::send_next(Port port) {
   Follower& follower = followers_[port.value];
+  const Index child_next = own_.relay().child(port).next();
   if (follower.cursor < child_next) {
     follower.cursor = child_next;
     follower.offset = 0;
     follower.needed = follower.spent;
   }
-  if (!has_next(port, next)) return Sending::kNothing;
+  if (!has_next(port)) return Sending::kNothing;
   if (!context_.may_read_for(port, source_, follower.cursor)) return Sending::kLater;
-  const EntryPtr entry = context_.store.read(source_, follower.cursor);
-  if (!entry) {
-    // The entry is trimmed or damaged, so the neighbour will turn to another supplier.
+  const bool is_decided = follower.cursor < own_.tally().next();
+  const EntryPtr entry =
+      is_decided ? context_.store.read(source_, follower.cursor) : undecided(follower.cursor);
+  if (!entry && !is_decided) return Sending::kNothing;
+  if (!entry || follower.offset >= entry->bytes().size()) {
+    // The entry is trimmed, damaged or replaced, so the neighbour will turn to another supplier.
     follower.cursor = Index(UINT64_MAX);
     return Sending::kNothing;
   }

@@ -71,8 +71,9 @@ struct Context {
   Time storm_until;                              // likewise
   // Positive if the sources on which it is behind have lately had a quarter of the decided bytes.
   int64_t pulled_surplus_bytes = 0;
-  // These four are for the bulk path: see BulkReceiver.
+  // These five are for the bulk path: see BulkReceiver.
   bool has_long_turns = false;
+  Time lacks_shards_until;
   PortSet distant_links;  // Their paths take much longer than that of the quickest link.
   std::array<uint64_t, kMaxLinks> bulk_bytes{};  // by port, of all sources so far
   uint32_t bulk_sessions = 0;

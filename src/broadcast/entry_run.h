@@ -17,6 +17,10 @@ class EntryRun {
   // The entry that the supplier must send next.
   Index end() const { return next_ + entries_.size(); }
   bool empty() const { return entries_.empty(); }
+  // Null unless it holds that entry, proven or not.
+  EntryPtr find(Index index) const {
+    return index >= next_ && index < end() ? entries_[index - next_] : nullptr;
+  }
   // What it holds, by bulk_cost(). An entry counts whole from its first piece on.
   size_t bytes() const { return bytes_ + (partial_bytes_ > 0 ? bulk_cost(partial_bytes_) : 0); }
 

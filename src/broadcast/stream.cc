@@ -20,12 +20,13 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       validator_(context.settings, controller),
       lag_balancer_(context, controller),
       pull_server_(context, source()),
-      bulk_sender_(context, source()),
       heads_(context.settings),
       gaps_(context, controller, own_, heads_),
       macs_(context, controller, own_.relay()),
       puller_(context, source(), own_, spares_),
-      bulk_(context, controller, own_, spares_, heads_),
+      run_(source(), next()),
+      bulk_sender_(context, source(), own_, run_),
+      bulk_(context, controller, own_, spares_, heads_, bulk_sender_, run_),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
@@ -72,6 +73,7 @@ void Stream::receive(Port port, const Copy& copy) {
   const bool is_counted =
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
   if (is_counted) ask_for_step();
+  if (own_.must_start_over(port)) stir();
 }
 
 void Stream::receive(Port port, const Pull& pull) {
@@ -85,7 +87,7 @@ void Stream::receive(Port port, const Pulled& pulled) {
 
 void Stream::receive(Port port, const BulkRequest& request) {
   bulk_sender_.receive(port, request);
-  if (bulk_sender_.has_next(port, next())) ask_for_step();
+  if (bulk_sender_.has_next(port)) ask_for_step();
 }
 
 void Stream::receive(Port port, const BulkPiece& piece) {
@@ -167,8 +169,7 @@ void Stream::set_committed(Index index) {
 }
 
 bool Stream::has_next(Port port) const {
-  return own_.has_next(port) || pull_server_.has_next(port) ||
-         bulk_sender_.has_next(port, next()) ||
+  return own_.has_next(port) || pull_server_.has_next(port) || bulk_sender_.has_next(port) ||
          std::ranges::any_of(spares_.active(), [port](const SpareFamily* spare) {
            return spare->trees().has_next(port);
          });
@@ -186,7 +187,7 @@ bool Stream::send_next(Port port) {
   };
   return was_sent(own_.send_next(port)) || std::ranges::any_of(spares_.active(), send_spare) ||
          was_sent(pull_server_.send_next(port, relay().child(port).next())) ||
-         was_sent(bulk_sender_.send_next(port, next(), relay().child(port).next()));
+         was_sent(bulk_sender_.send_next(port));
 }
 
 EntryPtr Stream::decide() {

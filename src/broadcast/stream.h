@@ -193,11 +193,12 @@ class Stream final : public Flow {
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
   PullServer pull_server_;
-  BulkSender bulk_sender_;
   HeadTracker heads_;
   GapPolicy gaps_;
   MacTree macs_;
   Puller puller_;
+  EntryRun run_;
+  BulkSender bulk_sender_;
   BulkReceiver bulk_;
 
   struct Advertised {

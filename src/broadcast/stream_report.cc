@@ -125,7 +125,7 @@ bool Stream::choose_demand() {
   bool is_pulling = puller_.is_pulling() && needs_news;
   if (bulk_.is_active()) {
     shards.reset();
-    is_pulling = bulk_.vote_stride() == 1 && !had_it_staged_ && needs_news;
+    is_pulling = bulk_.needs_positions() && needs_news;
   }
   own_.set_demand(shards, is_pulling, bulk_.vote_stride());
   const std::tuple demand(shards, is_pulling, bulk_.vote_stride());

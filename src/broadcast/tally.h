@@ -53,7 +53,7 @@ class Tally {
   void set_lane_bytes(size_t bytes);
   // On the bulk path a bare vote keeps no room for its shard, so the votes can run far ahead.
   void keep_room_for_shards(bool keeps) {
-    narrowed_ |= keeps && !keeps_room_;
+    narrowed_ |= keeps != keeps_room_;  // The parent may count the votes that are here otherwise.
     keeps_room_ = keeps;
   }
 

@@ -32,12 +32,15 @@ void TreeFamily::set_open(Port port, bool open) {
   parent.must_start_over = true;  // even if the lane opens again before the parent has heard
 }
 
-// The parents' accounts do not cover what a narrower lane drops, so they start over.
+// The parents' accounts do not cover what a narrower lane drops, so they start over. On the bulk
+// path they have been offered only the narrowest lane, so that is seldom needed.
 void TreeFamily::set_lane_bytes(size_t bytes) {
-  if (bytes < tally_.lane_bytes()) {
-    for (Parent& parent : parents_) parent.must_start_over = true;
-  }
+  const bool is_narrower = bytes < tally_.lane_bytes();
+  const size_t held = tally_.bytes();
   tally_.set_lane_bytes(bytes);
+  for (Parent& parent : parents_)
+    parent.must_start_over |=
+        is_narrower && (parent.told.vote_stride.value == 0 || tally_.bytes() < held);
 }
 
 // A copy counts only while every link on its path stays up. Repairing a compromised node takes its
@@ -66,6 +69,9 @@ bool TreeFamily::receive(Port port, const Copy& copy) {
   // planted: copy-from-a-non-parent
   const Tally::Verdict verdict = count(routes_.in[port.value], copy, /*certified=*/false);
   if (verdict == Tally::Verdict::kRefused) ++context_.port_status[port.value].bad_frames;
+  // What came before the bulk path may still take up the room.
+  parents_[port.value].must_start_over |=
+      verdict == Tally::Verdict::kCrowdedOut && vote_stride_ > 0;
   return verdict == Tally::Verdict::kCounted;
 }
 
@@ -145,6 +151,11 @@ void TreeFamily::pass_gap(Index next) {
   tally_.advance(next);
 }
 
+size_t TreeFamily::offered_lane_bytes() const {
+  return vote_stride_ > 0 ? std::min(tally_.lane_bytes(), context_.settings.least_lane_bytes())
+                          : tally_.lane_bytes();
+}
+
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
 // largest shard.
 size_t TreeFamily::unreported_limit() const {
@@ -171,7 +182,7 @@ uint8_t TreeFamily::vote_stride_for(Port parent) const {
 }
 
 Window TreeFamily::window_for(Port port, Index overdue) const {
-  const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
+  const auto lane_bytes = static_cast<uint32_t>(offered_lane_bytes());
   const bool votes_only = !wanted_shards_[routes_.in[port.value].value];
   return {source_, tally_.next(), lane_bytes,  id_,
           overdue, votes_only,    is_pulling_, {vote_stride_for(port)}};
@@ -191,9 +202,11 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
   }
   if (told.next == window.next) return false;
   const ChildProgress& child = relay_.child(port);
+  const bool has_freed_much =
+      vote_stride_ > 0 ? (window.next - told.next) * lane_cost(kVoteBytes) >= window.lane_bytes / 4
+                       : decided_bytes_ - parent.decided_bytes >= unreported_limit();
   return urgent || parent.is_waiting || (child.is_pulling() && child.next() < window.next) ||
-         window.next - told.next >= kWindowEntries / 4 ||
-         decided_bytes_ - parent.decided_bytes >= unreported_limit();
+         window.next - told.next >= kWindowEntries / 4 || has_freed_much;
 }
 
 void TreeFamily::send_window(Port port, Index overdue) {

@@ -65,6 +65,7 @@ class TreeFamily {
   // and that is `urgent` or the parent may be waiting for it.
   bool owes_window(Port port, bool urgent, Index overdue) const;
   void send_window(Port port, Index overdue);
+  bool must_start_over(Port port) const { return parents_[port.value].must_start_over; }
   bool is_reported_open(Port port) const { return parents_[port.value].told.lane_bytes > 0; }
   Index reported_next(Port port) const { return parents_[port.value].told.next; }
 
@@ -81,6 +82,7 @@ class TreeFamily {
   };
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
+  size_t offered_lane_bytes() const;
   size_t unreported_limit() const;
   uint8_t vote_stride_for(Port parent) const;
   Window window_for(Port port, Index overdue) const;

@@ -20,9 +20,7 @@ namespace {
 // A step this much later than asked for means that the node was paused. It always asks for one.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
-// A node with such turns is short of cores, and takes the bulk path. Each change of path costs
-// frames, so it stays there for a while.
-constexpr Duration kLongTurn = 10ms;
+// Each change to or from the bulk path costs frames, so long turns count for a while.
 constexpr Duration kLongTurnsLinger = 2s;
 // A link is distant if its path takes this many times as long as the quickest, and this much more.
 constexpr int kDistantFactor = 2;
@@ -581,7 +579,7 @@ LinkScheduler& Node::link_scheduler() { return parts_->context.links; }
 
 void Node::set_turn_interval(Duration interval, Time now) {
   Parts& parts = *parts_;
-  if (interval >= kLongTurn) parts.long_turns_until = now + kLongTurnsLinger;
+  if (interval >= BulkReceiver::kLongTurn) parts.long_turns_until = now + kLongTurnsLinger;
   const bool are_long = now < parts.long_turns_until;
   if (std::exchange(parts.context.has_long_turns, are_long) == are_long) return;
   for (Stream* stream : parts.streams) stream->stir();

@@ -161,7 +161,7 @@ struct Adopted {
 // them.
 constexpr size_t bulk_cost(size_t entry_bytes) { return entry_bytes + 640; }
 
-// To any neighbour, at level 3: send me your entries in order, as you decide them, until they come
+// To any neighbour, at level 3: send me your entries in order, as you get them, until they come
 // to `credit`. A new session begins at `from`, and ends the last. The same one only adds credit.
 struct BulkRequest {
   static constexpr uint8_t kType = 14;
@@ -169,7 +169,8 @@ struct BulkRequest {
   uint32_t session = 0;
   Index from{};
   uint64_t credit = 0;
-  auto fields() { return std::tie(source, session, from, credit); }
+  bool decided_only = false;  // Pass on nothing that you have merely received.
+  auto fields() { return std::tie(source, session, from, credit, decided_only); }
 };
 
 // The answer to BulkRequest: an entry, or a part of it. I leave out what your window has passed.

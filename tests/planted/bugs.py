@@ -90,7 +90,7 @@ BUGS = {
     "a-run-is-not-chained": [("!empty() && entry->header()", "false && entry->header()")],
     "the-bodies-of-a-run-are-not-checked": [("!entry->body_matches()", "false")],
     "any-majority-proves-a-run": [("if (majority->digest", "if (false && majority->digest")],
-    "a-run-has-no-end": [("received_ > credit_ || ", "")],
+    "a-run-has-no-end": [("received_ > credit_", "false")],
     "a-slow-supplier-is-kept": [("+ patience() *", "+ 1h + patience() *")],
     "the-bulk-path-is-never-left": [("+ kLongestStall", "+ 1h")],
     "a-pull-is-never-repeated": [

@@ -120,6 +120,22 @@ TEST_F(BulkOnLongTurns, BringsEachByteOnceAndNoShards) {
   }
 }
 
+// The supplier has no majority, and the victim has the bytes only from it.
+TEST_F(BulkOnLongTurns, BytesDoNotWaitForTheSuppliersMajority) {
+  worst_lag(1);
+  ASSERT_TRUE(is_everywhere_within(kDeliveryBound));
+  const NodeId far = world.shape().node_at({2, 2, 1});
+  const auto& pieces = received[far].pieces;
+  const Port port(static_cast<uint8_t>(std::ranges::max_element(pieces) - pieces.begin()));
+  const NodeId supplier = world.shape().neighbour(far, port);
+  world.machine(supplier).intercept({.on_receive = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Copy>(frame);
+  }});
+  std::erase(healthy, supplier);
+  EXPECT_LE(worst_lag(20), 6ms);
+  EXPECT_EQ(pieces[port.value], 21u);
+}
+
 TEST_F(BulkOnLongTurns, TwoPausedSuppliersCostOneShortWait) {
   for (NodeId node : upstream) {
     world.machine(node).set_paused(true);
@@ -236,6 +252,40 @@ TEST_F(BulkOnLongTurns, ARunPastItsCreditIsCutOff) {
     world.run_for(1ms);
   }
   EXPECT_EQ(world.machine(victim).status().ports[port.value].bad_frames, 1u);
+}
+
+// Each machine holds a block of eight nodes, and the links between machines are longer.
+class BulkAcrossMachines : public BulkOnLongTurns {
+ protected:
+  BulkAcrossMachines() {
+    for (NodeId node : world.nodes()) {
+      for (Port port : world.ports()) {
+        if (is_between_machines(node, port)) world.network().set_extra_delay(node, port, 300us);
+      }
+    }
+  }
+
+  bool is_between_machines(NodeId node, Port port) const {
+    const auto machine_of = [this](NodeId each) {
+      Coordinates at = world.shape().coordinates(each);
+      for (uint32_t& coordinate : at) coordinate /= 2;
+      return at;
+    };
+    return machine_of(node) != machine_of(world.shape().neighbour(node, port));
+  }
+};
+
+TEST_F(BulkAcrossMachines, EachMachineTakesEachByteOnce) {
+  const Index first = next();
+  worst_lag(100);
+  ASSERT_TRUE(is_everywhere_within(kDeliveryBound));
+  size_t crossings = 0;
+  for (NodeId node : healthy) {
+    for (Port port : world.ports())
+      crossings += is_between_machines(node, port) ? received[node].pieces[port.value] : 0;
+  }
+  EXPECT_GT(crossings, 0u);
+  EXPECT_LE(crossings, 7 * (next() - first));
 }
 
 class BulkWhileBehind : public BulkWorld {
