@@ -147,6 +147,9 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [targeted-orders.md](targeted-orders.md): room for attributes in a message, and what names a node
 - [apply.md](apply.md): deliveries with a kind, jobs, and where a new cursor begins
 - [results.md](results.md): the way back for an order's results, past liars and dead racks
+- [following-results.md](following-results.md): a standing sweep in place of a query for each order
+- [waiting-for-a-table.md](waiting-for-a-table.md): what counts as applied after a reboot, and a table for each node
+- [failing-over.md](failing-over.md): why `apply`, and not a controller, recognises an order's copy
 - [restored-cursors.md](restored-cursors.md): how a restored host learns that it has run those orders
 - [rollouts.md](rollouts.md): where a value on trial lives, and a lease without a wall clock
 - [large-values.md](large-values.md): the bytes travel beside the log, and ahead of their message

@@ -384,3 +384,8 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 - `Pacer.GathersMessagesLonger...` expects 102 ms in place of 54.5 at turns of 10 ms.
 - `test_only_a_subscriber_that_asks_gets_the_data_compressed` now also asks for Zstandard, and demands plain data for a client that asks as 0.3.0 does.
 - At level 3 the simulator's bursts of large messages would all fit in one entry. Those of an odd number are now random bytes, so that they still make stretches. Level 2 has the old bursts.
+
+## Waiting orders and followed results
+
+- The two tests that pin the memory in the guide to results have new figures: 2.5 MiB for the store, where it was 2.2, and 1.4 and 8.4 for the service, where they were 1.2 and 8.2. The store now keeps each program's key filter, and a relay the answers that it owes. Their tolerance is the same.
+- `tests/procedures` sends a waiting job through two controllers after each step, and one host's `apply` has a filter that takes all of the model's keys. The seeds' steps are the same.

@@ -47,7 +47,7 @@ def schedule(nodes: Path) -> bool:
 def main() -> int:
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
         subprocess.run(["toruscast-lab", "up", "--shape", "3x3", "--controllers", "0,4", "--dir", folder], check=True)
-        cleanup.callback(subprocess.run, ["toruscast-lab", "down", "--dir", folder])
+        cleanup.callback(subprocess.call, ["toruscast-lab", "down", "--dir", folder])
         nodes = Path(folder, "nodes")
         for worker in WORKERS:
             home = nodes / str(worker)

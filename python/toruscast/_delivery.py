@@ -117,7 +117,8 @@ def _with_extensions(delivery: Delivery, extensions: dict[int, bytes]) -> Delive
         delivery.transaction = delivery.seq - others[0], delivery.seq + others[1]
     if after := extensions.get(_AFTER_TAG):
         # Only a faulty controller sends a malformed list. It becomes one that can never be met.
-        delivery.after = ((0, 0),) if len(after) % 12 else tuple(struct.iter_unpack("<IQ", after))
+        delivery.after = ((0, 0),) if len(after) % 12 else tuple(
+            (source, seq) for source, seq in struct.iter_unpack("<IQ", after))
     return delivery
 
 

@@ -66,7 +66,8 @@ def _after(after: After) -> bytes:
     if not after:
         return b""
     try:
-        names = b"".join(U32.pack(source) + U64.pack(seq) for source, seq in sorted(set(map(tuple, after))))
+        pairs = {(source, seq) for source, seq in after}
+        names = b"".join(U32.pack(source) + U64.pack(seq) for source, seq in sorted(pairs))
     except (TypeError, ValueError, struct.error):
         raise ValueError(f"after is a list of (source, seq) pairs, such as [(0, 7)], and not {after!r}") from None
     return extension(_AFTER_TAG, names) if names else b""
@@ -151,8 +152,7 @@ class Pending:
     def _result(self) -> tuple[int, int]:
         if self._outcome is None:
             raise Unknown("its answer has not come yet, and another call is using the publisher")
-        if isinstance(self._outcome, Error):
-            self._publisher._unseen_failures.pop(self, None)
+        self._publisher._unseen_failures.pop(self, None)
         return _unpack(self._outcome)
 
 

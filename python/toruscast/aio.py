@@ -15,7 +15,7 @@ import collections
 import contextlib
 import functools
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Any, Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar, cast
 
 from . import _connection, _publisher, _results, _state, _subscriber
 from ._approvals import Approvals
@@ -166,7 +166,7 @@ class _Stream(Generic[_Item]):
                 await asyncio.sleep(0)
             while (item := self._plain.next(0)) is None:
                 await self._wait()
-            return item
+            return cast(_Item, item)
         finally:
             self._is_waiting = False
 

@@ -1,5 +1,7 @@
 #include "apply/due_keys.h"
 
+#include <utility>
+
 namespace toruscast::cli {
 
 void DueKeys::note_change(const Digest& slot, Time now) {
