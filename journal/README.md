@@ -9,6 +9,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 
 **Being right**
 
+- [acks.md](acks.md): A publish is answered by the sentinels' acks, which no relay checks
 - [what-a-sentinel-vouches-for.md](what-a-sentinel-vouches-for.md): A sentinel vouches only for what it has whole
 - [values-before-orders.md](values-before-orders.md): An order waits for its controller's earlier values
 - [resuming-transfers.md](resuming-transfers.md): A restart keeps the pieces of a large value

@@ -372,6 +372,7 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - `interim_test.cc` is now `settling_orders_test.cc`, and three of its limits are tighter. Every node, and not only the median, checks one statement of each sentinel a second. Beside two paused neighbours an answer takes under 20 ms, where 400 were allowed. The serial publisher must get its 75 answers a second, which was expected to fail.
 - `KnownIssueOfSlowBlocks` compared the busiest controller's wait with that of one quiet controller. With acks that one happens to be held back too, by 20 s against 29, while four others do not wait at all. It now compares with the shortest wait, so it still shows the issue, and asks more of a fix.
+- `KnownIssueOfStateOnSlowLinks` is now `SlowLinks.CarryMostlyPayloadWhileStateSettles`. It has the same load and the same limit, and is no longer expected to fail.
 
 ## One alert for one outage
 

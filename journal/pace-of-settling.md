@@ -2,6 +2,8 @@
 
 An order is now acknowledged once it is settled. A publisher that waits for each answer then gets one for each statement of the sentinels. That is 50 a second, or 17 while other orders are under way. The mean load of a controller is 75. We looked for a cheap way to reach that, and found none.
 
+[Acks](acks.md) have since ended this limit.
+
 ## What we tried
 
 `bench/answers --shape 4x4 --controllers 4 --load 600 --seconds 3` ran each option three times, in turn. The 16 daemons shared five cores of a VM on which other builds and tests ran, so the figures are rough.

@@ -12,10 +12,23 @@ A statement has no room for a new field, and a relay could falsify a mark outsid
 
 **Cost.** Other nodes learn up to a second later that an order has settled, as in 0.2.0. Liars on all of a controller's paths to six sentinels can hold its answers for up to a second.
 
-**What remains.** Statements for state still go to every node, since `get` waits for them. Beside 100 state messages a second, a simulated node with 500 kB/s delivered 12% of that. This is known issue 46, and `KnownIssueOfStateOnSlowLinks` is expected to fail. A node that lags now [asks all its neighbours only for a sentinel that has yet to state the entry](../lateness-causes-no-work.md), which gives 36%.
+[Acks](../acks.md) have since replaced the interim statements for orders.
 
-**A second attempt** is in [a patch](statements-starved-slow-links.patch), which needs no new format. Beside that rule, a node whose log is two statements behind a sentinel takes no more of them for up to half a second, unless a neighbour wants them.
-That gave 34% over the test's four seconds, and about 60% in the last two, but the test asks for 50% over all four. In the first 1.4 s the pause never began, since it was timed from a statement's date, and all came late from a queue.
-The patch now also times it from the arrival. That last change has not been compiled, and no other test has been run with the patch.
+**State.** Statements for state still go to every node, since `get` waits for them. Beside 100 state messages a second, a simulated node with 500 kB/s delivered 12% of that, and 36% once it [asked all its neighbours only for a sentinel that had yet to state the entry](../lateness-causes-no-work.md).
+That test had one source, and so understated the fault. With 16, whose statements are six times as long, the node delivered nothing at all. Statements took no heed of a link's credit, so they queued for seconds, and the node then took them for overdue and asked all six neighbours.
+
+Each row is one simulated run, and adds to the one before. A cell gives the share of the node's rate that it delivered in each period of two seconds.
+
+| | one source | 16 sources |
+|---|--:|--:|
+| before | 5, 40, 62, 62 | 4, 0, 0, 0 |
+| A node that lags by 0.5 s, or merely asks a neighbour, gets two statements a second | 10, 70, 78, 75 | 4, 0, 0, 0 |
+| It gets one a second | not run | 4, 0, 0, 6 |
+| So does a link whose bytes have been unread for 0.2 s | 18, 65, 82, 76 | 4, 4, 9, 11 |
+| A node that lags asks no other neighbours for state, and a new request on such a link brings no extra statement | 26, 76, 75, 81 | 4, 58, 68, 68 |
+| orders in place of state | 34, 72, 79, 81 | 29, 69, 64, 81 |
+
+The receiver alone cannot end it, since the news that it lags waits in the same queue. Its own sign of full links came as late, and changed nothing. A first version slowed all that a lagging node passed on, and so made a healthy node behind it stale. A wish for prompt statements now goes on to the feeder.
+An earlier attempt, which paused the subscription, is in [a patch](statements-starved-slow-links.patch). It gave 34% over four seconds with one source, where the last row but one gives 51%.
 
 **Test.** `SlowNode`, `SlowBlock`, `Overload` and `FullLinks` in `tests/sim` now run with the default answer. `tests/quorum/settling_orders_test.cc` counts the signature checks.

@@ -313,8 +313,10 @@ void Assembly::begin_turn(Time now, WallTime wall_time) {
   result_store_.set_clock(now, wall_time);
   pacer_.set_slow_links(node_->has_slow_links());
   LinkScheduler& links = node_->link_scheduler();
-  for (Port port; port.value < settings_.shape.links(); ++port)
+  for (Port port; port.value < settings_.shape.links(); ++port) {
     pacer_.set_neighbours_interval(port, links.neighbours_interval(port));
+    quorum_->note_link_wait(port, links.credit(port).longest_wait(now));
+  }
   pacer_.begin_turn(now, wall_time, router_->frames_received());
   node_->set_busy(pacer_.next() > now);
   links.set_packet_wait(pacer_.packet_wait());

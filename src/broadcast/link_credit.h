@@ -44,6 +44,10 @@ class LinkCredit {
   // Whether the last answer waited long in a queue, however little this node sends. A node that
   // only receives too much learns of it in this way.
   bool has_long_queue() const { return last_queueing_ > kLongQueueing; }
+  // How long the oldest mark has been unanswered.
+  Duration longest_wait(Time now) const {
+    return marks_.empty() ? Duration() : now - marks_.front().at;
+  }
   // What the path takes when it is empty, or zero until the first answer.
   Duration least_round_trip() const { return least_round_trip_.value_or(Duration()); }
   // All bytes so far on this connection.

@@ -42,6 +42,8 @@ Duration price_of_frame(ByteSpan frame) {
   // A chunk is copied, and its hashing is paid for by this node's own request. A request has an
   // allowance of its own, and so has the check of a receipt.
   if (!frame.empty() && kBlobsRange.contains(frame[0])) return kPerCheck;
+  // At worst each ack takes a search for its source, or a MAC.
+  if (is_frame<quorum::Acks>(frame)) return kPerFrame + 8 * for_bytes(frame.size());
   if (is_frame<quorum::Heartbeat>(frame)) return kPerCheck;
   if (is_frame<quorum::SignedStatement, quorum::Response>(frame)) {
     return kPerSignature + for_bytes(frame.size());

@@ -5,6 +5,8 @@
 namespace toruscast::quorum {
 namespace {
 
+constexpr size_t kFullFrameBytes = 16 * KiB;
+
 static_assert(kMaxLinks <= 8);
 uint8_t bit_of(Port port) { return static_cast<uint8_t>(1U << port.value); }
 
@@ -43,10 +45,19 @@ bool AckRelay::receive(Port port, ByteSpan frame) {
       if (!paths) continue;
       // planted: an-ack-is-taken-from-any-link
       if ((paths->hops[ack.sentinel].from & bit_of(port)) == 0) return false;
-      pass_on(ack, *paths);
+      if (paths->root == settings_.self || may_pass(paths->hops[ack.sentinel], ack.source))
+        pass_on(ack, *paths);
     }
     return true;
   });
+}
+
+// The sentinel may have an entry before this node has, by as much as a window.
+bool AckRelay::may_pass(Hop& hop, Source source) const {
+  const Index next = store_.next(source);
+  if (hop.paid_until >= next + kWindowEntries) return false;
+  hop.paid_until = std::max(hop.paid_until, next) + 1;
+  return true;
 }
 
 void AckRelay::pass_on(const Ack& ack, Paths& paths) {
@@ -78,12 +89,17 @@ Time AckRelay::step(Time /*now*/) {
     const uint8_t bit = bit_of(port);
     if ((due_ & bit) == 0 || !links_.has_room(port)) continue;
     due_ &= ~bit;
-    acks.clear();
+    const auto flush = [&] {
+      links_.send(port, ServiceFrame{encode_as_frame(Acks{acks})});
+      acks.clear();
+    };
     for (Waiting& waiting : waiting_) {
-      if ((waiting.to & bit) != 0) append_ack(acks, waiting.ack);
+      if ((waiting.to & bit) == 0) continue;
       waiting.to &= ~bit;
+      if (acks.size() >= kFullFrameBytes) flush();
+      append_ack(acks, waiting.ack);
     }
-    links_.send(port, ServiceFrame{encode_as_frame(Acks{acks})});
+    flush();
   }
   if (due_ == 0) waiting_.clear();
   return Time::max();

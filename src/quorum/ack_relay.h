@@ -3,6 +3,7 @@
 
 #include "base/source_map.h"
 #include "broadcast/service.h"
+#include "ports/store.h"
 #include "quorum/ack.h"
 
 namespace toruscast::quorum {
@@ -12,12 +13,14 @@ namespace toruscast::quorum {
 // liar can therefore spoil one path of each sentinel, and no other.
 //
 // An ack that has yet to be sent is replaced by the next. To keep the one with the highest index
-// would let a single lie block the path.
+// would let a single lie block the path. A sentinel makes at most one for each entry, and a relay
+// passes on no more than that, or a liar could keep all the nodes above it awake.
 class AckRelay final : public Service {
  public:
   // `on_arrival` is shown the acks for this node's own controller, unchecked.
-  AckRelay(const Settings& settings, Links& links, std::function<void(const Ack&)> on_arrival)
-      : settings_(settings), links_(links), on_arrival_(std::move(on_arrival)) {}
+  AckRelay(const Settings& settings, const Store& store, Links& links,
+           std::function<void(const Ack&)> on_arrival)
+      : settings_(settings), store_(store), links_(links), on_arrival_(std::move(on_arrival)) {}
 
   // For this node's own ack, if it is a sentinel.
   void send(const Ack& ack);
@@ -34,6 +37,7 @@ class AckRelay final : public Service {
     uint8_t from = 0;  // a bit for each port
     uint8_t to = 0;
     uint32_t place = 0;  // Its last ack may still be at this place in `waiting_`.
+    Index paid_until{};  // Each ack is charged to one entry of this node's log, up to this one.
   };
   struct Paths {
     NodeId root;
@@ -46,9 +50,11 @@ class AckRelay final : public Service {
 
   // Null if the settings have no such source.
   Paths* paths_of(Source source);
+  bool may_pass(Hop& hop, Source source) const;
   void pass_on(const Ack& ack, Paths& paths);
 
   const Settings& settings_;
+  const Store& store_;
   Links& links_;
   const std::function<void(const Ack&)> on_arrival_;
   PortSet up_;

@@ -1,6 +1,13 @@
 #include "quorum/gossip.h"
 
 namespace toruscast::quorum {
+namespace {
+
+const RateLimit kFullSparingAllowance = RateLimit::per_second(kSparingPerS, kSparingBurst);
+
+uint32_t bits_of(SentinelSet sentinels) { return static_cast<uint32_t>(sentinels.to_ulong()); }
+
+}  // namespace
 
 Gossip::Gossip(const Settings& settings, Links& links, SignatureChecker& checker)
     : settings_(settings),
@@ -16,6 +23,7 @@ Gossip::Gossip(const Settings& settings, Links& links, SignatureChecker& checker
 void Gossip::link_up(Port port) {
   peers_[port.value].up = true;
   peers_[port.value].may_lack.set();
+  peers_[port.value].sparing_allowances.fill(kFullSparingAllowance);
 }
 
 // The allowances stay, or a neighbour could renew them by hanging up.
@@ -97,7 +105,13 @@ bool Gossip::receive(Port port, const Heartbeat& heartbeat) {
 
 bool Gossip::receive(Port port, const Subscription& subscription) {
   Peer& peer = peers_[port.value];
+  const SentinelSet added = SentinelSet(subscription.sentinels) & ~peer.wants;
+  for (size_t sentinel = 0; sentinel < origins_.size(); ++sentinel) {
+    if (added[sentinel] && !peer.is_clogged)
+      peer.sparing_allowances[sentinel] = kFullSparingAllowance;
+  }
   peer.wants = subscription.sentinels;
+  peer.wants_promptly = subscription.sentinels & ~subscription.sparingly.value;
   peer.wants_interim = subscription.sentinels & ~subscription.without_interim.value;
   peer.may_lack |= peer.wants;
   if (subscription.manifest > std::max(peer.manifest, kFirstManifest)) {
@@ -160,34 +174,50 @@ uint64_t Gossip::time_us(SentinelId sentinel) const {
   return origin.statement.time_us + origin.heartbeat.count * uint64_t{kHeartbeatInterval / 1us};
 }
 
-// A subscription grows at once, but shrinks only when it has brought a duplicate. A wish for
-// interim statements goes on only to the feeder, which had the news sooner, so it cannot circle.
-// A node that has lost its feeder asks everybody until the next news.
+// A subscription grows at once, but shrinks only when it has brought a duplicate. A wish for prompt
+// or interim statements goes on only to the feeder, which had the news sooner, so it cannot circle.
+// A node that has lost its feeder asks everybody until the next news. Returns false if it waits for
+// room on the link.
+bool Gossip::subscribe(Port port, const Needs& needs) {
+  Peer& peer = peers_[port.value];
+  const SentinelSet relied_on = peer.feeds | without_feeder_;
+  const SentinelSet wanted = relied_on | needs.overdue;
+  SentinelSet interim = needs.interim;
+  SentinelSet promptly = needs.is_lagging ? needs.interim : SentinelSet().set();
+  for (const Peer& other : peers_) {
+    if (&other == &peer || !other.up) continue;
+    interim |= other.wants_interim;
+    promptly |= other.wants_promptly;
+  }
+  interim &= relied_on;
+  promptly &= relied_on;
+  const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
+  if (!peer.must_subscribe && (wanted & ~peer.asked).none() && interim == peer.asked_interim &&
+      promptly == (peer.asked_promptly & relied_on) &&
+      !(may_shrink && (wanted != peer.asked || promptly != peer.asked_promptly))) {
+    return true;
+  }
+  if (!links_.has_room(port)) return false;
+  peer.asked = wanted;
+  peer.asked_interim = interim;
+  peer.asked_promptly = promptly;
+  peer.must_subscribe = false;
+  const Subscription subscription{bits_of(wanted),
+                                  settings_.manifest,
+                                  {bits_of(wanted & ~interim)},
+                                  {bits_of(wanted & ~promptly)}};
+  links_.send(port, ServiceFrame{encode_as_frame(subscription)});
+  return true;
+}
+
 Time Gossip::send(const Needs& needs, Time now) {
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
-    Peer& peer = peers_[port.value];
+    const Peer& peer = peers_[port.value];
     if (!peer.up) continue;
-    const SentinelSet wanted = peer.feeds | needs.overdue | without_feeder_;
-    SentinelSet interim = needs.interim;
-    for (const Peer& other : peers_) {
-      if (&other != &peer) interim |= other.wants_interim;
-    }
-    interim &= peer.feeds | without_feeder_;
-    const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
-    if (peer.must_subscribe || (wanted & ~peer.asked).any() || interim != peer.asked_interim ||
-        (may_shrink && wanted != peer.asked)) {
-      if (!links_.has_room(port)) {
-        wake = now;
-        continue;
-      }
-      peer.asked = wanted;
-      peer.asked_interim = interim;
-      peer.must_subscribe = false;
-      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong()),
-                                      settings_.manifest,
-                                      {static_cast<uint32_t>((wanted & ~interim).to_ulong())}};
-      links_.send(port, ServiceFrame{encode_as_frame(subscription)});
+    if (!subscribe(port, needs)) {
+      wake = now;
+      continue;
     }
     for (SentinelId sentinel = 0; sentinel < origins_.size() && peer.may_lack.any(); ++sentinel) {
       if (peer.may_lack[sentinel]) wake = std::min(wake, send_news(port, sentinel, now));
@@ -210,7 +240,12 @@ Time Gossip::send_news(Port port, SentinelId sentinel, Time now) {
   if (has < origin.progress() && (wanted[sentinel] || is_new_run)) {
     if (!links_.has_room(port)) return now;
     RateLimit& allowance = peer.allowances[sentinel];
+    RateLimit& sparing = peer.sparing_allowances[sentinel];
+    const bool spares =
+        has.first < version && !is_new_run && (peer.is_clogged || !peer.wants_promptly[sentinel]);
+    if (spares && now < sparing.available_at()) return sparing.available_at();
     if (!allowance.try_spend(now)) return allowance.available_at();
+    if (spares) sparing.spend(1, now);
     if (has.first < version) links_.send(port, ServiceFrame{origin.frame});
     if (origin.heartbeat.count > 0) {
       links_.send(port, ServiceFrame{encode_as_frame(origin.heartbeat)});

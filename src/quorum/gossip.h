@@ -11,7 +11,7 @@ namespace toruscast::quorum {
 //
 // As in Plumtree, a node subscribes to each sentinel's news at the one neighbour that last brought
 // it first, so that it crosses each node once. While it is overdue, the node subscribes at all of
-// them, which makes it a flood.
+// them, but sparingly: the news may be late only because it waits in this node's own queues.
 //
 // A node takes interim statements only while it waits for them, or feeds a neighbour that takes
 // them. That happens only if a response has lost its enclosure on the way.
@@ -26,6 +26,10 @@ class Gossip {
 
   void link_up(Port port);
   void link_down(Port port);
+  // A clogged link is sent statements sparingly. Returns whether that has just ended.
+  bool set_clogged(Port port, bool is_clogged) {
+    return std::exchange(peers_[port.value].is_clogged, is_clogged) && !is_clogged;
+  }
   // Each returns false if no healthy neighbour would have sent the frame.
   bool receive(Port port, const SignedStatement& frame);
   bool receive(Port port, const Heartbeat& heartbeat);
@@ -63,8 +67,9 @@ class Gossip {
 
   // What this node wants for itself.
   struct Needs {
-    SentinelSet overdue;  // It asks all its neighbours for their news.
-    SentinelSet interim;  // It takes their interim statements too.
+    SentinelSet overdue;      // It asks all its neighbours for their news.
+    SentinelSet interim;      // It takes their interim statements too.
+    bool is_lagging = false;  // It takes all statements sparingly, but for its neighbours' sake.
   };
   // Returns when to call it again, which is `now` if it waits for room on a link.
   Time send(const Needs& needs, Time now);
@@ -83,10 +88,13 @@ class Gossip {
 
   struct Peer {
     bool up = false;
+    bool is_clogged = false;
     SentinelSet wants = SentinelSet().set();  // from this node
     SentinelSet asked = SentinelSet().set();  // of it, by this node
     SentinelSet wants_interim;
     SentinelSet asked_interim;
+    SentinelSet wants_promptly = SentinelSet().set();
+    SentinelSet asked_promptly = SentinelSet().set();
     ManifestVersion manifest;  // as its last subscription said
     bool must_subscribe = false;
     SentinelSet feeds;
@@ -94,12 +102,14 @@ class Gossip {
     SentinelSet may_lack;
     std::array<Progress, kMaxSentinels> has{};
     std::array<RateLimit, kMaxSentinels> allowances;
+    std::array<RateLimit, kMaxSentinels> sparing_allowances{};
   };
 
   bool is_too_long(const SignedStatement& frame) const;
   void adopt(SentinelId sentinel, Statement statement, Bytes frame);
   void note_news(SentinelId sentinel, std::optional<Port> from);
   bool is_news(Port port, SentinelId sentinel, Progress progress);
+  bool subscribe(Port port, const Needs& needs);
   Time send_news(Port port, SentinelId sentinel, Time now);
 
   const Settings& settings_;

@@ -37,7 +37,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
       checker_(settings),
       nonces_(settings, "nonces"),
       gossip_(settings, links, checker_),
-      ack_relay_(settings, links, std::bind_front(&QuorumService::take_ack, this)) {
+      ack_relay_(settings, store, links, std::bind_front(&QuorumService::take_ack, this)) {
   INVARIANT(settings.sentinel_quorum > 0 && settings.sentinel_quorum <= settings.sentinels.size() &&
             settings.sentinels.size() <= kMaxSentinels && settings.node_signer);
   checker_.set_time(now);
@@ -212,6 +212,7 @@ Time QuorumService::work(Time now) {
   if (has_work_) wake = now;
   if (issuer_) check_caught_up(now);
   review(now);
+  judge_lag(now);
   // The statements go first, so that a response finds a general one that it names already there.
   wake = std::min(wake, spread(now));
   return std::min({wake, step_relays(now), review_at_});
@@ -355,6 +356,17 @@ SentinelSet QuorumService::yet_to_state(Source source, Index index) const {
   return sentinels;
 }
 
+// It needs no timer, since it matters only while statements keep coming.
+void QuorumService::judge_lag(Time now) {
+  if (now < judge_lag_at_) return;
+  judge_lag_at_ = now + kLaggingAfter;
+  is_lagging_ = false;
+  for (auto& [source, stream] : streams_) {
+    const Index held = std::exchange(stream->held_by_quorum_before, held_by_quorum(source));
+    is_lagging_ |= store_.next(source) <= held;
+  }
+}
+
 Time QuorumService::spread(Time now) {
   Time wake = Time::max();
   const auto has_come = [&](Time due) {
@@ -363,6 +375,7 @@ Time QuorumService::spread(Time now) {
   };
   SentinelSet overdue;
   for (const auto& [source, wait] : waits_) {
+    if (is_lagging_) break;  // It is more likely to wait for its own queues than for a liar.
     if (has_come(*wait.since + kSettleTimeout)) overdue |= yet_to_state(source, wait.index);
   }
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
@@ -372,7 +385,7 @@ Time QuorumService::spread(Time now) {
       overdue.set(sentinel);
     }
   }
-  Gossip::Needs needs{overdue};
+  Gossip::Needs needs{.overdue = overdue, .is_lagging = is_lagging_};
   // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
     needs.interim[sentinel] = remotes_[sentinel].dating.awaits_interim();

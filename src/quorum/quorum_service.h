@@ -75,6 +75,10 @@ class QuorumService final : public Service, public Quorum {
   void note_logged(const Entry& entry);
   // So much time has passed that the clock has not counted.
   void note_suspension(Duration length);
+  // The neighbour has yet to read what was sent to it this long ago.
+  void note_link_wait(Port port, Duration wait) {
+    has_work_ |= gossip_.set_clogged(port, wait > kCloggedAfter);
+  }
   // The operator's consent that this node take the sentinels that it hears for a quorum. It
   // lasts until a true quorum is heard. It fails unless that would help.
   Result<> force(Time now);
@@ -154,6 +158,7 @@ class QuorumService final : public Service, public Quorum {
     ManifestVersion first_version;
     Index next;                            // of this node's log
     Index awaited;                         // the last entry that any node may wait for
+    Index held_by_quorum_before{};         // when this node last judged whether it lags
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
     int reviews_without_progress = 0;
@@ -194,6 +199,7 @@ class QuorumService final : public Service, public Quorum {
   Time respond(Time now);
   Time step_relays(Time now);
   SentinelSet yet_to_state(Source source, Index index) const;
+  void judge_lag(Time now);
   Time spread(Time now);
   void check_caught_up(Time now);
   void review(Time now);
@@ -225,6 +231,8 @@ class QuorumService final : public Service, public Quorum {
   std::set<Source> to_update_;
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
+  bool is_lagging_ = false;
+  Time judge_lag_at_;
   Agreement has_manifest_;           // This node has the sentinel's version.
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`
   SentinelSet amnesiacs_;  // They are in doubt about all streams, and so about the version too.

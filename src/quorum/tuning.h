@@ -23,6 +23,16 @@ constexpr size_t kMaxUnknownSources = 256;
 // sends, so that only a lying one is held back.
 constexpr int kForwardedPerS = 60;
 constexpr int kForwardedBurst = 32;
+// What it passes on to a neighbour that takes that sentinel's statements sparingly. The first may
+// be one that the neighbour has had from elsewhere.
+constexpr int kSparingPerS = 1;
+constexpr int kSparingBurst = 2;
+// It does so too while the neighbour has not read what was sent this long ago. Statements take no
+// heed of a link's credit, and would otherwise leave none for entries.
+constexpr Duration kCloggedAfter = 200ms;
+// A node lags if it lacks an entry that a quorum held this long ago. Prompt statements would only
+// take the room and the time that it needs for entries.
+constexpr Duration kLaggingAfter = 500ms;
 // Bad signatures that are checked for each link and sentinel. An honest neighbour sends them only
 // while its config has a key that this node's lacks.
 constexpr int kBadSignaturesPerS = 1;

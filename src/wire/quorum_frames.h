@@ -49,7 +49,9 @@ struct Subscription {
   ManifestVersion manifest;
   // Of these I want no interim statements. A new link begins without any.
   Extension<1, uint32_t> without_interim{};
-  auto fields() { return std::tie(sentinels, manifest, without_interim); }
+  // Of these I want a statement or two now, and then only one a second.
+  Extension<2, uint32_t> sparingly{};
+  auto fields() { return std::tie(sentinels, manifest, without_interim, sparingly); }
 };
 
 // Have this sentinel sign something that depends on this token. It replaces my last one.

@@ -174,6 +174,25 @@ TEST_F(Acking, ARelayTakesOneOnlyFromItsChildOnThatPath) {
   EXPECT_EQ(taken, 1U);
 }
 
+TEST_F(Acking, ARelayPassesOnNoMoreThanOneForEachEntry) {
+  Node& relay = neighbour(controller, Port(0));
+  record_acks_of(relay);
+  Bytes ack;
+  append_ack(ack, {.source = kSource, .sentinel = 9, .index = Index(1)});
+  const auto flood = [&] {
+    for (size_t count = 0; count < 2 * kWindowEntries; ++count) {
+      for (Port port; port.value < shape.links(); ++port)
+        relay.service->ack_service().receive(port, encode_as_frame(Acks{ack}));
+      relay.service->ack_service().step(now);
+    }
+    return std::exchange(recorded, {}).size();
+  };
+  EXPECT_EQ(flood(), kWindowEntries);
+  EXPECT_EQ(flood(), 0U);
+  relay.append(seal());
+  EXPECT_EQ(flood(), 1U);
+}
+
 TEST_F(Acking, TheyVouchForNothingThatWasSkipped) {
   log_on(some(0, 9), seal());
   log_on(some(0, 9), seal());

@@ -77,5 +77,31 @@ TEST_F(Lagging, ASentinelThatSkipsSpeaksAtOnceIfTheQuorumNeedsIt) {
   EXPECT_EQ(reader.service->settled(kSource), Index(3));
 }
 
+TEST_F(Lagging, ItTakesFewStatementsUntilItHasCaughtUpAndDelaysNoNeighbour) {
+  Node& slow = *others.back();
+  const auto publish_state = [&](Duration length) {
+    for (const Time end = now + length; now < end; run_for(20ms))
+      extend_chain(all_but(slow), /*is_awaited=*/true);
+  };
+  publish_state(1s);
+  const uint64_t before = slow.service->status(now).statements_checked;
+  publish_state(2s);
+  EXPECT_LE(slow.service->status(now).statements_checked - before, 16U * 5);
+  run_for(100ms);
+  for (const Node* node : all_but(slow))
+    EXPECT_EQ(node->service->settled(kSource), chain.back()->index());
+
+  for (const EntryPtr& entry : chain) {
+    if (entry->index() >= slow.log->next(kSource)) log_on(std::array{&slow}, entry);
+  }
+  run_for(2s);
+  for (int count = 0; count < 5; ++count) {
+    chain.push_back(entry_after(chain.back()));
+    log_everywhere(chain.back());
+    run_for(30ms);
+    EXPECT_EQ(slow.service->settled(kSource), chain.back()->index());
+  }
+}
+
 }  // namespace
 }  // namespace toruscast::quorum

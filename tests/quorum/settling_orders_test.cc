@@ -73,10 +73,12 @@ TEST_F(SettlingOrders, WithoutAQuorumOnlyTheEarlyAnswerComes) {
   EXPECT_EQ(acceptor(0).delivered(kSource), Seq(3));
 }
 
-// Another controller sends 500 orders a second meanwhile.
-TEST(SerialPublishers, GetMoreAnswersThanAControllersMeanLoad) {
-  World world({.shape = *Shape::parse("4x4x3"), .controllers = {NodeId(0), NodeId(21)}});
-  ASSERT_TRUE(world.settle(kCatchUpBound));
+// Another controller sends 500 messages a second meanwhile.
+int serial_answers_per_s(std::vector<std::string> state_topics) {
+  World world({.shape = *Shape::parse("4x4x3"),
+               .controllers = {NodeId(0), NodeId(21)},
+               .state_topics = std::move(state_topics)});
+  EXPECT_TRUE(world.settle(kCatchUpBound));
   const auto publish = [&](uint32_t source) {
     return world.publish(Source(source), 64, /*with_publish_id=*/false);
   };
@@ -89,9 +91,15 @@ TEST(SerialPublishers, GetMoreAnswersThanAControllersMeanLoad) {
     answers_per_s += time >= 1s;
     awaited = publish(0);
   }
-  RecordProperty("answers_per_s", answers_per_s);
-  EXPECT_GE(answers_per_s, 75);
+  EXPECT_EQ(world.violation(), "");
+  return answers_per_s;
 }
+
+TEST(SerialPublishers, OfOrdersGetMoreAnswersThanAControllersMeanLoad) {
+  EXPECT_GE(serial_answers_per_s({}), 75);
+}
+
+TEST(SerialPublishers, OfStateGetAsMany) { EXPECT_GE(serial_answers_per_s({"routes"}), 75); }
 
 }  // namespace
 }  // namespace toruscast::lab

@@ -1,18 +1,18 @@
 // What the sentinels' statements leave of a slow node's links.
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
 namespace {
 
 // The node can take half of the load. Returns the share of its rate that it delivers.
-double useful_share_of_slow_links(std::vector<std::string> state_topics) {
+double useful_share_of_slow_links(std::vector<std::string> state_topics, uint32_t sources = 1) {
   constexpr uint64_t kBytesPerS = 500'000;
   constexpr size_t kMessageBytes = 10'000;
   constexpr NodeId kSlow{21};
+  std::vector<NodeId> controllers;
+  for (NodeId node; node.value < sources; ++node) controllers.push_back(node);
   World world({.shape = *Shape::parse("4x4x3"),
-               .controllers = {NodeId(0)},
+               .controllers = controllers,
                .state_topics = std::move(state_topics)});
   EXPECT_TRUE(world.settle(kCatchUpBound));
   world.network().set_receive_rate(kSlow, kBytesPerS);
@@ -29,11 +29,16 @@ TEST(SlowLinks, CarryMostlyPayloadWhileOrdersSettle) {
   EXPECT_GT(useful_share_of_slow_links({}), 0.5);
 }
 
-// See journal/bugs/statements-starved-slow-links.md.
-TEST(KnownIssueOfStateOnSlowLinks, StatementsTakeMostOfTheirRate) {
+TEST(SlowLinks, CarryMostlyPayloadWhileStateSettles) {
   const double share = useful_share_of_slow_links({"routes"});
   RecordProperty("share", testing::PrintToString(share));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share, 0.5), "share");
+  EXPECT_GT(share, 0.5);
+}
+
+// These statements alone would fill the links. The first two seconds go to what was sent before the
+// neighbours could know that.
+TEST(SlowLinks, GoOnCarryingPayloadBesideTheStatementsOfManySources) {
+  EXPECT_GT(useful_share_of_slow_links({"routes"}, 16), 0.15);
 }
 
 }  // namespace

@@ -1,0 +1,54 @@
+# A publish is answered by the sentinels' acks
+
+**The problem.** An order was on all of 48 disks after 8 ms, and was answered after 47 to 76. The answer waited for signed statements, which each node on the way checked, so a sentinel could afford only 17 a second under load.
+A publisher that waits for each answer got as many, where a controller's mean load is 75.
+
+## The options
+
+| option | what we found |
+|---|---|
+| Faster statements | At 250 a second they gave [4 to 39 answers](pace-of-settling.md). |
+| Signed acks that only the controller checks | Eleven checks for each of 500 entries a second take about a quarter of a core, by arithmetic. They prove nothing that anybody needs. Not built. |
+| Acks on the three shortest paths | That halves the traffic. In a model of the trees, a dead plane then left 26% of the cases short of a quorum, against 6% with six paths. Not built. |
+| The next entry tells readers what has settled, as in Raft | It would end the prompt statements for state too. But `get` and `apply` would then trust the controller, and a compromised one could show them a value that its fence later voids. Not built. |
+| **A MAC up all six of the controller's trees** | No relay checks anything. [The design](../docs/design/quorum.md#acks-ack_relay-ack_tally) has the rules. |
+
+Large values and the ends of epochs already have *receipts*, hence the name.
+
+## Why each rule is there
+
+Each has a planted bug, which a case of `tests/quorum/ack_test.cc` catches. On the simulator's seeds, liars also forge and replay acks, and the ledger holds every acknowledgement against the sentinels' disks.
+
+| rule | without it |
+|---|---|
+| The MAC covers the entry's digest. | A controller that comes back from a backup counts the acks for an earlier run's entry at that index. |
+| An ack expires 2.5 s after the seal, suspensions included. | Its sentinel may have lost its disk and ended its doubt meanwhile. |
+| The MAC covers the manifest. | A controller that has missed its own revocation, or a new standby, goes on acknowledging. |
+| No later word says less than an ack. | `get` denies a key that was acknowledged. An ack is therefore made from the position that the next statement will name. |
+| An ack names its run, and whether state is lacking. | It counts for an order that the sentinel has skipped. |
+| A relay takes an ack from one child only. | One liar displaces acks on all six paths. |
+
+The trackers never see an ack, since a take-over needs one word that names both a write and its rival.
+
+## Where we left the plan
+
+- **State is answered by acks too**, unless its topic has standbys. The plan kept it on statements. But only readers need those, and they still get them.
+- **The key takes both of the controller's secrets.** With the node keys alone, a thief of the controller's node key could have forged every ack. That thief can forge no entry, and could forge no statement.
+- **Acks and statements are not added up.** The plan took the better of the two for each sentinel. Where acks fall short, that would save a part of one second, at the price of a third way to count.
+- **The controller asks how far the runs reach from its first unanswered message.** We first meant to take the eleven highest acks and then look at their runs, as statements do. A liar that is always among the first, with an empty run, would then have held every answer for a second.
+- **A relay passes on one ack for each entry that it logs**, after a burst of 256. Otherwise one liar could keep the idle nodes above it awake.
+- **The early answer stays.** Many tests use it to get an answer without a quorum, and would lose that strictness.
+
+Interim statements remain for [the responses to challenges](lateness-causes-no-work.md). A controller no longer subscribes to them, so while many nodes run 0.3.0 its answers take up to a second.
+
+## What it costs
+
+An ack has about 16 bytes. Along the real trees, with 40 controllers, each awaited entry causes this many:
+
+| | 4x4x3 | 16x16x16 |
+|---|--:|--:|
+| in the whole torus, counted at each hop | 522 | 1,357 |
+| sent by the mean node | 10.9 | 0.33 |
+| sent by the busiest node | 14.7 | 6.5 |
+
+These are upper bounds, since one ack covers all that a commit has brought. With one entry every 100 ms from each controller, the mean node of 4,096 thus sends at most 133 acks a second, or about 2 kB.
