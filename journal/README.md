@@ -88,6 +88,8 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [ways-to-commit.md](ways-to-commit.md): Two ways to commit
 - [the-relays-path.md](the-relays-path.md): The protocol's share of a relay's CPU
 - [idle-nodes.md](idle-nodes.md): An idle node wakes on a beat
+- [cheaper-turns.md](cheaper-turns.md): The floor of a turn, and five designs that did not lower it enough
+- [long-turns.md](long-turns.md): What follows the length of a turn
 - [cost-of-a-turn.md](cost-of-a-turn.md): What a turn costs, and what did not make it cheaper
 - [data-path-bounds.md](data-path-bounds.md): where time and CPU go at peak, and the most that each redesign could gain
 - [cost-after-deciding.md](cost-after-deciding.md): commits, subscribers, the heap and the cryptographic calls, and why BLAKE3 lost

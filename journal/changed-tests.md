@@ -362,6 +362,7 @@ Two cases of `test_trimmed_unsettled.py` failed in CI because a retry was acknow
 No second reader has checked these yet. They test the pacer's rules, which [have changed](long-turns.md), and no fault.
 
 - `Pacer.RestsLongerOnAMachineThatIsShortOfCores` expects 10 ms in place of 2.5 for waits of 0.6 ms on a deep torus. `StarvedPacer.TakesItSoonAfterAMachineFills` keeps the old figure for a shallow one.
+- `Pacer.KeepsToAFixedInterval` is now `KeepsToTheSitesPaceWhileCoresSuffice` and `DoublesTheSitesPaceWhenTheyDoNot`, since `pace_us` no longer pins the interval. `GathersMessagesLonger...` gets its 2.5 ms from slow links.
 - `Pacer.LeavesOutEveryOtherCommit...` is now `LeavesOutCommits...`, with three more cases. Turns of 5 ms on a deep torus commit half as often as they did.
 
 ## Slow nodes hold nobody up
