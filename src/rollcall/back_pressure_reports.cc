@@ -128,15 +128,23 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   size_t lagging = 0;
   for (NodeId id; id.value < followers_.size(); ++id) {
     Follower& node = followers_[id.value];
-    node.waited_s += node.waited_s > 0 ? gap_s + round_s : round_s;
+    const float waited_s = node.waited_s;
+    node.waited_s += waited_s > 0 ? gap_s + round_s : round_s;
     const bool was_gone = node.is_gone;
     const Seq had = node.decided;
     const std::optional<Position>& position = positions[id.value];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
     if (!node.is_silent) node.is_hidden = position->is_hidden;
-    if (node.waited_s >= patience_s(node))
-      give_up(node, node.is_silent ? GivenUp::kSilent : GivenUp::kStandsStill);
+    if (node.waited_s >= patience_s(node) && !node.is_silent) give_up(node, GivenUp::kStandsStill);
+    if (node.waited_s >= patience_s(node)) node.is_gone = true;
+    // Beside starved nodes a report often misses two rounds, which is not worth a warning.
+    if (node.is_silent && node.is_gone &&
+        (was_gone ? waited_s < kPatienceS && node.waited_s >= kPatienceS
+                  : is_blocked_ || node.waited_s >= kPatienceS)) {
+      node.untold |= bit_of(GivenUp::kSilent);
+      has_given_up_ = true;
+    }
     note_left_behind(node);
 
     missing += node.is_silent || node.is_hidden;
@@ -189,7 +197,8 @@ void BackPressure::measure_cluster() {
 bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
   const Round* round = find_round(round_number);
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
-  decided = past_jumps(decided);
+  // A liar that claimed messages which are yet to come would have each of them cost a recount.
+  decided = std::min(past_jumps(decided), std::max(last_admitted_, committed_));
   const auto window = float(options_.window_bytes);
   const Round* earlier = find_round(node.round);
   const double before = std::min(fill_at_first_lacked(node), earlier ? double(earlier->fill) : 0);
