@@ -32,10 +32,17 @@ void LowWatermark::step(Time now, std::span<const Stream> streams) {
     snapshot.points.reserve(streams.size());
     for (const Stream& stream : streams) snapshot.points.push_back({stream.held, Seq(UINT64_MAX)});
   }
+  // A node that is working off a backlog may leave a stream for later. That one has not stopped.
+  const bool is_busy =
+      !std::ranges::equal(streams, tracks_, [](const Stream& is, const Track& was) {
+        return is.last == was.stream.last || is.last >= was.stream.held;
+      });
   for (size_t place = 0; place < streams.size(); ++place) {
     const Stream& stream = streams[place];
     Track& track = tracks_[place];
-    if (stream.last != track.stream.last || stream.last >= stream.held) track.moved_at = now;
+    const bool has_stopped = now >= track.moved_at + kStreamStoppedAfter;
+    if (stream.last != track.stream.last || stream.last >= stream.held || (is_busy && !has_stopped))
+      track.moved_at = now;
     track.stream = stream;
     for (Snapshot& snapshot : snapshots_) {
       Point& point = snapshot.points[place];

@@ -1,6 +1,7 @@
 #include "rollcall/overload_floor.h"
 
 #include <cmath>
+#include <utility>
 
 namespace toruscast::rollcall {
 namespace {
@@ -11,16 +12,15 @@ constexpr Duration kLongestHiccup = 2s;
 // soon forgotten. A slow node loses ground whenever it rises, and must regain that in between.
 constexpr int kStandsTimesOverload = 4;
 constexpr Duration kLongestStand = 30s;
-// It then doubles every second. A cluster that is not full after this long is no longer overloaded.
-constexpr Duration kLongestRise = 4s;
 
 }  // namespace
 
 void OverloadFloor::note_round(Time now, Duration interval, uint64_t taken_bytes, bool was_full) {
   const double seconds = std::max(interval, Duration(1ms)) / 1.0s;
   const double sample = double(taken_bytes) / seconds;
-  // A cluster that had time to spare can take at least this much, and perhaps more.
-  if (was_full || !is_in_force_ || sample > bytes_per_s_)
+  // The round in which a cluster catches up after a hiccup shows that it can take more.
+  const bool has_caught_up = std::exchange(was_full_, was_full) && sample > bytes_per_s_;
+  if (was_full || !is_in_force_ || has_caught_up)
     bytes_per_s_ += (sample - bytes_per_s_) * std::min(1.0, seconds);
   if (!was_full) {
     if (!is_in_force_) overload_began_.reset();
@@ -29,12 +29,15 @@ void OverloadFloor::note_round(Time now, Duration interval, uint64_t taken_bytes
   const Duration lasted = now - overload_began_.emplace(overload_began_.value_or(now));
   if (lasted < kLongestHiccup) return;
   is_in_force_ = true;
-  rises_at_ = now + std::min(kStandsTimesOverload * lasted, kLongestStand);
+  const Duration stand = std::min(kStandsTimesOverload * lasted, kLongestStand);
+  rises_at_ = now + stand;
+  // The cluster may be full again only once the other controllers' floors have risen too.
+  ends_at_ = rises_at_ + stand;
 }
 
 void OverloadFloor::step(Time now, Duration passed) {
   if (!is_in_force_) return;
-  if (now >= rises_at_ + kLongestRise) {
+  if (now >= ends_at_) {
     is_in_force_ = false;
     overload_began_.reset();
     return;

@@ -31,7 +31,9 @@ class OverloadFloor {
  private:
   double bytes_per_s_ = 0;  // that the cluster has lately taken
   std::optional<Time> overload_began_;
-  Time rises_at_;
+  Time rises_at_;  // from then on it doubles every second
+  Time ends_at_;
+  bool was_full_ = false;  // at the last round
   bool is_in_force_ = false;
   TokenBucket bucket_{0};
 };

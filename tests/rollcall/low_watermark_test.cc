@@ -51,5 +51,17 @@ TEST_F(Watermark, PassesOverAStreamThatHasStoppedUntilItMovesAgain) {
   EXPECT_EQ(run_for(20s, 20), 0);
 }
 
+TEST(WatermarkOfThreeStreams, WaitsForOneThatABusyNodeLeavesForLater) {
+  LowWatermark watermark;
+  Time now = Time() + 1h;
+  for (uint64_t tick = 0; tick <= 200; ++tick, now += 100ms) {
+    const auto stream = [&](uint32_t source, uint64_t last) {
+      return LowWatermark::Stream{Source(source), Index(4 * tick), Index(last), Seq(last)};
+    };
+    watermark.step(now, std::array{stream(0, 0), stream(1, 2 * tick), stream(2, 4 * tick)});
+  }
+  EXPECT_EQ(watermark.report(Source(2), Seq(800)), Seq(0));
+}
+
 }  // namespace
 }  // namespace toruscast::rollcall::low_watermark_test
