@@ -386,6 +386,8 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 - `Pacer.GathersMessagesLonger...` expects 102 ms in place of 54.5 at turns of 10 ms.
 - `test_only_a_subscriber_that_asks_gets_the_data_compressed` now also asks for Zstandard, and demands plain data for a client that asks as 0.3.0 does.
 - At level 3 the simulator's bursts of large messages would all fit in one entry. Those of an odd number are now random bytes, so that they still make stretches. Level 2 has the old bursts.
+- `test_the_repair_of_a_message...` looked in the log for 6,000 hex digits, which LZ4 left alone and Zstandard halves. Its message is now too short to be compressed.
+- `test_a_flood_is_pushed_back...` assumed that the flood stops at its 4,096 unanswered publishes. A flood that lacks cores fills the window of entries first, and the fair queue then lets it share the room. With a slowed flood, a build from before dense entries broke the old bound in two runs of three. The flood now comes a hundred messages to a write, and the bound is a fixed 4,136, where the old one came to 4,141.
 
 ## Waiting orders and followed results
 

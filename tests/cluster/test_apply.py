@@ -483,7 +483,7 @@ class Orders(ApplyTest):
         self.assertEqual(self.handed(), ["0:3 k", "0:1 k", "0:2 a", "0:3 b", "0:4 c"])
 
     def test_the_repair_of_a_message_that_it_has_handed_over_holds_up_no_later_one(self):
-        rotten = os.urandom(3000).hex().encode()
+        rotten = os.urandom(100).hex().encode()  # too short to be compressed
         self.publish_and_wait(message_line(b": " + rotten))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.publish_and_wait(message_line(b":", key="later"))

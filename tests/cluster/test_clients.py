@@ -284,7 +284,9 @@ class SlowAndGreedyClients(ClusterTest):
         count = 30_000
         for node in self.nodes[1:]:
             node.send_signal(signal.SIGSTOP)
-        flooder, sent = self.flood([raw.publish_frame(bytes(200))] * count)
+        # They come by the hundred. One by one, a flood that lacks cores fills the window of entries
+        # before its own allowance, and then rightly shares the room that opens with the other publisher.
+        flooder, sent = self.flood([raw.publish_frame(bytes(200)) * 100] * (count // 100))
 
         # A flood that merely lacks a core stands still too, but the daemon then empties its socket.
         def is_pushed_back() -> bool:
@@ -294,8 +296,7 @@ class SlowAndGreedyClients(ClusterTest):
             return not select.select([], [flooder.socket], [], 0.2)[1] and len(sent) == before
 
         wait_until(is_pushed_back, "the daemon has stopped reading the flood")
-        ahead = len(sent)
-        self.assertLess(ahead, count / 3)
+        self.assertLess(100 * len(sent), count / 3)
 
         with RawClient(self.nodes[0]) as modest:
             modest.send(raw.publish_frame(os.urandom(LARGEST)))
@@ -304,7 +305,7 @@ class SlowAndGreedyClients(ClusterTest):
                 node.send_signal(signal.SIGCONT)
             seqs = [flooder.acknowledged_seq() for _ in range(count)]
             its_seq = modest.acknowledged_seq()
-        self.assertLessEqual(its_seq, ahead + 2)
+        self.assertLessEqual(its_seq, 4096 + 40)  # A client may have 4,096 publishes unanswered.
         self.assertEqual(seqs, [seq for seq in range(1, count + 2) if seq != its_seq])
 
     def test_a_client_that_does_not_read_its_answers_is_no_longer_read(self):
