@@ -368,6 +368,10 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 ## Slow nodes hold nobody up
 
 - `ABurstThatTheNeighboursDecideSlowlyMakesThemUnready` demanded the behaviour that was the bug: a crawling stream made every node unready. With the same fault it now demands that all stay ready, that all show the lag, and that the controller says that it crawls.
+- **Looser on purpose**, since the window of 120 ms and the equal shares are gone: `UnderOverloadTheNodesStayBusy...` bounds the lag by the backstop and not by 0.4 s, and now also bounds the calls. `OneSlowNodeMoreDoes...` demands no wait before the backstop, and the pace of the slow nodes after it. `WhatNoReportCovers...` allows half of the logs, and `ASlowBlockThatAnswersLate...` three quarters in place of 55%.
+- `AWaitForReportsDoesNotCostTheNextBurstItsTrial` and `OneEmptyRoundDoesNotCloseTheWindow` tested the trials and the measured window. `ABurstAfterALull...` replaces them. `ShortLogsDoNotHoldTheBusiest...` and `RoundsOfASecond...` now allow no wait at the start either.
+- The roll is called less often. So the two cases whose reports are stuck answer for 500 ms in place of 200, and `ARackThatDies...` has its short outage last 5 s in place of 1, and waits 5 s in place of 2 for the status. Their bounds are the same.
+- `SoItIsByAControllerThatSendsLittleOfTheLoad` gave one of 40 controllers its equal share. It now gives the same logs as one window, and waits 40 s in place of 15 for the slow nodes to pass it.
 
 ## Acks in place of interim statements
 

@@ -91,8 +91,8 @@ Lines are those of 7f65d954. The open ones were found by reading, unless a figur
 | Its children learn its delay as the usual wait, and open their spares late. | `round_trips.cc:189`, `overdue_timer.cc:28` | Use a fixed few turns, once slow nodes open none. |
 | Each of six neighbours reads a whole entry from its log to send it one vote. | `relay.cc:125` | Take votes on one recent entry, and copy the run before it from one neighbour. |
 | A pull that is late is asked of a second neighbour, and after a second it takes all shards as well. | `puller.cc:304`, `:74` | The same bulk path, with one supplier and a timeout on progress. |
-| A controller that it blocks calls the roll without pause, up to 25 times a second where 2.5 would do, and every node answers in six trees. | `back_pressure.cc:216` | Call at a fixed pace, and block only where a log would lose something. |
-| One late report makes every node add a MAC to its position. | `clerk.cc:272` | Ask only the subtree concerned, or drop the tags with the window. |
+| A controller that it blocks calls the roll without pause, up to 25 times a second where 2.5 would do, and every node answers in six trees. | `back_pressure.cc:216` | **Fixed.** It [calls every 4 s](one-backstop.md), or every 0.4 s while it waits, and waits only where a log would lose something. |
+| One late report makes every node add a MAC to its position. | `clerk.cc:272` | It stays, since hidden nodes need it for their backstops, but the calls are a tenth as many. |
 | A controller asks all its neighbours for the interim statements of a sentinel that is 120 ms late. | `quorum_service.cc:377` | **Fixed.** [Acks](acks.md) go up the controller's trees. |
 
 A lying sentinel can also date its statements ahead, which makes each node challenge it up to 20 times a second. That is a third of what it can cause by signing without end.

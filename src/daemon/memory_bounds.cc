@@ -14,6 +14,7 @@
 #include "quorum/tuning.h"
 #include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
+#include "rollcall/low_watermark.h"
 
 namespace toruscast {
 namespace {
@@ -39,7 +40,7 @@ size_t log_entries_bytes(size_t sources) {
 
 // Both kinds of report for each node below this one, in each tree of each controller.
 size_t roll_call_bytes(const Settings& settings) {
-  size_t bytes = 0;
+  size_t bytes = rollcall::LowWatermark::most_bytes(settings.controllers.size());
   for (const Controller& controller : settings.controllers) {
     for (Tree tree; tree.value < settings.shape.links(); ++tree) {
       const rollcall::Subtree below({settings.shape, controller.node, tree}, settings.self);
