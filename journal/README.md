@@ -55,6 +55,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [independent-check.md](independent-check.md): episodes that passed a commit known to be wrong, and how they were sharpened
 - [checks-that-failed-at-random.md](checks-that-failed-at-random.md): a missing alarm, and a check that measured the scheduler
 - [lab.md](lab.md): how the lab measures
+- [the-labs-subscribers.md](the-labs-subscribers.md): why the lab starved its own subscribers, and one decoding for each machine
 - [rack-outages-in-the-lab.md](rack-outages-in-the-lab.md): outages that bite, and the most expensive way to ask for spares
 - [quorum.md](quorum.md): sentinels' statements for one hash a second, and dating them without the nodes' keys
 - [readiness.md](readiness.md): readiness rests on the quorum
@@ -75,6 +76,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [lateness-causes-no-work.md](lateness-causes-no-work.md): Lateness causes no work elsewhere
 - [waiting-for-a-core.md](waiting-for-a-core.md): How a node knows that it lacks a core
 - [holding-the-peak.md](holding-the-peak.md): Holding the peak on 4,096 nodes
+- [feeding-subscribers.md](feeding-subscribers.md): From a decided entry to the disk and the subscriber
 - [cost-of-a-delivery.md](cost-of-a-delivery.md): What a subscriber costs its node
 - [starved-machines.md](starved-machines.md): 1,024 nodes on 32 machines
 - [starved-cluster.md](starved-cluster.md): 4,096 daemons on 32 cores

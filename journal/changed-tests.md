@@ -397,3 +397,9 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - The two tests that pin the memory in the guide to results have new figures: 2.5 MiB for the store, where it was 2.2, and 1.4 and 8.4 for the service, where they were 1.2 and 8.2. The store now keeps each program's key filter, and a relay the answers that it owes. Their tolerance is the same.
 - `tests/procedures` sends a waiting job through two controllers after each step, and one host's `apply` has a filter that takes all of the model's keys. The seeds' steps are the same.
+
+## Subscribers
+
+- The two tests of `DeliveryCheck` now give it compressed frames in place of decoded messages, and expect the same charges. Three new ones cover deliveries that are stored differently from the first.
+- `MemoryBounds` pins 52.3 MiB for a relay, where it was 50.3, because of the shared buffer. The limit of 64 MiB is the same.
+- The lab's checker is stricter about gaps. A jump that a log records as a skip counts as `missing` and no longer as `wrong`, and fails the run as before.
