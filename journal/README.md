@@ -120,6 +120,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [round-trips.md](round-trips.md): how parity and spares brought crowded machines down, and timeouts that follow the round trip
 - [lanes-for-slow-hops.md](lanes-for-slow-hops.md): a source that its lanes held back looked like a quiet one
 - [lanes-without-a-clock.md](lanes-without-a-clock.md): dividing the lanes by decided bytes, and which allowances the scheduler made needless
+- [bulk-path.md](bulk-path.md): votes from six trees, and bytes from one neighbour
 - [flow-control.md](flow-control.md): a scheduler for each link, and pulling when behind. It ends the collapse
 - [capping-nodes.md](capping-nodes.md): a bottleneck for the lab, and how a9480c5 collapses behind it
 - [fleet-report.md](fleet-report.md): a report that names the machines behind the tail, from small summaries

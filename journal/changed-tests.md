@@ -403,3 +403,10 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 - The two tests of `DeliveryCheck` now give it compressed frames in place of decoded messages, and expect the same charges. Three new ones cover deliveries that are stored differently from the first.
 - `MemoryBounds` pins 52.3 MiB for a relay, where it was 50.3, because of the shared buffer. The limit of 64 MiB is the same.
 - The lab's checker is stricter about gaps. A jump that a log records as a skip counts as `missing` and no longer as `wrong`, and fails the run as before.
+
+## The bulk path
+
+- `DataPathWorld` counts the bulk path's pieces as it counts pulled ones, since a node that is far behind now gets its bytes that way. Two tests of `Shards` had seen no bytes arrive. Their limits are the same.
+- `Shards.FollowBareVotesOnceANodeAsksForThemAgain` withholds those pieces as well as the pulled ones, so the entry can still come only as shards.
+- The liars of `Rehearsal` now forge every vote, as the model assumes. They used to vote truly for every fourth entry and spoil its shard. That completed a majority for a later entry, which rightly decides the earlier ones on the bulk path, so three nodes did not stall.
+- Three of every seven seeds of the simulator put a quarter, a half or all of the nodes on the bulk path. The `Witness` accepts a majority of one family for a later entry, if it can follow the hashes back from that entry itself.

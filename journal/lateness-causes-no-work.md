@@ -87,10 +87,10 @@ Lines are those of 7f65d954. The open ones were found by reading, unless a figur
 | Each `get`, and each listing by `apply`, challenged all sentinels, although entries were missing and not news. | `get_request.cc:138` | **Fixed.** It challenges only those whose word is too old. A denial still asks all. |
 | While its news is over 1.4 s old, it takes it from all six neighbours, which adds bytes but no checks. | `quorum_service.cc:348` | **Bounded.** It cannot tell its own queue from a feeder that delays, so it still asks. But the five others [send one statement a second](bugs/statements-starved-slow-links.md). |
 | It checks every prompt statement for state, although its log has not reached the last. | `gossip.cc:187` | **Fixed.** Once it lags by 0.5 s, it [takes one a second](bugs/statements-starved-slow-links.md). |
-| It opens the spares, which bring up to four and a half times the bytes, and does so every 4 s at least. At the peak 3,418 nodes opened them. | `stream_report.cc:34`, `spare_trees.cc:106` | Open none while it copies in bulk, and tell the children to go round it. Without that path, a node behind a dead block would stay behind. |
+| It opens the spares, which bring up to four and a half times the bytes, and does so every 4 s at least. At the peak 3,418 nodes opened them. | `stream_report.cc:34`, `spare_trees.cc:106` | **Fixed at level 3.** On [the bulk path](bulk-path.md) it opens none while it lacks only bytes, and they bring only votes. |
 | Its children learn its delay as the usual wait, and open their spares late. | `round_trips.cc:189`, `overdue_timer.cc:28` | Use a fixed few turns, once slow nodes open none. |
-| Each of six neighbours reads a whole entry from its log to send it one vote. | `relay.cc:125` | Take votes on one recent entry, and copy the run before it from one neighbour. |
-| A pull that is late is asked of a second neighbour, and after a second it takes all shards as well. | `puller.cc:304`, `:74` | The same bulk path, with one supplier and a timeout on progress. |
+| Each of six neighbours reads a whole entry from its log to send it one vote. | `relay.cc:125` | **Eased at level 3.** A node that is far behind takes votes for one entry in two to sixteen. |
+| A pull that is late is asked of a second neighbour, and after a second it takes all shards as well. | `puller.cc:304`, `:74` | **Fixed at level 3,** by one supplier, except where the links are full. |
 | A controller that it blocks calls the roll without pause, up to 25 times a second where 2.5 would do, and every node answers in six trees. | `back_pressure.cc:216` | **Fixed.** It [calls every 4 s](one-backstop.md), or every 0.4 s while it waits, and waits only where a log would lose something. |
 | One late report makes every node add a MAC to its position. | `clerk.cc:272` | It stays, since hidden nodes need it for their backstops, but the calls are a tenth as many. |
 | A controller asks all its neighbours for the interim statements of a sentinel that is 120 ms late. | `quorum_service.cc:377` | **Fixed.** [Acks](acks.md) go up the controller's trees. |

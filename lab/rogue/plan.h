@@ -46,6 +46,7 @@ struct Act {
   Duration delay{};          // of its shards, or of its syncs
   double percent = 50;       // of its true progress that it admits to
   StolenKeys stolen_keys;
+  bool forges_every_vote = false;   // or else a liar now and then spoils only the shard
   uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
   // An equivocator shows the true value to the first of these, and its rival to the last.

@@ -20,7 +20,9 @@ constexpr Duration kLongestSprayBurst = 50ms;
 constexpr Duration kAskAgain = 40ms;
 
 // Whether the gang keeps this entry's true digest and spoils its shard instead.
-bool spoils_shard(const Act& act, Index index) { return (index.value + act.gang) % 4 == 3; }
+bool spoils_shard(const Act& act, Index index) {
+  return !act.forges_every_vote && (index.value + act.gang) % 4 == 3;
+}
 
 bool same_act(const Act& a, const Act& b) {
   return std::tie(a.kind, a.gang, a.per_s, a.ports) == std::tie(b.kind, b.gang, b.per_s, b.ports);

@@ -118,8 +118,11 @@ void Rehearsal::impose(const Faults& faults) {
       world_.network().set_cut(node, port, true);
     }
   }
+  // The model's liars never vote truly. One true vote could complete a majority for a later entry,
+  // which on the bulk path proves all before it.
   for (const NodeId node : faults.liars) {
-    world_.machine(node).set_plan({{.stolen_keys = world_.signing_keys()}});
+    world_.machine(node).set_plan(
+        {{.stolen_keys = world_.signing_keys(), .forges_every_vote = true}});
   }
 }
 

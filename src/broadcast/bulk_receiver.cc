@@ -126,6 +126,8 @@ EntryPtr BulkReceiver::proven_entry() {
     if (!run_.prove(family.tally())) reject_run();
   };
   try_family(own_);
+  // A spare votes for every entry, so it would always win, and stay open although it is not needed.
+  if (stride_ > 1 && own_.tally().majority_for(next_voted_index())) return run_.first_proven();
   for (const SpareFamily* spare : spares_.active()) try_family(spare->trees());
   return run_.first_proven();
 }
@@ -181,10 +183,13 @@ void BulkReceiver::choose_stride() {
   stride_ = heads_.head() >= next() + least_lag ? static_cast<uint8_t>(widest) : 1;
 }
 
+Index BulkReceiver::next_voted_index() const {
+  return Index((run_.end().value + stride_ - 1) / stride_ * stride_);
+}
+
 bool BulkReceiver::has_majority_past_run() const {
   const Index end = run_.end();
-  const Index voted((end.value + stride_ - 1) / stride_ * stride_);
-  return own_.tally().majority_for(voted) ||
+  return own_.tally().majority_for(next_voted_index()) ||
          std::ranges::any_of(spares_.active(), [end](const SpareFamily* spare) {
            return spare->trees().tally().majority_for(end).has_value();
          });

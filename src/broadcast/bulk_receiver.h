@@ -84,6 +84,7 @@ class BulkReceiver {
   bool is_wanted();
   bool has_neighbour_on_long_turns() const;
   void choose_stride();
+  Index next_voted_index() const;
   bool has_majority_past_run() const;
   Index position(Port port) const;
   bool can_supply(Port port) const;

@@ -28,6 +28,10 @@ class SpareTrees {
   void decided(const Entry& entry, Family by, Time now);
   void pass_gap(Index next, Time now);
   void close_all();
+  // The node has been paused, so what it was timing says nothing of the trees.
+  void note_pause() {
+    for (OverdueTimer& timer : timers_) timer.stop();
+  }
 
   // Opens the lanes that this node or its children need. Spares bring more votes, so it opens none
   // for its own sake while it `is_held_up` by something else. While it `awaits_bytes`, only an

@@ -274,6 +274,7 @@ bool Stream::consent_to_skip() {
 void Stream::note_pause(Time now, Duration pause) {
   gaps_.note_pause(now, pause);
   bulk_.restart_timers();
+  spares_.note_pause();
   stir();
 }
 

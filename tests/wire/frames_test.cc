@@ -40,6 +40,26 @@ TEST(Frames, PullAndPulledAreLaidOutAsDocumented) {
             "0708");
 }
 
+TEST(Frames, OfTheBulkPathAreLaidOutAsDocumented) {
+  EXPECT_EQ(to_hex(encode_as_frame(BulkRequest{Source{0x0102}, 5, Index{3}, 0x0400, true})),
+            "0e"
+            "02010000"
+            "05000000"
+            "0300000000000000"
+            "0004000000000000"
+            "01");
+  const Bytes piece{7, 8};
+  EXPECT_EQ(to_hex(encode_as_frame(BulkPiece{Source{0x0102}, 5, Index{3}, 0x0800, 0x0400, piece})),
+            "0f"
+            "02010000"
+            "05000000"
+            "0300000000000000"
+            "00080000"
+            "00040000"
+            "02000000"
+            "0708");
+}
+
 TEST(Frames, PingAndPongAreLaidOutAsDocumented) {
   Bytes bytes;
   encode_frame(Ping{.number = 1, .round_trip_us = 0x0302, .queueing_us = 4}, bytes);
