@@ -52,3 +52,16 @@ An ack has about 16 bytes. Along the real trees, with 40 controllers, each await
 | sent by the busiest node | 14.7 | 6.5 |
 
 These are upper bounds, since one ack covers all that a commit has brought. With one entry every 100 ms from each controller, the mean node of 4,096 thus sends at most 133 acks a second, or about 2 kB.
+
+## What it gains
+
+`bench/answers --shape 4x4 --controllers 4 --load 600 --seconds 2` ran three times each, in turn. The 16 daemons shared three cores of a machine on which builds ran, so they were short of cores and took long turns.
+The later programs also have other changes of this release, of which the seal that does not wait for its pace bears on these figures.
+
+| | interim statements | acks |
+|---|--:|--:|
+| a lone order on an idle cluster, ms | 11.1, 5.9, 6.9 | 4.5, 4.4, 4.9 |
+| serial answers a second, idle | 63, 62, 63 | 176, 162, 155 |
+| a lone order on a busy cluster, ms | 19, 77, 77 | 18, 12, 8 |
+| serial answers a second, busy | 17, 17, 17 | 56, 72, 58 |
+| cores a node, busy, without the serial publisher | 0.128, 0.123, 0.118 | 0.115, 0.126, 0.106 |

@@ -226,7 +226,7 @@ TEST_F(Acking, TheyVouchForStateOnlyOnceItIsWhole) {
 
 TEST_F(Acking, NoNodeIsFreshWithoutWhatTheyHaveSettled) {
   for (Node& node : nodes) node.on_send = nullptr;
-  run_for(3s);
+  run_for(10s);  // By then no sentinel has anything else to state.
   log_on(sentinels, seal());
   ASSERT_EQ(settled_soon(), Index(1));
   const Time settled_at = now;
