@@ -43,6 +43,7 @@ std::optional<Digest> root_after(const ApprovalMessage& message, const Digest& r
   if (record.tree != tree.since || proof.root(record.subject) != root) return std::nullopt;
   if (proof.end == leaf) return root;
   if (proof.end.subject == leaf.subject && leaf.rank <= proof.end.rank) return std::nullopt;
+  if (record.is_clearing()) return proof.root_with(leaf);  // Its rank of 0 replaces no leaf.
   const bool has_enough = record.is_inherited
                               ? settings.approved_topics.ever_met(tree.term, record.signatures)
                               : meets(tree.term.policy, record.signatures);

@@ -148,6 +148,10 @@ Result<ApprovalRecord> ApprovalWriter::record_for(const MessageView& change) con
   auto signatures = is_takeover_ ? inherit(change)
                                  : choose_signatures(approvals_, change.key, record.content,
                                                      term_.policy, settings_.cluster);
+  if (!signatures && is_takeover_ && change.change.is_deletion && !tree_.find(record.subject)) {
+    record.is_inherited = true;
+    return record;
+  }
   TRY(signatures);
   record.signatures = *std::move(signatures);
   record.is_inherited = !meets(term_.policy, record.signatures);

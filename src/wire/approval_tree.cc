@@ -41,6 +41,7 @@ Digest hash_up(Digest digest, std::span<const Digest> siblings, const Digest& su
 }  // namespace
 
 uint64_t ApprovalRecord::rank() const {
+  if (signatures.empty()) return 0;
   return std::ranges::min(signatures, {}, &ApproverSignature::signed_unix_us).signed_unix_us;
 }
 
@@ -85,7 +86,7 @@ std::optional<ApprovalMessage> ApprovalMessage::decode(const StoredMessage& mess
   Reader in(decompress(message.data, scratch));
   in(decoded.record, decoded.proof);
   const bool is_sound = in.done() && users_key(message.key) == as_text(record.subject) &&
-                        !record.signatures.empty() &&
+                        (!record.signatures.empty() || record.is_clearing()) &&
                         record.signatures.size() <= kMaxApprovalsNeeded &&
                         decoded.proof.siblings.size() <= kSubjectBits &&
                         (record.content == kDeletedContent

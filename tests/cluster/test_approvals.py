@@ -163,6 +163,19 @@ class Readers(ApprovalTest):
         self.wait_installed({"j": b"approved", "k": b"unapproved"})
         self.assertNotIn(b"approvals", self.reader.try_command("check").stdout)
 
+    def test_a_former_owners_old_values_stay_gone_once_approvals_end(self) -> None:
+        for key in ("deleted", "replaced"):
+            self.owner.publish(b"old", topic=TOPIC, key=key)
+        self.standby.command("take-over", TOPIC)
+        self.standby.command("delete", TOPIC, "deleted")
+        self.standby.publish(b"new", topic=TOPIC, key="replaced")
+        change_manifest(self, self.policy())
+        self.owner.command("take-over", TOPIC)
+        change_manifest(self, setting(approval=None))
+        self.owner.publish(b"value", topic=TOPIC, key="later")
+        wait_until(lambda: self.reader.try_command("get", TOPIC, "later").returncode == 0, "the reader is current")
+        self.assertEqual(self.reader.command("list", TOPIC), b"later\n")
+
     def test_rollouts_and_rollbacks(self) -> None:
         change_manifest(self, self.policy())
         large = b"large\n" + os.urandom(200_000)

@@ -173,6 +173,18 @@ TEST_F(Approvals, AThiefOnAStandbyCanNeitherReplayNorLeaveOut) {
   }
 }
 
+TEST_F(Approvals, AClearingRecordRemovesNoApprovedValue) {
+  put(a, "key", "good");
+  const Index last = at(a).log().next(a);
+  ThiefStamper& thief = steal(a);
+  thief.record = record_of(approve("key", std::nullopt));
+  thief.record->signatures.clear();
+  thief.record->is_inherited = true;
+  ASSERT_EQ(send(a, "key", std::nullopt), "");
+  world.run_for(3s);
+  EXPECT_EQ(world.machine(kReader).assembly().log().next(a), last);
+}
+
 TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {
   put(a, "key", "good");
   require({4, 5, 6});
