@@ -54,3 +54,15 @@ Sources without unsaved state now skip the search, which gave 0.7 with 10 contro
 `malloc` and `free` are 3 to 5% of a relay, of which entries have about 2. A pool for them would have to fit sizes from 200 bytes to 68 KiB within the same bound. We did not try it, since [other allocators gained under 1%](cost-of-an-entry.md).
 
 Together with larger entries, Zstandard and the bulk path, a plain relay of the ring went from 0.086 core to 0.050, in one run each. A relay of a ring has two links, and not six.
+
+## What else the log asks of a disk
+
+In a run on 128 machines, the disks of four stalled for 0.7 to 2.6 s at a time. The 32 logs of a machine shared one device. We suspected the first trims, since the logs were then about to be full.
+
+**Trims ask for little.** We traced one relay through 39 segments of 4 MiB, most of them with a full log. It created no file, and removed one. Each segment cost three renames, a sync of the folder and a truncation by its unused end, and 12 had one commit that lengthened the file.
+One node of a stalled machine had committed only 115 MB by the end, so its log had never been full.
+
+**The scrub began in the middle of the run.** Its first pass starts 60 s after the log is opened, and the torus took 42 s to come up. So from about second 18 on, each node could read 4 MiB/s, in one piece, which is 134 MB/s for a machine.
+The median wait to the last node rose from 12.7 s to 18.1 between seconds 18 and 19. But the first stall of one machine came earlier than that. So the scrub is at most a part of the cause.
+
+The scrub now reads a sixteenth as much while commits are slow, or write more than it reads. The lab reports a device's reads, discards and flushes.

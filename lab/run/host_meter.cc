@@ -85,6 +85,9 @@ struct StallWatch {
 
 void read_disk(const Path& disk, Counters& counters) {
   const std::vector<double> columns = disk_columns(disk);
+  counters["read"] = columns[2] * 512;
+  counters["discarded"] = columns[13] * 512;
+  counters["flushes"] = columns[15];
   counters["writes"] = columns[4];
   counters["written"] = columns[6] * 512;
   counters["writing_ms"] = columns[7];
@@ -121,6 +124,9 @@ std::map<std::string, double> figures_between(Counters first, Counters last, dou
       {"received_mb_s", busiest("received ") / 1e6},
       {"tcp_resent_s", rate("resent")},
       {"disk_mb_s", rate("written") / 1e6},
+      {"disk_read_mb_s", rate("read") / 1e6},
+      {"disk_discard_mb_s", rate("discarded") / 1e6},
+      {"disk_flushes_s", rate("flushes")},
       {"disk_writes_s", rate("writes")},
       {"disk_write_ms", rate("writing_ms") / std::max(rate("writes"), 1.0)}};
   if (last.contains("pressure_s")) figures["cpu_pressure"] = rate("pressure_s");

@@ -263,6 +263,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   in_flight_bytes_ = commit->batch.size();
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
+  commit_began_ = now;
   choose_segment_end();
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
                     is_roll_due(now))) {
@@ -342,6 +343,8 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   const uint64_t to_free = spare_bytes_to_free(disk_bytes());
   const bool is_idle =
       !untidy_ && !wants_next && !ids_.is_saving() && to_remove.empty() && to_free == 0;
+  scrubber_.note_commits(committed_bytes_,
+                         committing_ ? std::optional(commit_began_) : std::nullopt, now);
   auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
   if (is_idle && !audit) return nullptr;
 

@@ -7,6 +7,10 @@ namespace {
 
 // The log's other chores wait for one slice at most, which takes a disk some tens of milliseconds.
 constexpr uint64_t kUrgentSliceBytes = 4 * MiB;
+// The scrub never stops, or a disk that is always slow would never be checked.
+constexpr uint64_t kSliceDivisorBesideCommits = 16;
+constexpr auto kLongCommit = 100ms;
+constexpr auto kGivesWayFor = 5s;
 
 }  // namespace
 
@@ -78,6 +82,17 @@ const EntryIndex& SegmentAudit::intact(Source source) const {
   return found == intact_.end() ? none : found->second;
 }
 
+void Scrubber::note_commits(uint64_t committed_bytes, std::optional<WallTime> under_way_since,
+                            WallTime now) {
+  bool is_needed = under_way_since && now - *under_way_since >= kLongCommit;
+  if (now - measured_at_ >= 1s) {
+    const std::chrono::duration<double> elapsed = now - std::exchange(measured_at_, now);
+    const uint64_t bytes = committed_bytes - std::exchange(committed_then_, committed_bytes);
+    is_needed |= double(bytes) > double(bytes_per_s_) * elapsed.count();
+  }
+  if (is_needed) gives_way_until_ = now + kGivesWayFor;
+}
+
 std::shared_ptr<SegmentAudit> Scrubber::begin_slice(const Segments& segments, Location durable_end,
                                                     WallTime now) {
   if (audit_ && !find_segment(segments, audit_->number())) audit_.reset();  // it has been trimmed
@@ -86,7 +101,8 @@ std::shared_ptr<SegmentAudit> Scrubber::begin_slice(const Segments& segments, Lo
   if (!may_hurry && now - slice_began_ < 1s) return nullptr;
   if (!audit_) choose_routine(segments, durable_end, now);
   if (!audit_) return nullptr;
-  audit_->set_slice_bytes(is_urgent_ ? kUrgentSliceBytes : bytes_per_s_);
+  const uint64_t divisor = now < gives_way_until_ ? kSliceDivisorBesideCommits : 1;
+  audit_->set_slice_bytes(is_urgent_ ? kUrgentSliceBytes : (bytes_per_s_ + divisor - 1) / divisor);
   slice_from_ = audit_->offset();
   slice_began_ = now;
   return audit_;

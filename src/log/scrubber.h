@@ -55,7 +55,11 @@ class Scrubber {
   explicit Scrubber(const LogLimits& limits)
       : bytes_per_s_(limits.scrub_bytes_per_s), interval_(limits.scrub_interval) {}
 
-  void start(WallTime now) { pass_began_ = now; }
+  void start(WallTime now) { pass_began_ = measured_at_ = now; }
+  // Routine slices are small while commits need the disk. That is when one has been under way for
+  // long, or when they write more than the scrub reads, so that no pass could keep up anyway.
+  void note_commits(uint64_t committed_bytes, std::optional<WallTime> under_way_since,
+                    WallTime now);
   // Has the intact entries of the segment listed, as soon as no more will be written to it.
   void hurry(SegmentNumber number) { urgent_.insert(number); }
 
@@ -82,6 +86,10 @@ class Scrubber {
   // During a pass: it has yet to audit the segments before this one.
   std::optional<SegmentNumber> pass_until_;
   WallTime pass_began_;
+
+  WallTime measured_at_;
+  uint64_t committed_then_ = 0;
+  WallTime gives_way_until_;
 
   uint64_t bytes_read_ = 0;
   uint64_t passes_ = 0;

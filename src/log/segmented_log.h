@@ -305,6 +305,7 @@ class SegmentedLog final : public Log {
   Lsn written_;
   Lsn durable_;
   bool committing_ = false;
+  WallTime commit_began_;
   size_t in_flight_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   BacklogShares backlog_;

@@ -108,6 +108,30 @@ TEST_F(RepairTest, TheScrubFindsWhatNobodyReads) {
   expect_whole_now_and_after_a_power_cut();
 }
 
+TEST_F(RepairTest, TheScrubGivesWayToCommitsThatAreSlowOrLargeAndThenGoesOn) {
+  constexpr uint64_t kRate = 64 * KiB;
+  options.limits = {.scrub_bytes_per_s = kRate, .scrub_interval = 0s};
+  data_bytes = 1000;
+  reopen();
+  const auto scrubbed_in = [&](Duration time) {
+    const uint64_t before = log->health().scrubbed_bytes;
+    now += time;
+    EXPECT_TRUE(do_chores(*log, now));
+    return log->health().scrubbed_bytes - before;
+  };
+  const uint64_t last = log->next(kFar).value + 200;
+  fill(kFar, last);
+  EXPECT_THAT(scrubbed_in(1s), testing::AllOf(testing::Gt(0), testing::Lt(kRate / 4)));
+  EXPECT_GT(scrubbed_in(10s), kRate / 2);
+
+  log->append(entry(kFar, last + 1));
+  auto slow = log->begin_commit(now);
+  EXPECT_THAT(scrubbed_in(1s), testing::AllOf(testing::Gt(0), testing::Lt(kRate / 4)));
+  ASSERT_TRUE(slow->run());
+  log->finish_commit(std::move(slow));
+  EXPECT_GT(scrubbed_in(10s), kRate / 2);
+}
+
 TEST_F(RepairTest, TheScrubKeepsToItsRateAndCanBeTurnedOff) {
   options.limits.scrub_bytes_per_s = 16 * KiB;
   reopen();
