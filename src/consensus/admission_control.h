@@ -17,7 +17,7 @@ class AdmissionControl {
   virtual bool is_cluster_lagging() const = 0;
   // `bytes` is the size that rates count, and `stored_bytes` the size after compression.
   virtual void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) = 0;
-  // A message that might be admitted has to wait all the same, for the neighbours or the disk.
+  // A message that might be admitted has to wait all the same, because the links are full.
   virtual void note_no_room() = 0;
 };
 

@@ -128,7 +128,6 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                               size, Entry::kMaxBodyBytes));
   }
   if (context_.store.congested(source()) || !has_room_for(size)) {
-    if (admission_) admission_->note_no_room();
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 

@@ -86,10 +86,8 @@ bool BackPressure::has_room() const {
 
 bool BackPressure::may_admit() {
   if (admitted_.end() - admitted_.after(committed_) >=
-      most_uncommitted_bytes(options_.window_bytes)) {
-    note_no_room();
+      most_uncommitted_bytes(options_.window_bytes))
     return false;
-  }
   has_refused_ |= !has_room();
   return has_room();
 }
@@ -146,7 +144,8 @@ Time BackPressure::step(Time now, Seq committed) {
   const Duration passed = now - std::exchange(now_, now);
   committed_ = committed;
   has_other_entries_ = false;
-  if (std::exchange(has_lacked_room_, false)) without_room_for_ += passed;
+  const bool waits_for_cluster = is_blocked_ && was_at_cluster_backstop_;
+  if (std::exchange(has_lacked_room_, false) || waits_for_cluster) without_room_for_ += passed;
   if (is_blocked_ || has_refused_value_) held_back_for_ += passed;
   const bool holds_value = std::exchange(has_refused_value_, false);
   if (holds_value) value_held_back_at_ = now;
@@ -165,6 +164,7 @@ Time BackPressure::step(Time now, Seq committed) {
   overload_.step(now, passed);
 
   is_blocked_ &= !has_room();
+  was_at_cluster_backstop_ = is_cluster_lagging_ && double(fill_) >= backstops_.cluster;
   const bool awaits_call = (is_blocked_ || holds_value) && !is_in_round_ && !wants_round();
   return std::min(has_room() ? Time::max() : next_room(),
                   awaits_call ? next_round_at() : Time::max());

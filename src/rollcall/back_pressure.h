@@ -131,9 +131,9 @@ class BackPressure final : public AdmissionControl {
     // A liar may be on the only path of its reports, and delay them. So it counts as more than the
     // few only while it has itself said that it lags.
     bool is_hidden : 1 = false;
-    bool is_left_behind : 1 = false;  // it is past its backstop, and the controller goes on
-    bool is_gone : 1 = false;         // it has no backstop
-    uint8_t untold : 4 = 0;           // a bit for each GivenUp that take_given_up() has yet to tell
+    bool is_gone : 1 = false;  // it has no backstop
+    uint8_t untold : 4 = 0;    // a bit for each GivenUp that take_given_up() has yet to tell
+    uint8_t told : 4 = 0;      // and for each that has come up since the node was last well
   };
 
   size_t few() const;
@@ -146,13 +146,14 @@ class BackPressure final : public AdmissionControl {
   double fill_at_first_lacked(const Follower& node) const;
   double window_of(const Follower& node) const;
   double backstop_of(const Follower& node) const;
-  bool is_savable(double backstop) const;
+  bool is_savable(const Follower& node) const;
   void update_backstops();
 
   const Round* find_round(uint32_t number) const;
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
   float patience_s(const Follower& node) const;
   void give_up(Follower& node, GivenUp reason);
+  void tell(Follower& node, GivenUp reason);
   void note_left_behind(Follower& node);
   void measure_cluster();
 
@@ -196,7 +197,8 @@ class BackPressure final : public AdmissionControl {
   bool has_refused_value_ = false;
   bool has_lacked_room_ = false;
 
-  bool is_blocked_ = false;  // it has refused a message, and has had no room since
+  bool is_blocked_ = false;               // it has refused a message, and has had no room since
+  bool was_at_cluster_backstop_ = false;  // at the last step, and not for want of a report
   Time held_back_at_ = Time::min();
   Time held_back_by_few_at_ = Time::min();
   double obeyed_backstop_ = kNever;  // at that time

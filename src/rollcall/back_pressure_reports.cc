@@ -11,6 +11,8 @@ namespace {
 // A node lags once it lacks more than it takes in this time, or than this part of the window.
 constexpr float kLaggingS = 1;
 constexpr float kLaggingPartOfWindow = 1.0f / 8;
+// The cluster is overloaded once more than one node in this many lags.
+constexpr size_t kLaggingMinority = 3;
 // Up to one node in this many may fall silent together without that being a sign of slow rounds.
 constexpr size_t kSilentMinority = 3;
 // A silent node is given up after this long.
@@ -85,9 +87,9 @@ double BackPressure::backstop_of(const Follower& node) const {
 }
 
 // A node that lacks three windows has lost messages, unless the logs keep far more than they must.
-bool BackPressure::is_savable(double backstop) const {
-  return rounds_.empty() ||
-         backstop + 2 * double(options_.window_bytes) > double(rounds_.back().fill);
+bool BackPressure::is_savable(const Follower& node) const {
+  return rounds_.empty() || fill_at_first_lacked(node) + 3 * double(options_.window_bytes) >
+                                double(rounds_.back().fill);
 }
 
 void BackPressure::update_backstops() {
@@ -99,7 +101,7 @@ void BackPressure::update_backstops() {
     const double backstop = backstop_of(node);
     has_open_backstops_ |= node.decided >= last_admitted_;
     of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : backstop, window_of(node));
-    if (is_savable(backstop)) backstops_.savable = std::min(backstops_.savable, backstop);
+    if (is_savable(node)) backstops_.savable = std::min(backstops_.savable, backstop);
     const bool is_unheard = node.round == 0 && node.waited_s < kFirstReportWaitS;
     const double distrust = is_unheard ? (1 - kPartBeforeReport) * window_of(node) : 0;
     backstops_.slowest = std::min(backstops_.slowest, backstop - distrust);
@@ -128,8 +130,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   size_t lagging = 0;
   for (NodeId id; id.value < followers_.size(); ++id) {
     Follower& node = followers_[id.value];
-    const float waited_s = node.waited_s;
-    node.waited_s += waited_s > 0 ? gap_s + round_s : round_s;
+    node.waited_s += node.waited_s > 0 ? gap_s + round_s : round_s;
     const bool was_gone = node.is_gone;
     const Seq had = node.decided;
     const std::optional<Position>& position = positions[id.value];
@@ -139,12 +140,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     if (node.waited_s >= patience_s(node) && !node.is_silent) give_up(node, GivenUp::kStandsStill);
     if (node.waited_s >= patience_s(node)) node.is_gone = true;
     // Beside starved nodes a report often misses two rounds, which is not worth a warning.
-    if (node.is_silent && node.is_gone &&
-        (was_gone ? waited_s < kPatienceS && node.waited_s >= kPatienceS
-                  : is_blocked_ || node.waited_s >= kPatienceS)) {
-      node.untold |= bit_of(GivenUp::kSilent);
-      has_given_up_ = true;
-    }
+    if (node.is_silent && node.is_gone && (is_blocked_ || node.waited_s >= kPatienceS))
+      tell(node, GivenUp::kSilent);
+    if (!node.is_silent && !node.is_gone && !node.lags) node.told = 0;
     note_left_behind(node);
 
     missing += node.is_silent || node.is_hidden;
@@ -187,8 +185,14 @@ void BackPressure::measure_cluster() {
   const uint64_t taken = std::max(admitted_.after(position), before) - before;
   if (const Round* earlier = find_round(last_round_ - 1)) {
     const Duration interval = rounds_.back().begun - earlier->begun;
+    // Slow machines are common, so some that lag are no overload until they make publishers wait.
+    const bool is_full =
+        lagging * kLaggingMinority > followers_.size() || 2 * without_room_for > interval;
+    using enum OverloadFloor::Load;
     overload_.note_round(now_, interval, taken,
-                         is_cluster_lagging_ || 2 * without_room_for > interval);
+                         is_full               ? kFull
+                         : is_cluster_lagging_ ? kBusy
+                                               : kLight);
   }
 }
 
@@ -260,20 +264,23 @@ float BackPressure::patience_s(const Follower& node) const {
 }
 
 void BackPressure::give_up(Follower& node, GivenUp reason) {
-  if (node.is_gone) return;
-  node.is_gone = has_given_up_ = true;
+  if (!node.is_gone) tell(node, reason);
+  node.is_gone = true;
+}
+
+// A slow node is given up and taken back many times, so each reason is told once until it is well.
+void BackPressure::tell(Follower& node, GivenUp reason) {
+  if ((node.told & bit_of(reason)) != 0) return;
+  node.told |= bit_of(reason);
   node.untold |= bit_of(reason);
+  has_given_up_ = true;
 }
 
 // A node that is waited for is often just past its backstop, by a message or the guarantee.
 void BackPressure::note_left_behind(Follower& node) {
   const double excess = double(rounds_.back().fill) - backstop_of(node);
-  const bool is_left_behind = !node.is_silent && excess > double(options_.window_bytes) / 4;
-  if (is_left_behind && !node.is_left_behind) {
-    node.untold |= bit_of(GivenUp::kBelowDeclaredRate);
-    has_given_up_ = true;
-  }
-  node.is_left_behind = is_left_behind;
+  if (!node.is_silent && excess > double(options_.window_bytes) / 4)
+    tell(node, GivenUp::kBelowDeclaredRate);
 }
 
 BackPressure::GivenUpNodes BackPressure::take_given_up() {

@@ -24,7 +24,7 @@ constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 // A report that is more rounds old than this says nothing of where its node is now.
 constexpr uint32_t kRecentRounds = 8;
-constexpr Duration kGivenUpInterval = 5s;
+constexpr Duration kGivenUpInterval = 30s;
 constexpr Duration kLookAtStreamsInterval = 200ms;
 
 std::string_view describe(BackPressure::GivenUp reason) {

@@ -55,7 +55,7 @@ class Clerk final : public Service {
   void set_retain_value_bytes(uint64_t bytes, size_t count) { kept_values_ = {bytes, count}; }
 
   // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
-  // about in every round, so what happens within a few seconds is told together.
+  // about in every round, so what happens within half a minute is told together.
   std::function<void(std::span<const NodeId>, std::string_view reason)> on_giving_up;
 
   // How far a source has come, here and on a quorum.

@@ -16,9 +16,14 @@ namespace toruscast::rollcall {
 // then rises until the cluster is full again or the overload has proved to be over.
 class OverloadFloor {
  public:
-  // Between two rounds, all but the slowest few nodes have taken so many of this controller's
-  // bytes. `was_full` says that they could not have taken more.
-  void note_round(Time now, Duration interval, uint64_t taken_bytes, bool was_full);
+  enum class Load {
+    kLight,
+    kBusy,  // more than a few nodes lag, so they have taken all that they could
+    kFull,  // that is so of the cluster as a whole
+  };
+
+  // Between two rounds, all but the slowest few have taken so many of this controller's bytes.
+  void note_round(Time now, Duration interval, uint64_t taken_bytes, Load load);
   void step(Time now, Duration passed);
   void charge(size_t bytes) { bucket_.charge(bytes); }
 
@@ -29,11 +34,13 @@ class OverloadFloor {
   }
 
  private:
-  double bytes_per_s_ = 0;  // that the cluster has lately taken
+  // What the cluster has taken in the last second, before the overload, and when it was last full.
+  double recent_bytes_per_s_ = 0;
+  double earlier_bytes_per_s_ = 0;
+  double bytes_per_s_ = 0;
   std::optional<Time> overload_began_;
+  Duration stand_{};
   Time rises_at_;  // from then on it doubles every second
-  Time ends_at_;
-  bool was_full_ = false;  // at the last round
   bool is_in_force_ = false;
   TokenBucket bucket_{0};
 };

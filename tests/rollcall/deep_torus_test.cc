@@ -154,6 +154,34 @@ TEST_F(DeepTorus, LiarsCannotTakeMoreThanHalfFromOneController) {
   EXPECT_GT(double(admitted_ - before) * kMessageBytes, 0.9 * least_admitted);
 }
 
+// Two nodes are slower than the load for good, and always seem worth a wait. Meanwhile others stall
+// for a while, and then take a backlog at once.
+TEST_F(DeepTorus, AFewSlowNodesGainNoHoldFromAStallOfOthers) {
+  for (const size_t stalled : {size_t{4}, kNodes / 5, kNodes - 3}) {
+    for (Node& node : nodes_) node.decided = double(admitted_);
+    start(kShortHistory, 300ms);
+    offer(1);
+    run_for(5s);
+    const auto run_beside_slow_nodes = [&](Duration duration) {
+      const uint64_t before = admitted_;
+      for (Duration passed{}; passed < duration; passed += 100ms, run_for(100ms)) {
+        for (Node& node : std::span(nodes_).subspan(1, 2)) {
+          node.bytes_per_s = kOwnPeak / 20;
+          node.decided = std::max(node.decided, double(admitted_) - 6e7 / kMessageBytes);
+        }
+      }
+      return double(admitted_ - before) * kMessageBytes / (duration / 1.0s);
+    };
+    set(3, stalled, kOwnPeak / 50);
+    run_beside_slow_nodes(20s);
+    set(3, stalled, 100 * kOwnPeak);
+    other_streams_bytes_per_s_ = 0;
+    run_beside_slow_nodes(6s);
+    EXPECT_GT(run_beside_slow_nodes(20s), 0.99 * kOwnPeak) << stalled;
+    EXPECT_LT(waiting_, 1) << stalled;
+  }
+}
+
 // Only its backstops are obeyed, so nothing else protects it.
 TEST_F(DeepTorus, ASlowBlockThatAnswersLateStaysWithinTheHistory) {
   start(kShortHistory, 300ms);

@@ -181,6 +181,30 @@ TEST_F(UnequalCaps, NorWhenTheControllersAreTheSlowest) {
   expect_no_loss(500'000);
 }
 
+// The disks of the controller's machine stall, while one far node is slower than the load for good.
+TEST(SlowDisks, BesideAControllerGiveASlowNodeNoHoldAfterwards) {
+  World world({.shape = *Shape::parse("4x3x3"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 32 * MiB}}});
+  ASSERT_TRUE(world.settle(5s));
+  world.network().set_receive_rate(NodeId(18), kSlowBytesPerS / 5);
+  const auto offer = [&](Duration duration, Duration sync_time) {
+    for (const uint32_t node : {0, 1, 3, 4})
+      world.machine(NodeId(node)).set_extra_sync_time(sync_time);
+    const Seq before = world.controller(kSource).delivered(kSource);
+    for (; duration > 0s; duration -= 50ms, world.run_for(50ms)) {
+      if (world.controller(kSource).publisher()->waiting() < 4)
+        world.publish(kSource, 3 * kMessageBytes, false, Content::kPooled);
+    }
+    return world.controller(kSource).delivered(kSource) - before;
+  };
+  offer(10s, 0s);
+  EXPECT_LT(offer(15s, 2s), 200u);
+  offer(5s, 0s);
+  EXPECT_GT(offer(5s, 0s), 95u);
+  EXPECT_EQ(world.controller(kSource).clerk().back_pressure()->status().held_back_for, 0s);
+}
+
 // Two faulty nodes, at a load that passes through the logs several times. The site declares the
 // default rate.
 class TwoFaults : public Overload {
