@@ -44,6 +44,7 @@ On 4,096 nodes the first version ran together with larger entries, Zstandard and
 - **A starved machine is no cheaper than a healthy one.** On 4,096 nodes its nodes took 0.08 core, and lagged by 2 to 10 s. The profiles of other machines were flat.
 - Those nodes got about 1.7 votes for each entry on each link. By reading, each new division of the lanes made the parents send all undecided votes again. A node on the bulk path now offers only its narrowest lane, which never shrinks.
 - That run also counted 454 bad frames between healthy nodes. By reading, a vote that was sent again after the change of path was counted without its shard by the parent, and with it by the child. Such a vote is now crowded out, and sent again.
+- In the next run on 4,096 nodes, machines with five cores stolen kept up. But three whose disks stalled fell 13 to 20 s behind. Writes bypass the kernel's cache, so by reading, the nodes of such a block read entries back from the same disk only to vote for each other. Each node now remembers its latest 128 votes of each source, which is all that the memory bound has room for. A supplier still reads from its disk what its cache has lost.
 - A node that took one vote in eight let its spares, which vote for every entry, win each time and so stay open. They are now not asked while its own trees have a majority.
 - Opening the spares after 120 ms, in place of 400, cut the healthy p50 beside slow machines from 365 to 295 ms in one simulated run. It is not built, since three more families of votes cost CPU where it is short.
 

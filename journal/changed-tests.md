@@ -410,3 +410,4 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 - `Shards.FollowBareVotesOnceANodeAsksForThemAgain` withholds those pieces as well as the pulled ones, so the entry can still come only as shards.
 - The liars of `Rehearsal` now forge every vote, as the model assumes. They used to vote truly for every fourth entry and spoil its shard. That completed a majority for a later entry, which rightly decides the earlier ones on the bulk path, so three nodes did not stall.
 - Three of every seven seeds of the simulator put a quarter, a half or all of the nodes on the bulk path. The `Witness` accepts a majority of one family for a later entry, if it can follow the hashes back from that entry itself.
+- `MemoryBounds` pins 0.2 MiB more on every node, for the remembered votes. The limit of 64 MiB is the same.

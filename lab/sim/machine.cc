@@ -36,6 +36,8 @@ rollcall::Clerk& Machine::clerk() {
 
 const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
 
+uint64_t Machine::entries_read() const { return process_->witness.reads(); }
+
 Assembly& Machine::assembly() {
   wake();
   return *process_->assembly;

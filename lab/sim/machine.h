@@ -37,6 +37,7 @@ class Machine final : public Host {
   bool is_paused() const;
   bool is_in_doubt() const;  // as a sentinel that has lost its disk
   const RoundTrips& round_trips() const;
+  uint64_t entries_read() const;  // by the protocol, from the log or its cache
   const Store& store() const;
   const state::Keeper& keeper() const;
   // The node takes a step afterwards.

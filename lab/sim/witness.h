@@ -54,7 +54,11 @@ class Witness final : public Store, public Links {
   bool is_at_hand(Source source, Index index) override {
     return ++looks_ % 64 != 0 && store_.is_at_hand(source, index);
   }
-  EntryPtr read(Source source, Index index) override { return store_.read(source, index); }
+  EntryPtr read(Source source, Index index) override {
+    ++reads_;
+    return store_.read(source, index);
+  }
+  uint64_t reads() const { return reads_; }
   EntryPtr newest(Source source) const override { return store_.newest(source); }
   Index durable_next(Source source) const override { return store_.durable_next(source); }
   Seq delivered(Source source) const override { return store_.delivered(source); }
@@ -86,6 +90,7 @@ class Witness final : public Store, public Links {
 
  private:
   uint64_t looks_ = 0;
+  uint64_t reads_ = 0;
   // For each family, the ports on which a value has come.
   using Carriers = std::array<std::bitset<kMaxLinks>, kMaxFamilies>;
   // Every value that has come for an undecided entry since the node started.

@@ -4,8 +4,10 @@
 #include <map>
 #include <tuple>
 
+#include "base/source_map.h"
 #include "broadcast/link_scheduler.h"
 #include "broadcast/read_budget.h"
+#include "broadcast/recent_votes.h"
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/shard_pool.h"
@@ -64,6 +66,7 @@ struct Context {
   const Quorum* quorum = nullptr;  // set before the first step
   const ErasureCoder coder;
   ShardPool shards;
+  SourceMap<RecentVotes> recent_votes;
   RoundTrips round_trips{*this};
   // How long each neighbour has lately taken to answer a pull, for any source.
   std::array<Duration, kMaxLinks> pull_times{};  // by port

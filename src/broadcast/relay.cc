@@ -45,13 +45,26 @@ void Relay::earn(const Entry& decided) {
   }
 }
 
+// Null if the child needs a shard with it, or the entry has been trimmed.
+const RecentVotes::Vote* Relay::remembered_vote(Port port, Index index) const {
+  const RecentVotes* recent =
+      child(port).vote_stride() > 0 ? context_.recent_votes.find(source_) : nullptr;
+  // planted: an-entry-is-read-for-each-vote
+  const RecentVotes::Vote* vote = recent ? recent->find(index) : nullptr;
+  return vote && context_.coder.shard_bytes(vote->entry_bytes) > kVoteBytes &&
+                 index >= context_.store.floor(source_)
+             ? vote
+             : nullptr;
+}
+
 // Whether the budgets cover the child's next copy, and it can be had without waiting for the disk.
 bool Relay::can_afford(Port port, const Tally& tally) {
   const ChildProgress& progress = child(port);
   if (progress.is_repeating() && !context_.can_afford(context_.repeats[port.value])) return false;
   const Index index = progress.due();
   if (index >= tally.next()) return context_.can_afford(undecided_[port.value]);
-  const bool would_read = index < progress.cursor() || progress.has_room();
+  const bool would_read =
+      (index < progress.cursor() || progress.has_room()) && !remembered_vote(port, index);
   return !would_read || context_.may_read_for(port, source_, index);
 }
 
@@ -124,6 +137,11 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     return child(port).wants_shards() || context_.coder.shard_bytes(entry_bytes) <= kVoteBytes;
   };
   if (index < tally.next()) {
+    if (const RecentVotes::Vote* vote = remembered_vote(port, index)) {
+      return send_if_it_fits(vote->entry_bytes, /*with_shard=*/false, [&] {
+        return Copy{source_, index, vote->digest, vote->entry_bytes, {}, family_};
+      });
+    }
     const EntryPtr entry = context_.charge_read(port, context_.store.read(source_, index));
     const bool wanted = entry && is_wanted(entry->bytes().size());
     return entry && send_if_it_fits(entry->bytes().size(), wanted, [&] {

@@ -63,6 +63,7 @@ class Relay {
     for (unsigned ports = ports_by_tree_[tree.value]; ports != 0; ports &= ports - 1)
       visit(children_[std::countr_zero(ports)]);
   }
+  const RecentVotes::Vote* remembered_vote(Port port, Index index) const;
   bool can_afford(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
   ByteSpan shard_for(const Tally::Vote& vote);

@@ -286,6 +286,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   context_.round_trips.note_entry();
   if (entry->header().marks & Header::kBacklogged) puller_.fall_behind();
   context_.store.append(entry);
+  context_.recent_votes[source()].add(*entry);
   gaps_.note_decided();
   stats_.note_progress(context_.now);
   follow_store();

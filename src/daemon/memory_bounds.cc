@@ -106,6 +106,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
                           ShardPool::kMostBytes},
       {"the children's cursors", families * links * ChildProgress::kMostBytes +
                                      sources * links * kMaxPulls * sizeof(PullServer::Wanted)},
+      {"the votes for the latest entries", sources * RecentVotes::kMostBytes},
       {"MACs and their keys", sources * kWindowEntries / 2 * sizeof(ReceivedMacs) +
                                   own * settings.shape.nodes() *
                                       (sizeof(MacKey) + sizeof(ReceivedMacs) + sizeof(uint32_t))},

@@ -87,6 +87,7 @@ BUGS = {
     "a-pulled-entry-is-not-checked": [
         ("entry && entry->id() == request->id && entry->body_matches()", "entry"),
     ],
+    "an-entry-is-read-for-each-vote": [("recent ?", "false && recent ?")],
     "a-run-is-not-chained": [("!empty() && entry->header()", "false && entry->header()")],
     "the-bodies-of-a-run-are-not-checked": [("!entry->body_matches()", "false")],
     "any-majority-proves-a-run": [("if (majority->digest", "if (false && majority->digest")],
@@ -553,6 +554,7 @@ SCRIPTED = {
     "entries-are-never-pulled": ("sim_test", "SpoiledShards.*"),
     "a-current-node-declines-parity": ("sim_test", "ShardsWithout.*/0"),
     "a-pulled-entry-is-not-checked": ("sim_test", "PullsBesideLiars.*"),
+    "an-entry-is-read-for-each-vote": ("sim_test", "BulkOnLongTurns.OnlyTheSupplier*"),
     "a-run-is-not-chained": ("sim_test", "BulkWhileBehind.AForgeryAmong*"),
     "the-bodies-of-a-run-are-not-checked": ("sim_test", "BulkBesideLiars.Nobody*/0"),
     "any-majority-proves-a-run": ("sim_test", "BulkBesideLiars.Nobody*/1"),

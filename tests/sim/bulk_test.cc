@@ -136,6 +136,26 @@ TEST_F(BulkOnLongTurns, BytesDoNotWaitForTheSuppliersMajority) {
   EXPECT_EQ(pieces[port.value], 21u);
 }
 
+// The victim starts anew, so its parents have sent it nothing ahead.
+TEST_F(BulkOnLongTurns, OnlyTheSupplierReadsEntriesForANodeThatIsBehind) {
+  world.machine(victim).kill();
+  std::erase(healthy, victim);
+  const Index first = next();
+  worst_lag(120);
+  ASSERT_TRUE(is_everywhere_within(kDeliveryBound));
+  const auto reads = [this] {
+    uint64_t total = 0;
+    for (NodeId node : world.neighbours(victim)) total += world.machine(node).entries_read();
+    return total;
+  };
+  const uint64_t before = reads();
+  world.machine(victim).start();
+  healthy.push_back(victim);
+  ASSERT_TRUE(is_everywhere_within(kCatchUpBound));
+  EXPECT_GE(reads() - before, next() - first);
+  EXPECT_LE(reads() - before, (next() - first) * 3 / 2);
+}
+
 TEST_F(BulkOnLongTurns, TwoPausedSuppliersCostOneShortWait) {
   for (NodeId node : upstream) {
     world.machine(node).set_paused(true);
