@@ -39,7 +39,7 @@ Lineage lineage_of(const LoggedRecord& record, std::string_view topic, const Set
 }
 
 void note_copy(Lineage& lineage, const Controller& donor, const state::Table& table,
-               std::string_view topic, Seq term_after) {
+               std::string_view topic, Seq term_after, const std::set<state::Slot>& unapproved) {
   std::set<uint64_t> left_out(lineage.left_out.begin(), lineage.left_out.end());
   if (!left_out.empty()) {
     for (const auto& [seq, slot] : table.changed_after(topic, lineage.copied_until, SIZE_MAX))
@@ -64,6 +64,7 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
       left_out.erase(short_slot(gone.slot));
     }
   }
+  for (const state::Slot& slot : unapproved) left_out.insert(short_slot(slot));
   if (left_out.size() > kMostLeftOut) {
     lineage = {};
   } else {

@@ -1,6 +1,8 @@
 // Which of the keys that an owner lacks were deleted, and which a takeover has only left out.
 #pragma once
 
+#include <set>
+
 #include "standby/owners.h"
 
 namespace toruscast::standby {
@@ -11,7 +13,7 @@ Lineage lineage_of(const LoggedRecord& record, std::string_view topic, const Set
 
 // Makes the lineage of a donor's table that of a copy of it. Its term began after that seq.
 void note_copy(Lineage& lineage, const Controller& donor, const state::Table& table,
-               std::string_view topic, Seq term_after);
+               std::string_view topic, Seq term_after, const std::set<state::Slot>& unapproved);
 // Gives up every other source's values, and this one's up to that seq.
 void inherit_only(Lineage& lineage, Source source, Seq after = {});
 

@@ -210,6 +210,8 @@ Result<bool> TableCopy::publish_next(Time now) {
     if (!*seq) return false;
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
     copied_[next.slot] = {std::string(old.key), {next.seq, **seq, was_kept}};
+    if (**seq == Seq() && !is_reserved_key(old.key)) left_out_.insert(next.slot);
+    if (**seq > Seq()) left_out_.erase(next.slot);
     // An older value must not stand in for one that is left out, or it would be served once the
     // topic needs no approvals.
     if (stale_.erase(next.slot) > 0 && **seq == Seq()) to_delete_.push_back(next.slot);

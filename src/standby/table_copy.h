@@ -28,6 +28,8 @@ class TableCopy {
   Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
+  // The donor's keys that it could not copy, because their values have no approvals.
+  const std::set<state::Slot>& left_out() const { return left_out_; }
 
  private:
   struct Copied {
@@ -70,6 +72,7 @@ class TableCopy {
   std::vector<state::Slot> to_delete_;
   std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted
   std::map<state::Slot, Copied> copied_;
+  std::set<state::Slot> left_out_;
   std::deque<Queued> queue_;
   std::deque<Queued> unconfirmed_;  // large values whose messages have been published, in order
   Seq read_until_;

@@ -311,7 +311,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
       controller &&
       parts_.keeper.table(controller->source).topics().find(topic_)->second <= controller->fence();
   const bool loses_keys =
-      holder ? !check_donor(ownership, /*accepts_risk=*/false) ||
+      holder ? !check_donor(ownership, /*accepts_risk=*/false) || !copy_->left_out().empty() ||
                    (controller && state::has_distrusted_changes(
                                       *controller, parts_.keeper.table(controller->source), topic_))
              : ownership.revoked || ownership.being_copied;
@@ -334,7 +334,7 @@ Lineage Takeover::lineage_of_copy(const Ownership& ownership, const Controller* 
     const LoggedRecord& record = *donor_of(ownership, accepts_risk_);
     lineage = lineage_of(record, topic_, parts_.settings, parts_.owners);
     note_copy(lineage, *donor, parts_.keeper.table(donor->source), topic_,
-              record.is_presumed ? Seq() : record.copied_after);
+              record.is_presumed ? Seq() : record.copied_after, copy_->left_out());
     if (!check_donor(ownership, /*accepts_risk=*/false)) lineage = {};
   }
   if (!lineage.after(parts_.own)) lineage.inherits_after.emplace_back(parts_.own, written_);

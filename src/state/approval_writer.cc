@@ -89,6 +89,10 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
   const auto refuse = [](std::string reason) {
     return tl::unexpected(Refusal{Refusal::kInvalid, std::move(reason)});
   };
+  const auto unapproved = [](std::string reason) {
+    return tl::unexpected(
+        Refusal{.kind = Refusal::kInvalid, .reason = std::move(reason), .is_unapproved = true});
+  };
   if (!approvals_text.empty()) {
     Result<std::vector<Approval>> parsed = approvals_from_text(as_text(approvals_text));
     if (!parsed) return refuse("an approval cannot be read: " + parsed.error());
@@ -100,14 +104,12 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     const bool is_copy = is_copy_key(change.key) && !change.change.is_deletion;
     if (is_reserved_key(change.key) && !is_copy) continue;
     if (!is_for_all_and_for_good(change))
-      return refuse(
+      return unapproved(
           "the topic needs approvals, so its values can have no expiry, targets or --after");
     if (const Result<> sure = gate_.check_is_sure(/*but_for=*/own_); !sure)
       return tl::unexpected(Refusal{Refusal::kNotReady, sure.error()});
     Result<ApprovalRecord> record = is_copy ? record_for_copy(change) : record_for(change);
-    if (!record)
-      return tl::unexpected(
-          Refusal{.kind = Refusal::kInvalid, .reason = record.error(), .is_unapproved = true});
+    if (!record) return unapproved(record.error());
     if (is_copy) {
       written.push_back(
           {copy_approval_key(as_text(record->subject)), ApprovalMessage{*record}.encode()});

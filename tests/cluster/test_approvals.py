@@ -176,6 +176,19 @@ class Readers(ApprovalTest):
         wait_until(lambda: self.reader.try_command("get", TOPIC, "later").returncode == 0, "the reader is current")
         self.assertEqual(self.reader.command("list", TOPIC), b"later\n")
 
+    def test_a_takeover_leaves_values_from_before_out_and_no_program_deletes_them(self) -> None:
+        self.owner.publish(b"first", topic=TOPIC, key="k")
+        self.start_apply()
+        self.wait_installed({"k": b"first"})
+        self.owner.publish(b"brief", "--expires-in", "3600", topic=TOPIC, key="e")
+        self.wait_installed({"k": b"first", "e": b"brief"})
+        change_manifest(self, self.policy())
+        self.standby.command("take-over", TOPIC)
+        change_manifest(self, setting(approval=None))
+        for value in (b"one", b"two"):
+            self.standby.publish(value, topic=TOPIC, key="j")
+            self.wait_installed({"k": b"first", "e": b"brief", "j": value})
+
     def test_rollouts_and_rollbacks(self) -> None:
         change_manifest(self, self.policy())
         large = b"large\n" + os.urandom(200_000)
