@@ -397,6 +397,8 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 
 - The two tests that pin the memory in the guide to results have new figures: 2.5 MiB for the store, where it was 2.2, and 1.4 and 8.4 for the service, where they were 1.2 and 8.2. The store now keeps each program's key filter, and a relay the answers that it owes. Their tolerance is the same.
 - `tests/procedures` sends a waiting job through two controllers after each step, and one host's `apply` has a filter that takes all of the model's keys. The seeds' steps are the same.
+- The store's pin is now 2.6 MiB, with the same tolerance, since it keeps how far each program has got with each source's orders.
+- `AwaitedTable.OnlyThatValueOrANewerOneOfItsKeyCounts` let a success count that was later than the key's newest value. Only a trial is, so the test now expects a wait until the table has that value.
 
 ## Subscribers
 

@@ -22,6 +22,28 @@ The controller refuses a seq that it does not have. So every order waits for mes
 
 The first version called a value void whenever its controller was revoked. That was wrong for a value which a new owner had copied before.
 
+## Where the first rule was wrong
+
+Tests on real daemons found three ways for a job to run early, and six in which it waited for ever or failed wrongly.
+
+| fault | cause | now |
+|---|---|---|
+| It ran without a table that lacked approvals. | The program's mark passes a key for which the node has no answer. | The rule asks the approval gate, as every other reader does. |
+| It ran on the old table after a withdrawn rollout. | The trial's success had the key and a higher seq. | A success counts only up to the key's newest value, and not if an older value has been run since. |
+| It ran though a key of a trimmed transaction had failed. | A result or a tombstone does not say what it belonged to. | The nearest earlier value in the state says where its transaction ends. |
+| It waited for an order before the cursor, or failed on a trimmed one that `apply` still held. | The daemon could not tell "not yet" from "never". | Once a second `apply` says which orders it is done with, and where those in hand end. |
+| It waited for an order that every filter left out, or failed by a stopped program's word. | Orders borrowed the rule of `applied`, which answers another question. | Orders and values each rank present programs before stopped ones. |
+| It waited for the installer of another prefix. | Only the hash of a trimmed value's key was left. | The value that replaced it gives the key. |
+| `apply --count 1` hung on a failed job. | It gave no turn to the table that the job waited for. | Values have turns while an order is held, and do not count. |
+
+One mark for orders would have been simpler than two. But a job that waits for a lost message would then also have waited for every program that had not yet read that far.
+
+Three cases remain. They were found by reading, and have no test:
+
+- If every key of a trimmed transaction has been replaced or deleted, only its last key is awaited.
+- If a withheld value becomes good again, the program's mark is too high until it next asks for that key.
+- If a trimmed value's key has been deleted and the deletion forgotten, an installer with another prefix is awaited for ever.
+
 ## What it costs
 
 `bench/scheduler after` publishes 100 jobs of each kind from Python, alternately, with the table installed. This is one run on a crowded machine, with the time until the job starts.

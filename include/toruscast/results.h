@@ -55,6 +55,11 @@ class Reporter {
   // The program holds the newest value of each key that the source has last changed up to `seq`.
   // Orders that wait for those then need no single results.
   void passed_values(uint32_t source, const std::string& topic, uint64_t seq);
+  // The program is done with the source's orders up to `seq`, and those that it has yet to finish
+  // end at `last_in_hand`. An order that waits for one which it has left without a result then
+  // fails.
+  void passed_orders(uint32_t source, const std::string& topic, uint64_t seq,
+                     uint64_t last_in_hand);
   // The program shows as stuck, with this phrase, until it gives an empty one.
   void overdue(const std::string& topic, std::string_view phrase);
 

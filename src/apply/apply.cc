@@ -203,12 +203,24 @@ class Applier {
     stop_reading_at(reader_->refresh());
     // A trial that was left behind may end before the cursor's witnesses have spoken.
     for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);
-    for (const Source source : reader_->checked()) unsaved_results_.report_leftovers(source);
+    for (const Source source : reader_->checked()) {
+      unsaved_results_.report_leftovers(source);
+      report_passed_orders(source);
+    }
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();
     refresh_at_ = steady_clock::now() + (!reader_->is_subscribed()    ? kPollEvery
                                          : reader_->awaits_a_source() ? kRetryEvery
                                                                       : kRefreshEvery);
+  }
+
+  // It must follow the results of those orders, or the node would take them for passed over.
+  void report_passed_orders(Source source) {
+    const Place& place = cursor_.places.at(source);
+    const Seq in_hand = place.unfinished.empty() ? place.after() : place.unfinished.rbegin()->first;
+    if (in_hand == Seq()) return;
+    for (const std::string& topic : options_.topics)
+      reporter_.passed_orders(source.value, topic, place.after().value, in_hand.value);
   }
 
   void refresh_after_failure() {
@@ -253,7 +265,7 @@ class Applier {
   // An order runs only once its source's earlier values have been handed over.
   uint64_t orders_wait_after(Source source) const {
     Seq first = OwedValues::kNone;
-    if (reader_->takes_only_failed_orders()) return first.value;  // No value gets a turn meanwhile.
+    if (reader_->takes_only_failed_orders()) return first.value;  // Values must wait meanwhile.
     for (const auto& [topic, reconciler] : reconcilers_)
       first = std::min(first, reconciler.holds_orders_after(source));
     return first.value;
@@ -261,7 +273,8 @@ class Applier {
 
   // When the topic should get a turn in the queue.
   Time state_due_at(const std::string& topic) const {
-    if (reader_->takes_only_failed_orders()) return Time::max();
+    // A failed order that waits for one of these values could otherwise never be given up.
+    if (reader_->takes_only_failed_orders() && queue_.gate().size() == 0) return Time::max();
     const Time due = reconcilers_.at(topic).due_at();
     const bool is_wanted = due != Time::max() && (end_of_log_ || queue_.has_waiting_order());
     return is_wanted && !queue_.has_state_turn(topic) ? due : Time::max();
@@ -449,7 +462,8 @@ class Applier {
     const bool comes_again = has_failed && (!run.is_order() || !exit || options_.stop_on_failure ||
                                             (is_cut_short && options_.repeat_interrupted));
     reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
-    counted_ += comes_again ? 0 : 1;
+    const bool is_for_an_order = !run.is_order() && reader_ && reader_->takes_only_failed_orders();
+    counted_ += comes_again || is_for_an_order ? 0 : 1;
     if (!run.is_order()) {
       has_failed ? reconciler.note_failure(delivery, outcome, failure)
                  : reconciler.note_success(delivery);

@@ -118,7 +118,9 @@ std::vector<Run> OrderGate::release(uint64_t unix_ms) {
     Wait& wait = waits_.contains(name) ? waits_.at(name) : none;
     if (held.expires_unix_ms > unix_ms) {
       first_expiry_unix_ms_ = std::min(first_expiry_unix_ms_, held.expires_unix_ms);
-    } else if (held.expires_unix_ms > 0) {
+    } else if (held.expires_unix_ms > 0 && !wait.pending.empty()) {
+      // The clock may be set back before its turn, and it must not run then.
+      wait.unmet = "it has expired while it waited for another message";
       wait.pending.clear();
     }
     const bool is_free = wait.pending.empty() && !waiting_sources.contains(name.first) &&

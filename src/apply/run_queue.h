@@ -32,6 +32,7 @@ class RunQueue {
   bool is_full() const;
   void add(Run run);
   OrderGate& gate() { return gate_; }
+  const OrderGate& gate() const { return gate_; }
   // Takes in the orders that the gate releases. Call it after the node has answered.
   void pass_gate(uint64_t unix_ms);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.

@@ -74,12 +74,11 @@ struct Reporter::Parts {
   }
 
   // A note stands until the next of its kind, and is said again on each connection.
-  void send_note(const std::string& topic, std::optional<Source> source, const std::string& note) {
-    Bytes frame = encode(request::ReportResult{.source = source.value_or(Source()),
-                                               .topic = topic,
-                                               .outcome = ResultGroup::kRunning,
-                                               .error = note});
-    Bytes& standing = notes[{topic, source}];
+  void send_note(const std::string& topic, Source source, std::string_view kind,
+                 const std::string& note) {
+    Bytes frame = encode(request::ReportResult{
+        .source = source, .topic = topic, .outcome = ResultGroup::kRunning, .error = note});
+    Bytes& standing = notes[{topic, source, kind}];
     if (has_left || standing == frame) return;
     send(standing = std::move(frame));
     exchange();
@@ -167,7 +166,7 @@ struct Reporter::Parts {
   size_t unanswered = 0;
 
   std::map<std::pair<Source, Seq>, Bytes> running;
-  std::map<std::pair<std::string, std::optional<Source>>, Bytes> notes;  // by topic
+  std::map<std::tuple<std::string, Source, std::string_view>, Bytes> notes;  // by topic and kind
   std::deque<Bytes> unsaved;  // final reports, oldest first
   uint64_t dropped = 0;       // of those that this connection has carried, from `unsaved`
   std::string refusal;        // empty while the daemon takes reports
@@ -279,12 +278,19 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
 
 void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq) {
   const auto lock = parts_->begin_call();
-  parts_->send_note(topic, Source(source), PassedValues{Seq(seq)}.to_note());
+  parts_->send_note(topic, Source(source), PassedValues::kPrefix, PassedValues{Seq(seq)}.to_note());
+}
+
+void Reporter::passed_orders(uint32_t source, const std::string& topic, uint64_t seq,
+                             uint64_t last_in_hand) {
+  const auto lock = parts_->begin_call();
+  parts_->send_note(topic, Source(source), PassedOrders::kPrefix,
+                    PassedOrders{Seq(seq), Seq(last_in_hand)}.to_note());
 }
 
 void Reporter::overdue(const std::string& topic, std::string_view phrase) {
   const auto lock = parts_->begin_call();
-  parts_->send_note(topic, std::nullopt,
+  parts_->send_note(topic, Source(), kOverdueNote,
                     std::string(kOverdueNote).append(phrase.substr(0, kNameBytes + kErrorBytes)));
 }
 

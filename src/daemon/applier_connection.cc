@@ -72,6 +72,10 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
     const std::optional<PassedValues> passed = PassedValues::from_note(request.error);
     if (passed && core_.settings().controller(request.source))
       store().note_passed(*name, request.source, *passed);
+    const std::optional<PassedOrders> orders = PassedOrders::from_note(request.error);
+    if (orders && orders->last <= core_.log().delivered(request.source) &&
+        core_.settings().controller(request.source))
+      store().note_passed_orders(*name, request.source, *orders);
     if (request.error.starts_with(kOverdueNote))
       store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
   }

@@ -2,6 +2,7 @@
 
 #include "daemon/disguised_state.h"
 #include "daemon/topic_owner.h"
+#include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
@@ -14,7 +15,16 @@ using results::WaitStatus;
 
 // What this node still knows of a message.
 struct KnownMessage {
-  enum Kind { kOrder, kOrderForOthers, kValue, kReserved, kLost, kBeingRead, kBeingFetched };
+  enum Kind {
+    kOrder,
+    kOrderForOthers,
+    kValue,
+    kReserved,
+    kLost,
+    kBeingRead,
+    kBeingFetched,
+    kInHand
+  };
   Kind kind = kLost;
   std::string topic{};
   results::KeyHash key{};
@@ -22,18 +32,18 @@ struct KnownMessage {
   std::optional<std::string> key_text{};
   std::optional<state::Slot> slot{};
   Index index{};
-  size_t earlier = 0;  // If it ends a transaction, so many messages before it belong to that too.
+  std::optional<Change> change{};  // unless only a tombstone or a result is left
 };
 
 KnownMessage known_value(std::string_view topic, std::string_view key, Index index,
-                         Change change = {}) {
+                         std::optional<Change> change = {}) {
   return {is_reserved_key(key) ? KnownMessage::kReserved : KnownMessage::kValue,
           std::string(topic),
           results::hash_key(key),
           std::string(key),
           state::slot_of(topic, key),
           index,
-          change.after == 0 ? change.before : size_t{0}};
+          change};
 }
 
 KnownMessage known_from_entry(const Entry& entry, Seq seq, const Core& core) {
@@ -68,7 +78,7 @@ KnownMessage known_from_state(MessageName name, bool needs_transaction, state::K
   return known_value(deletion->second.topic, deletion->second.key, deletion->second.index);
 }
 
-KnownMessage find_known(MessageName name, bool needs_transaction, Core& core) {
+KnownMessage find_known(MessageName name, bool needs_transaction, Core& core, Time now) {
   const auto [source, seq] = name;
   const Cursor cursor{source, seq};
   const NextEntry next = core.log().try_read_next({&cursor, 1});
@@ -79,10 +89,17 @@ KnownMessage find_known(MessageName name, bool needs_transaction, Core& core) {
   if (known.kind != KnownMessage::kLost) return known;
 
   const state::Table& table = core.keeper().table(source);
-  if (auto result = core.assembly().result_store().find_message(source, seq)) {
-    const bool is_state = table.topics().contains(result->topic);
-    return {is_state ? KnownMessage::kValue : KnownMessage::kOrder, result->topic, result->key};
+  const results::ResultStore& store = core.assembly().result_store();
+  if (const auto result = store.find_message(source, seq)) {
+    if (!table.topics().contains(result->topic))
+      return {KnownMessage::kOrder, result->topic, result->key};
+    // A prefix can be held only against the key itself, which the value that replaced it has too.
+    known = known_from_state({source, store.last_with_key_of(*result)}, false, core.keeper());
+    if (known.kind == KnownMessage::kBeingRead) return known;
+    return {KnownMessage::kValue, result->topic, result->key,
+            known.key == result->key ? known.key_text : std::nullopt};
   }
+  if (store.may_be_in_hand(source, seq, now)) return {KnownMessage::kInHand};
   // The log waits at a hole that it is filling, and so does the table after a gap.
   const bool may_come = (!next.entry && !core.log().lacks_all_from(cursor)) ||
                         core.keeper().is_filling_gap(source) ||
@@ -90,21 +107,48 @@ KnownMessage find_known(MessageName name, bool needs_transaction, Core& core) {
   return {may_come ? KnownMessage::kBeingFetched : KnownMessage::kLost};
 }
 
+// If it ends a transaction, so many messages before it belong to that too. Nothing while a value
+// is being read or fetched.
+std::optional<size_t> count_earlier(MessageName name, const KnownMessage& last, Core& core) {
+  if (last.change) return last.change->after == 0 ? last.change->before : 0;
+  if (last.kind != KnownMessage::kValue) return 0;
+  // The nearest value before it that is still its key's newest tells where its transaction ends.
+  const auto [source, seq] = name;
+  constexpr size_t kReach = std::numeric_limits<decltype(Change::after)>::max();
+  Seq nearest;
+  for (const auto& [each, slot] : core.keeper().table(source).changed_after(
+           last.topic, seq - std::min<uint64_t>(seq.value, kReach + 1), kReach)) {
+    if (each < seq) nearest = each;
+  }
+  if (nearest == Seq()) return 0;
+  const KnownMessage member = known_from_state({source, nearest}, true, core.keeper());
+  if (!member.change) return std::nullopt;
+  return nearest + member.change->after == seq ? member.change->before + member.change->after : 0;
+}
+
 // Fills in what the table says of the key's newest message, which is what `apply` hands over.
 void describe_newest(const KnownMessage& message, results::AwaitedValue& value, const Core& core) {
   const Controller* keeper = core.settings().controller(value.keeper);
   const state::Table& table = core.keeper().table(value.keeper);
   if (!keeper || !table.is_proven() || keeper->is_being_revoked()) return;
+  const state::ApprovalGate gate(value.topic, core.settings(), core.keeper());
+  if (!gate.check_is_sure()) return;
   value.newest = Seq();
   if (!message.slot) return;
   if (const auto row = table.rows().find(*message.slot); row != table.rows().end()) {
     value.newest = row->second.seq;
-    value.is_newest_withheld = state::is_withheld(*keeper, row->second);
+    if (state::is_withheld(*keeper, row->second)) {
+      value.withheld = "a value that a revocation withholds has replaced it";
+    } else if (!gate.check_row(value.keeper, *message.slot)) {
+      value.withheld = "its key's value is withheld, since it lacks the newest approval";
+    }
     return;
   }
   const state::Tombstone* deletion = table.tombstones().find(*message.slot);
   value.newest = deletion ? deletion->seq : table.tombstones().forgotten_seq();
   value.is_gone = true;
+  if (!gate.check_absence(*message.slot))
+    value.withheld = "its key has gone, and no deletion has been approved";
 }
 
 // Why the source's own value no longer counts, if that is so.
@@ -155,7 +199,7 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
     case KnownMessage::kOrder: {
       results::Order order{name.first, name.second, message.topic, message.key};
       if (message.key_text) order.keys = {*message.key_text};
-      return results::wait_status_of_order(core.assembly().result_store().result_of(order));
+      return core.assembly().result_store().wait_status_of(order);
     }
     case KnownMessage::kOrderForOthers:
       return {WaitStatus::kFailed, "it is an order for other nodes"};
@@ -163,6 +207,8 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
       return {WaitStatus::kFailed, "it is the record of a rollout or a take-over, and no value"};
     case KnownMessage::kLost:
       return {WaitStatus::kFailed, "it is void, or lies in a gap of this node's log"};
+    case KnownMessage::kInHand:
+      return {WaitStatus::kWaiting, "the log lacks it, but an `apply` may still hold it"};
     default:
       return {WaitStatus::kWaiting, "this node is fetching it"};
   }
@@ -170,18 +216,20 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
 
 }  // namespace
 
-std::optional<WaitStatus> find_wait_status(MessageName name, Core& core) {
+std::optional<WaitStatus> find_wait_status(MessageName name, Core& core, Time now) {
   const auto [source, seq] = name;
   if (seq == Seq()) return WaitStatus{WaitStatus::kFailed, "no message has the seq 0"};
   if (core.log().delivered(source) < seq)
     return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
-  const KnownMessage last = find_known(name, /*needs_transaction=*/true, core);
+  const KnownMessage last = find_known(name, /*needs_transaction=*/true, core, now);
+  const std::optional<size_t> earlier = count_earlier(name, last, core);
+  if (!earlier) return WaitStatus{WaitStatus::kWaiting, "this node is fetching it"};
   std::optional<WaitStatus> worst;
-  for (size_t back = 0; back <= last.earlier; ++back) {
+  for (size_t back = 0; back <= *earlier; ++back) {
     const MessageName each{source, seq - back};
-    const KnownMessage message = back == 0 ? last : find_known(each, false, core);
+    const KnownMessage message = back == 0 ? last : find_known(each, false, core, now);
     if (message.kind == KnownMessage::kBeingRead) return std::nullopt;
-    if (message.kind == KnownMessage::kReserved && last.earlier > 0) continue;
+    if (message.kind == KnownMessage::kReserved && *earlier > 0) continue;
     WaitStatus status = wait_status_of(each, message, core);
     if (!worst || status.verdict > worst->verdict) worst = std::move(status);
   }

@@ -9,7 +9,7 @@
 namespace toruscast {
 
 // Nothing while the disk is being read.
-std::optional<results::WaitStatus> find_wait_status(MessageName name, Core& core);
+std::optional<results::WaitStatus> find_wait_status(MessageName name, Core& core, Time now);
 
 // For the controller: whether an order may name these messages. One that has not been sent would
 // hold the order on every node for good, and could close a cycle. It is kNotReady if such a message

@@ -78,9 +78,9 @@ Session::Progress Session::handle(const request::FollowResults& request, Turn tu
   return answer(reply::Refused{fed.error()});
 }
 
-Session::Progress Session::handle(const request::AskPrerequisite& request, Turn) {
+Session::Progress Session::handle(const request::AskPrerequisite& request, Turn turn) {
   const std::optional<results::WaitStatus> found =
-      find_wait_status({request.source, request.seq}, core_);
+      find_wait_status({request.source, request.seq}, core_, turn.now);
   waits_for_entry_ = !found;
   return found ? answer(reply::Prerequisite{found->verdict, found->reason}) : Progress::kWaiting;
 }

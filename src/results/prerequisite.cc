@@ -21,9 +21,7 @@ WaitStatus wait_status_of_failure(std::string_view subject, const NodeResult& re
                       error.empty() ? "" : ": ", error)};
 }
 
-}  // namespace
-
-WaitStatus wait_status_of_order(const NodeResult& result) {
+WaitStatus wait_status_of_result(const NodeResult& result) {
   switch (result.outcome) {
     case Outcome::kSucceeded:
       return {WaitStatus::kApplied};
@@ -35,18 +33,107 @@ WaitStatus wait_status_of_order(const NodeResult& result) {
     case Outcome::kRunning:
       return {WaitStatus::kWaiting, "it is still running"};
     case Outcome::kNoApply:
-      return {WaitStatus::kWaiting, "no `apply` runs on its topic"};
+      return {WaitStatus::kWaiting, "its `apply` is not running"};
     default:
       return {WaitStatus::kWaiting, "it has not begun"};
   }
 }
 
+void keep_worst(std::optional<WaitStatus>& worst, WaitStatus status) {
+  if (!worst || status.verdict > worst->verdict) worst = std::move(status);
+}
+
+// For a message on which no program has a word to say.
+WaitStatus wait_status_of_untaken(const ApplierName* stopped, bool is_left_out) {
+  if (stopped)
+    return {WaitStatus::kWaiting, fmt::format("the `apply` called {} has stopped", stopped->name)};
+  if (is_left_out) return {WaitStatus::kApplied};
+  return {WaitStatus::kWaiting, "no `apply` runs on its topic"};
+}
+
+}  // namespace
+
 std::optional<Order> ResultStore::find_message(Source source, Seq seq) const {
   for (const auto& [name, applier] : appliers_) {
     if (const Finished* finished = applier.find({source, {seq}}))
       return Order{source, seq, name.topic, finished->key};
+    if (const auto run = applier.running.find({source, {seq}}); run != applier.running.end())
+      return Order{source, seq, name.topic, run->second.key};
   }
   return std::nullopt;
+}
+
+Seq ResultStore::last_with_key_of(const Order& message) const {
+  Seq last = message.seq;
+  for (const auto& [name, applier] : appliers_) {
+    const auto history = applier.histories.find(message.source);
+    if (name.topic != message.topic || history == applier.histories.end()) continue;
+    for (const auto& [id, each] : history->second.results | std::views::reverse) {
+      if (id.seq <= last) break;
+      if (each.key == message.key) last = id.seq;
+    }
+  }
+  return last;
+}
+
+bool ResultStore::may_be_in_hand(Source source, Seq seq, Time now) const {
+  return std::ranges::any_of(appliers_ | std::views::values, [&](const Applier& applier) {
+    if (!applier.is_connected)
+      return !applier.has_left && now < applier.heard_at + kReconnectWithin;
+    const auto history = applier.histories.find(source);
+    return history != applier.histories.end() && history->second.passed_orders.last < seq &&
+           seq <= history->second.passed_orders.last_in_hand;
+  });
+}
+
+WaitStatus ResultStore::wait_status_of(const Order& order) const {
+  // A latecomer came after the order, and may yet run it or pass it over.
+  std::optional<WaitStatus> of_present, of_latecomers, of_stopped;
+  const ApplierName* stopped = nullptr;
+  bool is_left_out = false;
+  bool is_passed = false;
+  for (auto each = appliers_.lower_bound({order.topic});
+       each != appliers_.end() && each->first.topic == order.topic; ++each) {
+    const auto& [name, applier] = *each;
+    const MessageId message{order.source, {order.seq}};
+    const bool has_had_it = applier.find(message) || applier.running.contains(message);
+    if (!has_had_it &&
+        applier.leaves_out(order.key, order.keys.empty() ? nullptr : order.keys.data())) {
+      is_left_out = true;
+      continue;
+    }
+    const std::optional<NodeResult> result = applier.result_of(order);
+    WaitStatus status = wait_status_of_result(result.value_or(NodeResult{Outcome::kNoApply}));
+    const auto history = applier.histories.find(order.source);
+    const bool may_be_behind = !has_had_it && history != applier.histories.end();
+    if (may_be_behind && status.verdict == WaitStatus::kWaiting &&
+        order.seq <= history->second.passed_orders.last) {
+      is_passed = true;
+    } else if (!result) {
+      stopped = &name;
+    } else {
+      const bool is_late = may_be_behind && order.seq <= history->second.joined_after;
+      keep_worst(applier.has_left ? of_stopped
+                 : is_late        ? of_latecomers
+                                  : of_present,
+                 std::move(status));
+    }
+  }
+  if (of_present) return *of_present;
+  if (of_stopped && (of_stopped->verdict == WaitStatus::kApplied || !of_latecomers))
+    return *of_stopped;
+  if (of_latecomers) return *of_latecomers;
+  if (is_passed)
+    return {WaitStatus::kFailed, "`apply` has gone past it, and this node has no result for it"};
+  return wait_status_of_untaken(stopped, is_left_out);
+}
+
+// After a trial that is not kept, the program is handed an older value of that key again.
+bool ResultStore::History::has_gone_back_from(ResultId id) const {
+  const Finished& tried = results.at(id);
+  return std::any_of(results.begin(), results.lower_bound({id.seq}), [&](const auto& each) {
+    return each.second.key == tried.key && each.second.arrival > tried.arrival;
+  });
 }
 
 // Nothing if the key is not among those that this program takes.
@@ -60,10 +147,16 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
     for (const auto& [id, each] :
          std::ranges::subrange(results.lower_bound({first}), results.end())) {
       if (each.key != value.key || !(each.is_of_this_run || each.has_expired_since)) continue;
-      if (each.is_of_this_run && each.result.outcome == Outcome::kSucceeded) return true;
+      const bool is_itself = source == value.source && id.seq == value.seq;
+      const Seq newest = source == value.keeper ? value.newest.value_or(Seq()) : Seq();
+      // What is later than the key's newest value is only on trial.
+      if (!is_itself && newest > Seq() && id.seq > newest) continue;
+      if (each.is_of_this_run && each.result.outcome == Outcome::kSucceeded) {
+        if (is_itself || id.seq == newest || !history->second.has_gone_back_from(id)) return true;
+        continue;
+      }
       // A newer value that has yet to have its turn may still succeed.
       if (source != value.keeper || !value.newest || id.seq < *value.newest) continue;
-      const bool is_itself = source == value.source && id.seq == value.seq;
       failure = wait_status_of_failure(
           is_itself ? "it" : fmt::format("its key's newer value {}:{}", source, id.seq),
           each.is_of_this_run ? each.result : NodeResult{Outcome::kExpired});
@@ -74,8 +167,7 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
       (value.keeper != value.source && has_success(value.keeper, value.keepers_first)))
     return WaitStatus{WaitStatus::kApplied};
   if (failure) return failure;
-  if (value.is_newest_withheld)
-    return WaitStatus{WaitStatus::kFailed, "a value that a revocation withholds has replaced it"};
+  if (!value.withheld.empty()) return WaitStatus{WaitStatus::kFailed, value.withheld};
 
   // The result may have been dropped for room, or the program may have had nothing to do.
   const auto history = histories.find(value.keeper);
@@ -87,9 +179,9 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
 }
 
 WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
-  std::optional<WaitStatus> worst;
+  std::optional<WaitStatus> of_present, of_stopped;
   const ApplierName* stopped = nullptr;
-  bool is_passed_over = false;
+  bool is_left_out = false;
   for (auto each = appliers_.lower_bound({value.topic});
        each != appliers_.end() && each->first.topic == value.topic; ++each) {
     const auto& [name, applier] = *each;
@@ -97,7 +189,7 @@ WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
     std::optional<WaitStatus> status = applier.has_greeted
                                            ? applier.wait_status_of(value)
                                            : WaitStatus{WaitStatus::kWaiting, "is not running"};
-    is_passed_over |= !status;
+    is_left_out |= !status;
     if (!status) continue;
     if (status->verdict == WaitStatus::kWaiting) {
       if (applier.has_left) {
@@ -106,13 +198,9 @@ WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
       }
       status->reason = fmt::format("the `apply` called {} {}", name.name, status->reason);
     }
-    if (!worst || status->verdict > worst->verdict) worst = std::move(status);
+    keep_worst(applier.has_left ? of_stopped : of_present, std::move(*status));
   }
-  if (worst) return *worst;
-  if (stopped)
-    return {WaitStatus::kWaiting, fmt::format("the `apply` called {} has stopped", stopped->name)};
-  if (is_passed_over) return {WaitStatus::kApplied};
-  return {WaitStatus::kWaiting, "no `apply` runs on its topic"};
+  return of_present.value_or(of_stopped.value_or(wait_status_of_untaken(stopped, is_left_out)));
 }
 
 }  // namespace toruscast::results

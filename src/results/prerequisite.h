@@ -26,11 +26,9 @@ struct AwaitedValue {
   // The keeper's newest message with the key. It is 0 if the key is unknown but for its hash, and
   // empty while the node cannot tell.
   std::optional<Seq> newest{};
-  bool is_gone = false;  // The key has been deleted, at `newest` or before.
-  bool is_newest_withheld = false;
+  bool is_gone = false;    // The key has been deleted, at `newest` or before.
+  std::string withheld{};  // why the node does not hand the newest over, if it does not
   std::optional<std::string> key_text{};  // unless only its hash is known
 };
-
-WaitStatus wait_status_of_order(const NodeResult& result);
 
 }  // namespace toruscast::results

@@ -69,7 +69,8 @@ size_t ResultStore::most_bytes(size_t sources) {
          kMaxTracked * kMapNodeBytes +
          kMaxAppliers *
              (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxNameBytes + kMaxNameBytes +
-              kMaxErrorBytes + sources * (kMapNodeBytes + sizeof(History::passed)) +
+              kMaxErrorBytes +
+              sources * (kMapNodeBytes + sizeof(History::passed) + sizeof(PassedOrders)) +
               4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
@@ -131,6 +132,7 @@ void ResultStore::Applier::note_run(uint64_t new_run) {
   failing.clear();
   for (History& history : histories | std::views::values) {
     history.passed.reset();
+    history.passed_orders = {};
     for (Finished& finished : history.results | std::views::values)
       finished.is_of_this_run = finished.has_expired_since = false;
   }
@@ -140,6 +142,12 @@ void ResultStore::note_passed(const ApplierName& name, Source source, PassedValu
   auto& histories = appliers_.at(name).histories;
   if (histories.size() < kMaxHistories || histories.contains(source))
     histories[source].passed = passed;
+}
+
+void ResultStore::note_passed_orders(const ApplierName& name, Source source, PassedOrders passed) {
+  auto& histories = appliers_.at(name).histories;
+  if (histories.size() < kMaxHistories || histories.contains(source))
+    histories[source].passed_orders = passed;
 }
 
 void ResultStore::note_overdue(const ApplierName& name, std::string_view phrase) {
@@ -174,7 +182,7 @@ void ResultStore::note_running(Applier& applier, const Report& report, Time now)
   const auto holds_up_others = [](const auto& each) { return each.second.holds_up_others; };
   if (may_track_more() || applier.running.contains(message) ||
       (report.holds_up_others && std::ranges::none_of(applier.running, holds_up_others)))
-    applier.running[message] = {now, report.holds_up_others};
+    applier.running[message] = {now, report.holds_up_others, report.key};
 }
 
 void ResultStore::report(const ApplierName& name, Report report, Time now) {

@@ -99,10 +99,11 @@ class ResultStore final : public RecordStore {
 
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
-  // These six are for an applier that is connected.
+  // These seven are for an applier that is connected.
   void report(const ApplierName& name, Report report, Time now);
   void note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs);
   void note_passed(const ApplierName& name, Source source, PassedValues passed);
+  void note_passed_orders(const ApplierName& name, Source source, PassedOrders passed);
   // The applier counts as stuck until this is called with an empty phrase.
   void note_overdue(const ApplierName& name, std::string_view phrase);
   void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
@@ -118,10 +119,15 @@ class ResultStore final : public RecordStore {
   NodeResult result_of(const Order& order) const;
   // Whether an answer on that topic may need the keys themselves.
   bool has_prefixes(const std::string& topic) const;
-  // By the same rule for several appliers. These two are in prerequisite.cc.
+  // Whether an order that waits for that message may run. These five are in prerequisite.cc.
   WaitStatus wait_status_of(const AwaitedValue& value) const;
-  // The topic and the key of a message that has a result here.
+  WaitStatus wait_status_of(const Order& order) const;
+  // The topic and the key of a message that has a result here, or is running.
   std::optional<Order> find_message(Source source, Seq seq) const;
+  // The latest message with the same source, topic and key that has a result here.
+  Seq last_with_key_of(const Order& message) const;
+  // Whether a program may have read that order, and have yet to begin it.
+  bool may_be_in_hand(Source source, Seq seq, Time now) const;
   // These two are as in LocalResults.
   std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const;
   std::vector<Seq> finished_among(Source source, const std::vector<Seq>& seqs) const;
@@ -151,15 +157,19 @@ class ResultStore final : public RecordStore {
   struct Running {
     Time since;
     bool holds_up_others = true;
+    KeyHash key{};
   };
   struct History {
     Seq joined_after;
     Seq forgotten;  // results up to this seq have been dropped for room
     std::map<ResultId, Finished> results;
     uint64_t arrivals = 0;
-    std::optional<PassedValues> passed;  // It does not outlast the daemon.
+    // These two do not outlast the daemon.
+    std::optional<PassedValues> passed;
+    PassedOrders passed_orders;
 
     std::optional<NodeResult> implied_result(const Order& order) const;
+    bool has_gone_back_from(ResultId id) const;
   };
   struct Applier {
     uint64_t run = 0;

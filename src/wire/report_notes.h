@@ -59,4 +59,29 @@ struct PassedValues {
   }
 };
 
+// The program is done with the source's orders up to `last`, and has reported on those that it ran.
+// Those that it has read and not finished lie after that, up to `last_in_hand`.
+struct PassedOrders {
+  static constexpr std::string_view kPrefix = "orders ";
+  Seq last;
+  Seq last_in_hand;
+
+  std::string to_note() const {
+    return std::string(kPrefix) + std::to_string(last.value) + " " +
+           std::to_string(last_in_hand.value);
+  }
+
+  static std::optional<PassedOrders> from_note(std::string_view note) {
+    if (!note.starts_with(kPrefix)) return std::nullopt;
+    note.remove_prefix(kPrefix.size());
+    const size_t space = note.find(' ');
+    PassedOrders passed;
+    if (space == std::string_view::npos ||
+        !parse_number(note.substr(0, space), passed.last.value) ||
+        !parse_number(note.substr(space + 1), passed.last_in_hand.value))
+      return std::nullopt;
+    return passed;
+  }
+};
+
 }  // namespace toruscast

@@ -52,6 +52,12 @@ TEST_F(Gate, HoldsAnOrderUntilAllItsMessagesAreApplied) {
   EXPECT_EQ(gate->next_question_at(), Time::max());
 }
 
+TEST_F(Gate, AnOrderThatExpiresInItsWaitCannotRunIfTheClockGoesBack) {
+  admit(1, "job", {kTable}, 21, /*expires_unix_ms=*/5);
+  ASSERT_THAT(answer(kTable, kWaiting, /*unix_ms=*/5), ElementsAre(1));
+  EXPECT_THAT(released[0].unmet, HasSubstr("expired"));
+}
+
 TEST_F(Gate, OneFailureEndsTheWaitAndIsNotHeldAgainstLaterOrders) {
   admit(1, "job", {kTable, kPolicy});
   EXPECT_THAT(answer(kPolicy, kFailed), ElementsAre(1));

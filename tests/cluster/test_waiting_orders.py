@@ -24,6 +24,13 @@ class WaitingTest(OrdersTest):
     def slow_table(self):
         return self.table(until_there_is(self.go) + b'; echo installed >>"$1"')
 
+    def begin_with_a_short_log(self):
+        begin_again(self, log={"retain_bytes": 10 << 20, "segment_bytes": 2 << 20})
+
+    def trim(self, seq):
+        while min(row["seq"] for row in self.node.dump() if row["source"] == 0) <= seq:
+            self.send(*(message_line(os.urandom(60_000), to="7") for _ in range(35)))
+
     def launch(self, key, *after, script=b":"):
         return self.nodes[4].publish(script, "--to", 8, *(f"--after={name}" for name in after), key=key)["seq"]
 

@@ -51,7 +51,33 @@ TEST_F(AwaitedTable, OnlyThatValueOrANewerOneOfItsKeyCounts) {
   report(8, kSucceeded, kRoutes, "table", /*source=*/1);
   EXPECT_EQ(verdict(), kWaits);
   report(9, kSucceeded);
+  EXPECT_EQ(verdict(), kWaits);  // It is only on trial.
+  value.newest = Seq(9);
   EXPECT_EQ(verdict(), kApplied);
+}
+
+TEST_F(AwaitedTable, AValueFromWhichTheProgramHasGoneBackDoesNotCount) {
+  connect();
+  value.newest = Seq(12);
+  report(9, kSucceeded);
+  EXPECT_EQ(verdict(), kApplied);
+  report(6, kSucceeded);
+  EXPECT_EQ(verdict(), kWaits);
+}
+
+TEST_F(AwaitedTable, AFailureOfAStoppedProgramCountsOnlyUntilAnotherTakesItsPlace) {
+  const Order order{Source(0), Seq(7), "routes", value.key};
+  connect(kMirror);
+  report(7, kFailed, kMirror);
+  store->disconnect(kMirror, /*on_purpose=*/true, now);
+  EXPECT_EQ(verdict(), kUnmet);
+  EXPECT_EQ(store->wait_status_of(order).verdict, kUnmet);
+  connect();
+  EXPECT_EQ(verdict(), kWaits);
+  EXPECT_EQ(store->wait_status_of(order).verdict, kWaits);
+  report(7, kSucceeded);
+  EXPECT_EQ(verdict(), kApplied);
+  EXPECT_EQ(store->wait_status_of(order).verdict, kApplied);
 }
 
 TEST_F(AwaitedTable, AFailureIsFinalOnlyIfNoNewerValueIsToCome) {

@@ -425,7 +425,7 @@ TEST_F(Store, RotNeverTurnsAFailureIntoAnotherResult) {
 
 // A change to any bound belongs in docs/guide/results.md too.
 TEST_F(Store, TakesTheMemoryThatTheDocumentSays) {
-  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 2.5, 0.05);
+  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 2.6, 0.05);
 }
 
 }  // namespace
