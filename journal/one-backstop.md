@@ -60,5 +60,18 @@ On 216 daemons with logs of about 20 s, each figure is one run on a crowded mach
 **The second case still fails.** Those 24 nodes took 23% of the load, so they were about 10 s behind after 12 s, and the controllers then followed them. They would have been 18 s behind at the end.
 The logs are sure to keep only 5/8 of their size, and using all of that would still stop at 13 s. We kept the slack, since the unequal nodes above use most of it. That case needs slow nodes to take about 60%.
 
-**What is left.** With six times the capacity on offer, those logs last 15 s, and one run of three of 200 s lost messages on a node with two thirds of the quickest one's rate.
-That node stood still on one stream for over 5 s at a time, while the guaranteed rates alone took a third of what it could. We did not find why it stood still, and did not run the old rule on that case.
+## A stall is no overload
+
+In a run of 60 s on 4,096 nodes, the disks of four machines became slower than the load, and the busiest controller sat on one. It still crawled at 0.5 MB a second 20 s after its own machine had recovered.
+That run kept no status from then, so the cause is inferred. The controller took its neighbours' lack of room for an overloaded cluster, and measured next to nothing. That floor stood for 30 s, in which another machine's nodes could hold it.
+`SlowDisks` shows such a hold in the simulator if both of those rules are put back. Now the neighbours' lack of room is no evidence, a third of the nodes must lag, and the first floor stands for only 2 s.
+Full links still count. Without them, all three long runs of the unequal nodes lost messages.
+
+## What is left
+
+**The unequal nodes still lose messages in long runs.** Their logs last 15 s, and the guaranteed rates alone take a third of what the slowest can. We ran three loads, from two to six times the capacity, for 160 to 200 s.
+One run of three lost messages before the change of the last section, and two of three after it, the first within 40 s. `UnequalCaps` is that case for 40 s, so it passes with little to spare. The old rule was not run on it.
+
+In the losses that we traced, one of the slowest nodes stood still on one stream for 5 s or more. It had a majority and lacked only the bytes, which its neighbours had, and it then decided about 16 entries at once.
+So the pull of the next entry seems to starve behind later ones, which the tight window used to hide. These changes did not end it: turning the bulk path off, serving the lowest pull first,
+taking a whole entry that comes after its timeout, and keeping a stopped stream in the watermark for 10 s.
