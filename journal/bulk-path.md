@@ -49,3 +49,8 @@ On 4,096 nodes the first version ran together with larger entries, Zstandard and
 - Opening the spares after 120 ms, in place of 400, cut the healthy p50 beside slow machines from 365 to 295 ms in one simulated run. It is not built, since three more families of votes cost CPU where it is short.
 
 A controller on a starved machine still delays its own stream. Serving that stream first was not tried.
+
+## A stall on the way in
+
+`StormBesideSlowLiars` fell to 312 messages in 500 ms, against 398 beside dead nodes. A trace showed why. Forty nodes heard of the head at one tick and left the trees, six did not, and nothing moved until the next tick, 200 ms later. After that the rate was twice as high as by shards.
+Letting a node join when it supplies a neighbour and lacks shards changed nothing. It now joins when three neighbours have and it is eight entries behind, and the test passes. Two nodes still joined a tick late in that trace, and we have not found out why.

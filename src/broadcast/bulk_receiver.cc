@@ -160,6 +160,16 @@ bool BulkReceiver::is_wanted() {
           context_.settings.fault_budget) {
     behind_until_ = now + kBulkHold;
   }
+  // Neighbours hear of the head at different times. One that stayed behind on the trees would hold
+  // up the votes of those that have left them, until its next report.
+  const auto is_on_this_path = [this](Port port) {
+    return own_.relay().child(port).vote_stride() > 0;
+  };
+  if (!is_active_ && heads_.head() >= next() + kBulkLagEntries / 8 &&
+      size_t(std::ranges::count_if(context_.ports, is_on_this_path)) >
+          context_.settings.fault_budget) {
+    behind_until_ = now + kBulkHold;
+  }
   // Trees that lead through nodes on this path bring no shards, and a pull for each entry is dear.
   if (!is_active_ && own_.tally().is_starved() && has_neighbour_on_long_turns()) {
     const auto majority = own_.tally().majority_for(next());
