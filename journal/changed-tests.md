@@ -413,3 +413,14 @@ No second reader has checked these yet. They test the pacer's rules, which [have
 - The liars of `Rehearsal` now forge every vote, as the model assumes. They used to vote truly for every fourth entry and spoil its shard. That completed a majority for a later entry, which rightly decides the earlier ones on the bulk path, so three nodes did not stall.
 - Three of every seven seeds of the simulator put a quarter, a half or all of the nodes on the bulk path. The `Witness` accepts a majority of one family for a later entry, if it can follow the hashes back from that entry itself.
 - `MemoryBounds` pins 0.2 MiB more on every node, for the remembered votes. The limit of 64 MiB is the same.
+
+## A second reading of the changes for the new data path and the features
+
+A model that had written none of them read the changes from 0f746d45 to a816f216, except those to `Rehearsal`, `Witness` and the simulator's bursts. It found these **looser**: the back-pressure tests' bounds and waits, the two tests of the window that were removed with it,
+`ShortOutage`, whose check of the quorum it judged sound, and `ToruscastDown`, which no real Prometheus checks any more. It judged the others as strict or stricter. It also found these changes, which this page had omitted:
+
+- **Easier:** in `OneSlowNodeMore…`, node 13 runs at 1/3.1 of the capacity, and no longer at a quarter.
+- `AWaitForTheFirstReports…` was renamed and lost an assertion, `LiarsCannotTakeMoreThanHalf…` no longer sets a history window, and `ABurst…Slowly` runs 20 entries in place of 8.
+- `GathersMessagesLonger…` checks a spacing at 16 in place of 15. The pin of a controller's memory went from 63.6 to 63.0 MiB.
+- `node_fuzz` picks its level at random, and the procedures excuse a refusal for `max_state_keys` on a topic with approvals.
+- The alert for catching up lost its label `state`, and those for links their `port`.

@@ -149,6 +149,15 @@ void describe_newest(const KnownMessage& message, results::AwaitedValue& value, 
   value.is_gone = true;
   if (!gate.check_absence(*message.slot))
     value.withheld = "its key has gone, and no deletion has been approved";
+  standby::Owners& owners = core.assembly().owners();
+  if (!owners.has_group(value.topic)) return;
+  const Result<standby::LoggedRecord> owner = owners.owner(value.topic);
+  // A former owner's value is older than all that the present one has written.
+  const Seq held = value.keeper == value.source ? value.seq : Seq(1);
+  if (owner && standby::is_left_out(
+                   *owner, standby::lineage_of(*owner, value.topic, core.settings(), owners),
+                   *message.slot, deletion ? deletion->seq : Seq(), held))
+    value.withheld = "a take-over has left its key out";
 }
 
 // Why the source's own value no longer counts, if that is so.

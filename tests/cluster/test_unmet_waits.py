@@ -20,6 +20,18 @@ class Values(WaitingTest):
         self.start_apply()
         self.assert_unmet(self.launch("job", table), "job", "approval")
 
+    def test_nor_is_one_that_a_takeover_has_left_out(self):
+        self.TABLES = "tables"
+        key = succeed("toruscast", "key", "make", "approver", self.dir / "approver").decode().strip()
+        change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]),
+                        controller_setting(4, standby_topics=["tables"]))
+        table = self.table()
+        change_manifest(self, setting(approval=[{"topic": "tables", "approvers": [key], "needed": 1}]))
+        self.nodes[4].command("take-over", "tables")
+        self.start_installer()
+        self.start_apply()
+        self.assert_unmet(self.launch("job", table), "job", "left its key out")
+
     def test_a_withdrawn_rollout_does_not_stand_in_for_a_value_that_failed(self):
         self.start_installer()
         self.start_apply()
