@@ -75,3 +75,7 @@ One run of three lost messages before the change of the last section, and two of
 In the losses that we traced, one of the slowest nodes stood still on one stream for 5 s or more. It had a majority and lacked only the bytes, which its neighbours had, and it then decided about 16 entries at once.
 So the pull of the next entry seems to starve behind later ones, which the tight window used to hide. These changes did not end it: turning the bulk path off, serving the lowest pull first,
 taking a whole entry that comes after its timeout, and keeping a stopped stream in the watermark for 10 s.
+
+**So do restarts of controllers under overload, which 0.3.0 withstands.** Six of 27 real daemons took 1 MB a second, the logs had 12 MiB, and one of three greedy controllers restarted every 5 s. A capped node had a gap within 25 s.
+One cause is mended: each restart added over half a window to the lag, since unheard nodes were trusted with a whole one. They now get an eighth, and 10 s to report. Both runs after that still had a gap, after 12 and 13 s.
+A capped neighbour of two controllers fills its links but delivers about a tenth of that, so it counts among the few and is left behind. Keeping a lagging cluster to a quarter of its window did not end the gaps, and let liars take nine tenths of the rate.

@@ -100,11 +100,13 @@ void BackPressure::update_backstops() {
   for (const Follower& node : followers_.empty() ? std::span(&kUnheard, 1) : followers_) {
     const double backstop = backstop_of(node);
     has_open_backstops_ |= node.decided >= last_admitted_;
-    of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : backstop, window_of(node));
+    const double distrust = node.round == 0 ? (1 - kPartBeforeReport) * window_of(node) : 0;
+    // After a restart under overload, many nodes are at their backstops and slow to report.
+    const double binding = first_admitted_ > Seq(1) ? backstop - distrust : backstop;
+    of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : binding, window_of(node));
     if (is_savable(node)) backstops_.savable = std::min(backstops_.savable, backstop);
-    const bool is_unheard = node.round == 0 && node.waited_s < kFirstReportWaitS;
-    const double distrust = is_unheard ? (1 - kPartBeforeReport) * window_of(node) : 0;
-    backstops_.slowest = std::min(backstops_.slowest, backstop - distrust);
+    backstops_.slowest = std::min(
+        backstops_.slowest, node.waited_s < kFirstReportWaitS ? backstop - distrust : backstop);
   }
   std::tie(backstops_.cluster, cluster_window_) = nth_lowest(of_cluster, few());
   if (hidden_position_) {
@@ -255,7 +257,9 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
 // than the site's rate. Nor does its position move while it fetches large values side by side.
 float BackPressure::patience_s(const Follower& node) const {
-  if (node.is_silent && !node.lags) return kSilentPatienceS;
+  // A controller that has restarted cannot know whether an unheard node was lagging.
+  const bool may_lag = node.lags || (node.round == 0 && first_admitted_ > Seq(1));
+  if (node.is_silent && !may_lag) return kSilentPatienceS;
   const Round* answered = find_round(node.round);
   if (!answered || seconds(rounds_.back().begun - answered->begun) >= kPatienceS) return kPatienceS;
   const auto rate = float(std::max<uint64_t>(options_.site_bytes_per_s, kMaxDataBytes));

@@ -163,6 +163,16 @@ TEST_F(OverloadedCluster, AMildOverloadOnLongLogsLosesNothingOnASlowerNode) {
   EXPECT_LT(worst_lag_s_[10] * 0.65 * kCapacity, 110.0 * kShare);
 }
 
+TEST_F(OverloadedCluster, NoRestartOfTheControllerAddsAWindowToTheLagOfManyNodes) {
+  set(10, 12, kCapacity / 10);
+  round_time_ = 500ms;
+  for (int start = 0; start < 5; ++start) {
+    run_for(5s);
+    EXPECT_LT(worst_lag_s_[10] * kCapacity / 10, 1.2 * kShare) << start;
+    start_with_window(kShare);
+  }
+}
+
 TEST_F(OverloadedCluster, LiarsCannotHalveTheRateOverAndOver) {
   run_for(20s);
   set(10, 2, kMessageBytes);
