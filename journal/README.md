@@ -120,6 +120,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [round-trips.md](round-trips.md): how parity and spares brought crowded machines down, and timeouts that follow the round trip
 - [lanes-for-slow-hops.md](lanes-for-slow-hops.md): a source that its lanes held back looked like a quiet one
 - [lanes-without-a-clock.md](lanes-without-a-clock.md): dividing the lanes by decided bytes, and which allowances the scheduler made needless
+- [runs-of-616cdb1.md](runs-of-616cdb1.md): The runs on 4,096 nodes before the data path was rebuilt
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time goes at full size, and what stands in the way
 - [bulk-path.md](bulk-path.md): votes from six trees, and bytes from one neighbour
 - [flow-control.md](flow-control.md): a scheduler for each link, and pulling when behind. It ends the collapse

@@ -54,6 +54,22 @@ A machine has *finished* an order when all its healthy nodes have it on disk. Ti
 | [trial 2](../bench/fleet/reports/0.4-trial-2.json), 60 s | bytes passed on undecided; controllers scheduled first | **It failed.** The median machine's p50 fell from 347 to 266 ms, but the disks of four machines stalled for seconds. Their nodes read entries back only to vote, the scrub began to read as well, and the busiest controller took the stall for an overload of the cluster. We found those three by reading, and reproduced only the last. |
 | [trial 3](../bench/fleet/reports/0.4-trial-3.json), 60 s | mends for those three | It held. But no disk stalled for over 0.2 s, so it does not show that the mends work. |
 
+## The runs of c8185a82
+
+Three runs on one set of machines held. The quickest 90% of the machines spent 2.6 cores on the nodes, 0.25 on the lab and 1.05 on the rest, lost 0.6, and left 3.5 idle. A node ran for 8% of the time, and waited for a core for 10%.
+
+| ms, typical / slowest 1% | first node | half | 90% | last | the machine with the longest median wait |
+|---|--:|--:|--:|--:|---|
+| [1](../bench/fleet/reports/0.4-peak-1.json) | 74 / 232 | 191 / 361 | 232 / 402 | 490 / 1,027 | It had lost 4.3 cores. |
+| [2](../bench/fleet/reports/0.4-peak-2.json) | 72 / 205 | 188 / 308 | 221 / 357 | 368 / 1,789 | It had lost 3.3. |
+| [3](../bench/fleet/reports/0.4-peak-3.json) | 72 / 162 | 186 / 285 | 219 / 354 | 372 / 894 | It had lost 4.2. |
+
+No machine of these lost 5 cores, as the last one of trial 3 did, so the shorter tail is the machines' doing and not a gain. The first two seconds of each run, from a quiet start, have a median of 0.7 to 1.2 s to the last node.
+
+We had made three such runs just before, and lost them. The results of 57 machines were too large to copy back at once, and we cleared their folders without looking.
+
+In the run with failing machines, the 32 nodes with empty disks skipped 5,303 times in 12 s. They seem to begin at the oldest entry that their neighbours keep, and to be overtaken by the trims again and again. A skip could leave a margin.
+
 ## What stands in the way now
 
 The typical order takes 4.8 times as long as on the floor to reach half of the machines, so we are not within twice the limit.
