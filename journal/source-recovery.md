@@ -63,7 +63,7 @@ a bad clock, it can recover without that neighbour under a lower number, and is 
 
 **Sealing.**
 
-Every entry costs every node some work, so a controller that has lately sealed more than once in 2 ms gathers messages in between (`assembly/seal_pacer`). Where turns are long it gathers for longer, by half of what they add to the way across the torus.
+Every entry costs every node some work, so a controller that has lately sealed more than once in 2 ms gathers messages in between (`replica/seal_pacer`). Where turns are long it gathers for longer, by half of what they add to the way across the torus.
 When 16 are waiting, publishers wait too. Unsealed entries count against the controller's [rate](../docs/guide/rate-limits.md) and its window.
 
 From here on each entry is on its own. The acceptors may commit the first part of a stretch and never the rest.

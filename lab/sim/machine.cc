@@ -31,26 +31,26 @@ const Store& Machine::store() const { return process_->log; }
 
 rollcall::Clerk& Machine::clerk() {
   wake();
-  return process_->assembly->clerk();
+  return process_->replica->clerk();
 }
 
-const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
+const state::Keeper& Machine::keeper() const { return process_->replica->keeper(); }
 
 uint64_t Machine::entries_read() const { return process_->witness.reads(); }
 
-Assembly& Machine::assembly() {
+Replica& Machine::replica() {
   wake();
-  return *process_->assembly;
+  return *process_->replica;
 }
 
 quorum::QuorumService& Machine::quorum() {
   wake();
-  return process_->assembly->quorum();
+  return process_->replica->quorum();
 }
 
 reconfig::ManifestService& Machine::manifests() {
   wake();
-  return process_->assembly->manifests();
+  return process_->replica->manifests();
 }
 
 bool Machine::may_have_voted_past_its_log(Source source) const {
@@ -84,7 +84,7 @@ void Machine::start() {
   if (process_) return;
   ++life_;
   clock_.trace("n{} starts", id());
-  options_.assembly.manifests =
+  options_.replica.manifests =
       &manifests_.emplace(installed_ ? *installed_ : site_.installed(), disk_, site_.verifiers());
   if (manifests_->saved_version() < adopted_ && !newly_damaged_)
     ledger_.violate("not durable: n{} has come back without version {}", id(), adopted_);
@@ -93,17 +93,17 @@ void Machine::start() {
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   options.on_old_entry = options.on_entry;
   const bool newly_blank = disk_.used_bytes() == 0;
-  auto assembly = std::make_unique<Assembly>(settings_, disk_, options_.assembly);
-  const Result<> opened = assembly->open_log(std::move(options), clock_.wall());
+  auto replica = std::make_unique<Replica>(settings_, disk_, options_.replica);
+  const Result<> opened = replica->open_log(std::move(options), clock_.wall());
   if (!opened) return fail(opened.error());
-  check_recovery(assembly->log());
+  check_recovery(replica->log());
 
   // The controller's clock is seldom of any help.
   settings_.first_incarnation =
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
   settings_.retain_age = options_.log.retain_age;
-  process_ = std::make_unique<Process>(*this, std::move(assembly));
+  process_ = std::make_unique<Process>(*this, std::move(replica));
   ledger_.supply().started(id(), process_->log);
   ledger_.quorum_audit().note_disk(settings_, process_->log);
   for (const Controller& controller : settings_.controllers) {
@@ -116,7 +116,7 @@ void Machine::start() {
   wake();
 }
 
-// Before the assembly is made, or between its steps.
+// Before the replica is made, or between its steps.
 void Machine::adopt_saved_manifests() {
   adopted_ = std::min(manifests_->saved_version(), last_version_);
   if (settings_.manifest <= old_keys_until_) settings_.signer = nullptr;
@@ -153,7 +153,7 @@ void Machine::adopt_saved_manifests() {
 
 void Machine::adopt_while_running(Settings next) {
   if (process_->node().steps_down(next)) publisher_->lose_connection();
-  process_->assembly->adopt(std::move(next), clock_.now());
+  process_->replica->adopt(std::move(next), clock_.now());
   process_->witness.note_new_sources();
   for (size_t i = process_->subscriber.size(); i < settings_.controllers.size(); ++i)
     process_->subscriber.push_back({settings_.controllers[i].source});
@@ -197,7 +197,7 @@ void Machine::check_readiness() {
 // A node that its operator has told to do without a quorum promises nothing.
 void Machine::check_quorum() {
   ledger_.quorum_audit().note_state(settings_, process_->log, keeper());
-  const quorum::QuorumService& quorum = process_->assembly->quorum();
+  const quorum::QuorumService& quorum = process_->replica->quorum();
   if (quorum.was_ever_forced()) return;
   std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,
                                                     ledger_.rogues(), clock_.now());
@@ -208,7 +208,7 @@ void Machine::check_quorum() {
 
 // A doubt without a cause excuses nothing.
 bool Machine::is_in_doubt() const {
-  return ever_damaged_ && process_->assembly->quorum().is_in_doubt();
+  return ever_damaged_ && process_->replica->quorum().is_in_doubt();
 }
 
 void Machine::kill() {
@@ -355,16 +355,16 @@ void Machine::audit() {
 }
 
 void Machine::link_up(Port port) {
-  process_->assembly->listener().link_up(port);
+  process_->replica->listener().link_up(port);
   wake();
 }
 
 void Machine::link_held_by_twin(Port port) {
-  process_->assembly->listener().link_held_by_twin(port);
+  process_->replica->listener().link_held_by_twin(port);
 }
 
 void Machine::link_down(Port port) {
-  process_->assembly->listener().link_down(port);
+  process_->replica->listener().link_down(port);
   wake();
 }
 
@@ -375,7 +375,7 @@ void Machine::receive(Port port, ByteSpan frame) {
   }
   process_->trickster.received(port, frame);
   process_->witness.received(port, frame);
-  process_->assembly->listener().receive(port, frame);
+  process_->replica->listener().receive(port, frame);
   wake();
 }
 

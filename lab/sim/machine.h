@@ -1,13 +1,13 @@
-// One simulated node: a disk, and a process that runs the daemon's own Assembly on it.
+// One simulated node: a disk, and a process that runs the daemon's own Replica on it.
 #pragma once
 
-#include "assembly/assembly.h"
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
 #include "lab/sim/site.h"
+#include "replica/replica.h"
 
 namespace toruscast::lab {
 
@@ -21,7 +21,7 @@ struct MachineOptions {
   Duration pace_jitter{};  // each turn comes up to this much earlier or later than that
   // By default work takes no time. With costs, the node also rests when its pacer says so.
   CpuCosts costs;
-  AssemblyOptions assembly;
+  ReplicaOptions replica;
 };
 
 class Machine final : public Host {
@@ -41,7 +41,7 @@ class Machine final : public Host {
   const Store& store() const;
   const state::Keeper& keeper() const;
   // The node takes a step afterwards.
-  Assembly& assembly();
+  Replica& replica();
   quorum::QuorumService& quorum();
   reconfig::ManifestService& manifests();
   ManifestVersion manifest_version() const { return settings_.manifest; }

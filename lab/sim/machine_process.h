@@ -1,27 +1,27 @@
 // What a simulated node loses when its process dies. It is only for Machine's own source files.
 #pragma once
 
-#include "assembly/seal_pacer.h"
 #include "lab/rogue/rogue.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/trickster.h"
 #include "lab/sim/witness.h"
+#include "replica/seal_pacer.h"
 
 namespace toruscast::lab {
 
 // A frame goes from the node past the witness, the rogue if there is one, and the trickster.
 struct Machine::Process {
-  // The assembly has opened its log.
-  Process(Machine& machine, std::unique_ptr<Assembly> opened)
-      : assembly(std::move(opened)),
-        log(assembly->log()),
+  // The replica has opened its log.
+  Process(Machine& machine, std::unique_ptr<Replica> opened)
+      : replica(std::move(opened)),
+        log(replica->log()),
         trickster(machine.settings_, log, machine.network_, machine.ledger_, machine.interceptor_),
         witness(machine.settings_, log, trickster, machine.ledger_, machine.clock_) {
-    assembly->start(witness, witness, machine.clock_.now());
+    replica->start(witness, witness, machine.clock_.now());
   }
-  Node& node() const { return assembly->node(); }
+  Node& node() const { return replica->node(); }
 
-  std::unique_ptr<Assembly> assembly;
+  std::unique_ptr<Replica> replica;
   Log& log;
   Trickster trickster;
   std::unique_ptr<Rogue> rogue;

@@ -39,7 +39,7 @@ Time Machine::spend(Duration work) {
 // As in the daemon, a busy node rests between its turns, and only what is urgent interrupts that.
 bool Machine::may_begin_step() {
   Process& process = *process_;
-  Pacer& pacer = process.assembly->pacer();
+  Pacer& pacer = process.replica->pacer();
   process.urgency.to_read |= network_.with_proposals(id(), clock_.now());
   const bool is_urgent = std::exchange(process.has_urgent_work, false) ||
                          network_.unread(id(), clock_.now(), process.urgency.to_read).frames > 0;
@@ -56,7 +56,7 @@ void Machine::begin_turn() {
   if (!has_costs() || process_->paused) return step();
   if (!may_begin_step()) {
     process_->awake = false;
-    return set_timer(process_->assembly->pacer().next());
+    return set_timer(process_->replica->pacer().next());
   }
   process_->turn_began = clock_.now();
   const FrameCount input = network_.unread(id(), clock_.now(), ports_to_read());
@@ -85,18 +85,18 @@ void Machine::step() {
   const Time now = clock_.now();
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (!process.is_interrupted) {
-    process.assembly->begin_turn(now, clock_.wall());
+    process.replica->begin_turn(now, clock_.wall());
     // Where work has no cost a node is seldom busy, so most nodes are made to act as if they were.
     if (!has_costs() && id().value % 3 != 0) process.node().set_busy(true);
   }
-  if (publisher_) publisher_->offer_to(*process.assembly);
+  if (publisher_) publisher_->offer_to(*process.replica);
   next = std::min(next, begin_seal());
   ledger_.quorum_audit().note_state(settings_, process.log, keeper());
-  next = std::min(next, process.assembly->step(now));
+  next = std::min(next, process.replica->step(now));
   process.urgency = process.node().take_urgency();
   if (publisher_) {
-    if (publisher_->offer_to(*process.assembly)) wake();
-    publisher_->collect_answers(*process.assembly, now);
+    if (publisher_->offer_to(*process.replica)) wake();
+    publisher_->collect_answers(*process.replica, now);
   }
   if (ever_damaged_) check_readiness();
   check_quorum();
@@ -107,7 +107,7 @@ void Machine::step() {
   set_timer(next);
 
   begin_chore();
-  if (process.assembly->has_new_damage() || std::exchange(process.is_interrupted, false)) wake();
+  if (process.replica->has_new_damage() || std::exchange(process.is_interrupted, false)) wake();
   if (process.commit || !(process.commit = process.log.begin_commit(clock_.wall()))) return;
   const Duration sync = options_.sync_time + extra_sync_time_;
   process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
@@ -120,7 +120,7 @@ Time Machine::begin_seal() {
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();
-  const Duration spacing = process_->assembly->pacer().seal_spacing(job->size());
+  const Duration spacing = process_->replica->pacer().seal_spacing(job->size());
   process_->seal_pacer.note_seal(spacing, clock_.now());
   process_->seal = std::move(job);
   schedule<&Machine::finish_seal>(clock_.now() +
@@ -145,7 +145,7 @@ void Machine::run_commit() {
 }
 
 void Machine::finish_commit() {
-  process_->assembly->finish_commit(std::move(process_->commit), clock_.now());
+  process_->replica->finish_commit(std::move(process_->commit), clock_.now());
   ledger_.quorum_audit().note_disk(settings_, process_->log);
   show_subscriber();
   if (process_->urgency.disk) process_->has_urgent_work = true;
@@ -155,7 +155,7 @@ void Machine::finish_commit() {
 // Slow enough that several commits pass it.
 void Machine::begin_chore() {
   if (process_->chore ||
-      !(process_->chore = process_->assembly->begin_chore(clock_.now(), clock_.wall())))
+      !(process_->chore = process_->replica->begin_chore(clock_.now(), clock_.wall())))
     return;
   schedule<&Machine::run_chore>(clock_.now() + random_.spread(5us, 50 * options_.sync_time));
 }
@@ -163,7 +163,7 @@ void Machine::begin_chore() {
 void Machine::run_chore() {
   std::unique_ptr<Commit> chore = std::move(process_->chore);
   if (const Result<> ran = chore->run(); !ran) return fail(ran.error());
-  process_->assembly->finish_chore(std::move(chore), clock_.now());
+  process_->replica->finish_chore(std::move(chore), clock_.now());
   adopt_saved_manifests();
   wake();
 }

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "assembly/assembly.h"
 #include "lab/sim/ledger.h"
+#include "replica/replica.h"
 
 namespace toruscast::lab {
 
@@ -26,8 +26,8 @@ class Publisher {
   }
 
   // Whether the node took any.
-  bool offer_to(Assembly& assembly) {
-    Node& node = assembly.node();
+  bool offer_to(Replica& replica) {
+    Node& node = replica.node();
     if (!node.own_source()) return false;  // it may become the controller again
     const size_t before = waiting_.size();
     for (; !waiting_.empty(); waiting_.pop_front()) {
@@ -37,10 +37,10 @@ class Publisher {
         ledger_.violate("source {} refused a valid message: {}", source_, seq.error().reason);
       }
       if (!seq) break;
-      publish::PublishTracker& tracker = *assembly.publishes();
+      publish::PublishTracker& tracker = *replica.publishes();
       const std::string_view topic = message.view().topic;
       const publish::Pending pending = tracker.pending(
-          *seq, topic, assembly.is_own_state_topic(topic), message.wants_early_answer);
+          *seq, topic, replica.is_own_state_topic(topic), message.wants_early_answer);
       tracker.note_admitted(pending);
       if (admitted_.empty()) node.hurry_seal();
       admitted_.push_back({waiting_.front(), pending});
@@ -49,17 +49,17 @@ class Publisher {
   }
 
   // It outwaits an outage of the quorum, as a client does that retries.
-  void collect_answers(const Assembly& assembly, Time now) {
-    committed_ = assembly.node().acknowledgeable();
+  void collect_answers(const Replica& replica, Time now) {
+    committed_ = replica.node().acknowledgeable();
     for (; !admitted_.empty(); admitted_.pop_front()) {
       const auto [id, pending] = admitted_.front();
       const Seq seq = pending.seq;
       const publish::Answer answer =
-          assembly.publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, now);
+          replica.publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, now);
       if (answer.kind == publish::Answer::kAcknowledged) {
         ledger_.acknowledged(source_, id, seq);
-        audit(assembly, pending);
-      } else if (answer.kind == publish::Answer::kWait || !may_give_up(assembly, pending, now)) {
+        audit(replica, pending);
+      } else if (answer.kind == publish::Answer::kWait || !may_give_up(replica, pending, now)) {
         break;
       }
     }
@@ -80,23 +80,23 @@ class Publisher {
 
   // A message that a quorum has, and that no log need have trimmed, must be acknowledged in the
   // end. The client stays busy until then, so a false "unknown" fails the run.
-  bool may_give_up(const Assembly& assembly, publish::Pending pending, Time now) {
-    if (pending.seq > assembly.quorum().settled_seq(source_)) return false;
+  bool may_give_up(const Replica& replica, publish::Pending pending, Time now) {
+    if (pending.seq > replica.quorum().settled_seq(source_)) return false;
     // A value is rightly unknown once its topic has been dropped or taken over.
-    if (!assembly.standby()->may_acknowledge(pending.ticket, pending.seq, now)) return true;
-    return assembly.node().is_forked_controller() || assembly.log().floor(source_) > Index(1) ||
-           !lack_of_quorum(assembly, pending).empty();
+    if (!replica.standby()->may_acknowledge(pending.ticket, pending.seq, now)) return true;
+    return replica.node().is_forked_controller() || replica.log().floor(source_) > Index(1) ||
+           !lack_of_quorum(replica, pending).empty();
   }
 
-  std::string lack_of_quorum(const Assembly& assembly, publish::Pending pending) {
-    return ledger_.quorum_audit().check_acknowledged(assembly.settings(), source_, pending.seq,
+  std::string lack_of_quorum(const Replica& replica, publish::Pending pending) {
+    return ledger_.quorum_audit().check_acknowledged(replica.settings(), source_, pending.seq,
                                                      pending.is_state, ledger_.rogues());
   }
 
   // A node that its operator has told to do without a quorum promises nothing.
-  void audit(const Assembly& assembly, publish::Pending pending) {
-    if (!pending.must_settle || assembly.quorum().was_ever_forced()) return;
-    const std::string broken = lack_of_quorum(assembly, pending);
+  void audit(const Replica& replica, publish::Pending pending) {
+    if (!pending.must_settle || replica.quorum().was_ever_forced()) return;
+    const std::string broken = lack_of_quorum(replica, pending);
     if (!broken.empty()) ledger_.violate("{}", broken);
   }
 

@@ -41,7 +41,7 @@ World::World(WorldOptions options)
         key == signing_keys_.end() ? nullptr : controller_signer(key->second, node, Generation());
     add_authenticators(settings);
     MachineOptions machine = options_.machine;
-    if (node.value % 4 < options_.long_turns_in_four) machine.assembly.pace = 10ms;
+    if (node.value % 4 < options_.long_turns_in_four) machine.replica.pace = 10ms;
     machines_.push_back(std::make_unique<Machine>(settings, *site_, machine, clock_, network_,
                                                   ledger_, random.next()));
     if (node.value % options_.nodes_per_computer == 0) cpu = std::make_shared<Cpu>(options_.cores);

@@ -18,7 +18,7 @@ constexpr Duration kHeartbeatInterval = 1s;
 // way fails, it takes up to half a second more. So an age beyond this one is a sign of trouble.
 constexpr Duration kFreshFor = 5 * kHeartbeatInterval / 2;
 
-// The answers change only in a step of the Assembly, before that of the Node. They are kept in
+// The answers change only in a step of the Replica, before that of the Node. They are kept in
 // memory, so each start begins with nothing settled and nothing fresh. No time that they give is
 // earlier than this start, except after a suspension, which moves them all back by its length.
 class Quorum {

@@ -29,8 +29,8 @@ class ApplierConnection {
   uint64_t saved_reports();
 
  private:
-  results::ResultStore& store() const { return core_.assembly().result_store(); }
-  uint64_t saved_version() const { return core_.assembly().result_file().saved_version(); }
+  results::ResultStore& store() const { return core_.replica().result_store(); }
+  uint64_t saved_version() const { return core_.replica().result_file().saved_version(); }
   void end(bool on_purpose);
 
   Core& core_;

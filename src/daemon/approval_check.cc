@@ -32,11 +32,11 @@ Result<> check_approval_dates(ByteSpan approvals_text) {
 
 // A retry is answered with its first try, whatever has been approved since.
 Result<> check_approvals_ahead(const MessageView& message, const Core& core) {
-  Stamper* stamper = core.assembly().stamper();
+  Stamper* stamper = core.replica().stamper();
   if (!stamper) return {};
   const auto approvals = stamper->approvals_for(message, {&message, 1});
   if (approvals || approvals.error().kind != Refusal::kInvalid ||
-      core.assembly().node().may_be_retry(message))
+      core.replica().node().may_be_retry(message))
     return {};
   return tl::unexpected(approvals.error().reason);
 }

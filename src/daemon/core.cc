@@ -72,11 +72,11 @@ Core::Core(const Config& config, Startup startup, const LinkLayerFactory& make_l
       loop_(loop),
       updater_(std::move(startup.keys), loop),
       settings_(std::move(startup.settings)),
-      assembly_(settings_, disk,
-                {.pace = config.pace,
-                 .blob_disk = &blob_workers_,
-                 .blob_limits = {config.retain_value_bytes},
-                 .manifests = &manifests_}) {}
+      replica_(settings_, disk,
+               {.pace = config.pace,
+                .blob_disk = &blob_workers_,
+                .blob_limits = {config.retain_value_bytes},
+                .manifests = &manifests_}) {}
 
 Result<> Core::open() {
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
@@ -93,7 +93,7 @@ Result<> Core::open() {
   }
 
   MeshOptions mesh_options = make_mesh_options(config_, manifest(), keys());
-  mesh_options.manifests = &assembly_.manifests();
+  mesh_options.manifests = &replica_.manifests();
   auto mesh = Mesh::open(mesh_options, loop_);
   TRY(mesh);
   mesh_ = std::move(*mesh);
@@ -101,7 +101,7 @@ Result<> Core::open() {
   if (make_layer_) layer_ = make_layer_(settings_, log(), *mesh_);
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   suspended_time_ = suspended_time();
-  assembly_.start(log(), links, std::chrono::steady_clock::now());
+  replica_.start(log(), links, std::chrono::steady_clock::now());
   clerk().reporter().delivered_unix_ns = std::bind_front(&DeliveryTimes::unix_ns, &delivery_times_);
   clerk().on_giving_up = [](std::span<const NodeId> nodes, std::string_view reason) {
     constexpr size_t kMostNamed = 32;
@@ -111,7 +111,7 @@ Result<> Core::open() {
         nodes.size() > kMostNamed ? fmt::format(" and {} more", nodes.size() - kMostNamed) : "",
         reason);
   };
-  mesh_->set_listener(assembly_.listener());
+  mesh_->set_listener(replica_.listener());
   if (layer_) layer_->attach(node());
 
   spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
@@ -150,7 +150,7 @@ Result<> Core::open_log() {
     appended_bytes_ += entry.uncompressed_size() + entry.header().count * kDeliveryOverheadBytes;
   };
   options.on_finding = [](const std::string& finding) { spdlog::warn("log: {}", finding); };
-  const Result<> opened = assembly_.open_log(std::move(options), steady_wall_time());
+  const Result<> opened = replica_.open_log(std::move(options), steady_wall_time());
   if (!opened) return fail("{}: {}", config_.data_dir.string(), opened.error());
   for (const std::string& finding : log().findings()) spdlog::warn("log: {}", finding);
   if (const std::string& error = keeper().shelf().first_read_error(); !error.empty())
@@ -168,7 +168,7 @@ Result<> Core::check_release() const { return mark_and_check_level(manifests_, d
 void Core::notice_suspension() {
   const Duration before = std::exchange(suspended_time_, suspended_time());
   const Duration length = suspended_time_ - before;
-  if (length >= kShortestSuspension) assembly_.note_suspension(length);
+  if (length >= kShortestSuspension) replica_.note_suspension(length);
 }
 
 Time Core::time_for_answer() {
@@ -180,12 +180,12 @@ Time Core::step(Time now) {
   notice_suspension();
   while (auto next = updater_.step(settings_, manifests_, now)) adopt(*std::move(next), now);
   const Time layer = layer_ ? layer_->step(now) : Time::max();
-  return std::min(layer, assembly_.step(now));
+  return std::min(layer, replica_.step(now));
 }
 
 void Core::adopt(Settings next, Time now) {
   const NodeKeys& old_keys = manifest().node_keys;
-  assembly_.adopt(std::move(next), now);
+  replica_.adopt(std::move(next), now);
   // A revoked controller that kept a link past its fence could bid in its successor's generation.
   PortSet revoked;
   for (Port port; port.value < config_.shape.links(); ++port) {
@@ -202,7 +202,7 @@ void Core::adopt(Settings next, Time now) {
 
 void Core::finish_commit(std::unique_ptr<Commit> commit) {
   trace({.event = TraceEvent::kCommitEnded});
-  assembly_.finish_commit(std::move(commit), std::chrono::steady_clock::now());
+  replica_.finish_commit(std::move(commit), std::chrono::steady_clock::now());
   const auto& [synced_at, sources] = log().last_delivery();
   for (const Source source : sources) {
     delivery_times_.note(source, Seq(), synced_at);  // in case the manifest has just added it

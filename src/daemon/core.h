@@ -1,6 +1,5 @@
 #pragma once
 
-#include "assembly/assembly.h"
 #include "config/cursor_registry.h"
 #include "daemon/blob_workers.h"
 #include "daemon/daemon.h"
@@ -9,6 +8,7 @@
 #include "daemon/shared_buffer.h"
 #include "daemon/target_resolver.h"
 #include "daemon/trace.h"
+#include "replica/replica.h"
 #include "rollcall/delivery_latency.h"
 
 namespace toruscast {
@@ -22,7 +22,7 @@ struct Startup {
   static Result<Startup> load(const Config& config, Disk& disk);
 };
 
-// The assembly on real links and a real disk, with the figures that the daemon keeps about it.
+// The replica on real links and a real disk, with the figures that the daemon keeps about it.
 class Core {
  public:
   Core(const Config& config, Startup startup, const LinkLayerFactory& make_layer, Disk& disk,
@@ -48,14 +48,14 @@ class Core {
   const Manifest& manifest() const { return *manifests_.history().at(settings_.manifest); }
   const HostKeys& keys() const { return updater_.keys(); }
   Mesh& mesh() const { return *mesh_; }
-  Assembly& assembly() { return assembly_; }
-  const Assembly& assembly() const { return assembly_; }
-  Status status(Time now) const { return assembly_.status(now); }
-  Log& log() const { return assembly_.log(); }
-  Node& node() const { return assembly_.node(); }
-  rollcall::Clerk& clerk() const { return assembly_.clerk(); }
-  state::Keeper& keeper() const { return assembly_.keeper(); }
-  LargeValues& large_values() const { return assembly_.large_values(); }
+  Replica& replica() { return replica_; }
+  const Replica& replica() const { return replica_; }
+  Status status(Time now) const { return replica_.status(now); }
+  Log& log() const { return replica_.log(); }
+  Node& node() const { return replica_.node(); }
+  rollcall::Clerk& clerk() const { return replica_.clerk(); }
+  state::Keeper& keeper() const { return replica_.keeper(); }
+  LargeValues& large_values() const { return replica_.large_values(); }
   BlobWorkers& blob_workers() { return blob_workers_; }
   TargetResolver& targets() { return targets_; }
   SharedBuffer& shared_buffer() { return shared_buffer_; }
@@ -93,7 +93,7 @@ class Core {
   std::unique_ptr<Trace> trace_;  // usually null
   Settings settings_;
   BlobWorkers blob_workers_{config_.data_dir, loop_};
-  Assembly assembly_;
+  Replica replica_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
 

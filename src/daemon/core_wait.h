@@ -1,6 +1,6 @@
 #pragma once
 
-#include "assembly/pacer.h"
+#include "replica/pacer.h"
 
 namespace toruscast {
 

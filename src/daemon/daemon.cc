@@ -49,7 +49,7 @@ class Daemon {
         committer_(core_, loop_, standby_),
         sealer_(loop_),
         clients_(core_, loop_, max_clients),
-        pacer_(core_.assembly().pacer()),
+        pacer_(core_.replica().pacer()),
         reloader_(reloader) {
     loop_.watch(signals, EPOLLIN, [this, signals](uint32_t) {
       while (const int number = take_signal(signals))
@@ -132,7 +132,7 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
-    core_.assembly().begin_turn(now, std::chrono::system_clock::now());
+    core_.replica().begin_turn(now, std::chrono::system_clock::now());
     return advance(now, pacer_.ports_to_write());
   }
 
@@ -173,16 +173,16 @@ class Daemon {
       pacer_.note_core_waits(take_core_waits(), now);
       ask_for_time_slice(time_slice_for(core_.settings(), pacer_.long_interval()));
     }
-    news_.report(core_.assembly(), now);
-    const Time watchdog = supervisor_.step(core_.assembly(), now);
-    if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once
+    news_.report(core_.replica(), now);
+    const Time watchdog = supervisor_.step(core_.replica(), now);
+    if (core_.replica().has_new_damage()) wake_ = now;  // so that its repair begins at once
     wake_ = std::min({wake_, clients, watchdog, now + kLongestSleep});
     return {};
   }
 
   // The thread starts with the first chore.
   void begin_chore(Time now) {
-    auto chore = core_.assembly().begin_chore(now, steady_wall_time());
+    auto chore = core_.replica().begin_chore(now, steady_wall_time());
     if (!chore) return;
     if (!chore_worker_) chore_worker_.emplace(loop_);
     chore_ = std::move(chore);
@@ -194,7 +194,7 @@ class Daemon {
     const Result<> ran = chore_worker_->collect();
     if (!ran) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
     if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
-    core_.assembly().finish_chore(std::move(chore_), steady_clock::now());
+    core_.replica().finish_chore(std::move(chore_), steady_clock::now());
     return {};
   }
 

@@ -30,7 +30,7 @@ bool has_restarted_topic(const Controller& controller, std::string_view topic, c
   const Index since = core.keeper().table(controller.source).topics().find(topic)->second;
   if (since <= Index(1) || since > controller.fence() || is_deposed(controller.source, topic, core))
     return false;
-  Store& log = core.assembly().log();
+  Store& log = core.replica().log();
   const EntryPtr before = log.is_at_hand(controller.source, since - 1)
                               ? log.read(controller.source, since - 1)
                               : nullptr;

@@ -55,7 +55,7 @@ Result<state::Changes> list_rows(const request::ListKeys& request, const Status&
 // An owner that has taken its keys over since its revocation has lost none to that attacker.
 bool has_copied_since_fence(const Controller& controller, const standby::LoggedRecord& owner,
                             Core& core) {
-  const auto& marks = core.assembly().version_marks();
+  const auto& marks = core.replica().version_marks();
   return std::ranges::all_of(controller.keys, [&](const ControllerKey& key) {
     return !key.starts_after ||
            marks.last_seq_before(controller.source, key.first_version).value_or(Seq(UINT64_MAX)) <=
@@ -78,7 +78,7 @@ bool has_just_grown_stale(const Status& status) {
 
 bool is_settled_here(Source source, Index index, Core& core) {
   return index == Index() || (index < core.log().durable_next(source) &&
-                              index <= core.assembly().quorum().settled(source));
+                              index <= core.replica().quorum().settled(source));
 }
 
 reply::Delivery to_delivery(Source source, const state::Tombstone& deletion) {
@@ -103,7 +103,7 @@ bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
 }
 
 Result<bool> GetRequests::find_owner(const Request& request, Core& core, Time now) {
-  standby::Owners& owners = core.assembly().owners();
+  standby::Owners& owners = core.replica().owners();
   const std::string_view topic = topic_of(request);
   std::optional<standby::LoggedRecord> owner;
   if (owners.has_group(topic)) {
@@ -129,7 +129,7 @@ state::Question GetRequests::question_of(const Request& request) const {
 }
 
 Duration GetRequests::age_of_owner(Core& core, Time now) const {
-  return wait_->owner ? core.assembly().owners().age(wait_->topic, now) : Duration();
+  return wait_->owner ? core.replica().owners().age(wait_->topic, now) : Duration();
 }
 
 // For an answer that is too old. Returns true if it has refused the request instead.
@@ -142,7 +142,7 @@ bool GetRequests::renew(Duration max_age, Core& core, ClientSocket& socket, Time
   if (max_age >= wait_->challenged_for.value_or(Duration::max())) return false;
   wait_->challenged_for = max_age;
   wait_->needs_step = true;
-  core.assembly().quorum().challenge_older_than(now - max_age);
+  core.replica().quorum().challenge_older_than(now - max_age);
   return false;
 }
 
@@ -180,7 +180,7 @@ bool GetRequests::is_awaited(Core& core, Time now) const {
   const Wait& wait = *wait_;
   return !is_settled_here(wait.source, wait.index, core) ||
          (wait.owner &&
-          !core.assembly().owners().is_final(wait.topic, *wait.owner, wait.index, now));
+          !core.replica().owners().is_final(wait.topic, *wait.owner, wait.index, now));
 }
 
 // A deletion is no more to be seen before it has settled than a value is.
@@ -220,7 +220,7 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
   if (!deletion || is_reserved_key(deletion->key)) return finish(socket, reply::Done{});
   if (wait_->owner) {
     const standby::Lineage lineage =
-        standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.assembly().owners());
+        standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.replica().owners());
     // A takeover also deletes the keys that it could not copy, and no program must undo those. But
     // the owner may since have deleted one at a seq that this node has forgotten.
     if (standby::is_left_out(*wait_->owner, lineage, get->slot, deletion->seq, held.seq)) {

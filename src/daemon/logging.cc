@@ -58,7 +58,7 @@ void start_logging() {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
 }
 
-void StateNews::report(const Assembly& node, Time now) {
+void StateNews::report(const Replica& node, Time now) {
   if (now < next_look_) return;
   next_look_ = now + 1s;
   const Status status = node.status(now);

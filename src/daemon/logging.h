@@ -4,8 +4,8 @@
 #include <optional>
 #include <set>
 
-#include "assembly/assembly.h"
 #include "daemon/line_writer.h"
+#include "replica/replica.h"
 
 namespace toruscast {
 
@@ -19,7 +19,7 @@ void start_logging();
 // Says when a node's state has changed or an alarm has gone off. It looks once a second.
 class StateNews {
  public:
-  void report(const Assembly& node, Time now);
+  void report(const Replica& node, Time now);
 
  private:
   Time next_look_{};

@@ -8,7 +8,7 @@ namespace toruscast {
 
 // The part of the status that is under "manifest". See docs/reference/client-protocol.md.
 inline nlohmann::ordered_json describe_manifest(const Core& core) {
-  const reconfig::ManifestService& service = core.assembly().manifests();
+  const reconfig::ManifestService& service = core.replica().manifests();
   const ManifestVersion certified = service.newest_version();
   std::string problem = core.keys().problem();
   if (problem.empty()) problem = service.fences().obstacle();
@@ -19,7 +19,7 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
   return {{"version", core.manifest().version.value},
           {"digest", to_hex(core.manifest().digest)},
           {"level", core.manifest().site.level.value},
-          {"first_epoch", core.assembly().manifests().store().history().first()->topology.epoch},
+          {"first_epoch", core.replica().manifests().store().history().first()->topology.epoch},
           {"installed", service.store().installed_version().value},
           {"certified", certified.value},
           {"refused_certificates", service.sync().refused_certificates()},

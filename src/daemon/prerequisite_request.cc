@@ -89,7 +89,7 @@ KnownMessage find_known(MessageName name, bool needs_transaction, Core& core, Ti
   if (known.kind != KnownMessage::kLost) return known;
 
   const state::Table& table = core.keeper().table(source);
-  const results::ResultStore& store = core.assembly().result_store();
+  const results::ResultStore& store = core.replica().result_store();
   if (const auto result = store.find_message(source, seq)) {
     if (!table.topics().contains(result->topic))
       return {KnownMessage::kOrder, result->topic, result->key};
@@ -149,7 +149,7 @@ void describe_newest(const KnownMessage& message, results::AwaitedValue& value, 
   value.is_gone = true;
   if (!gate.check_absence(*message.slot))
     value.withheld = "its key has gone, and no deletion has been approved";
-  standby::Owners& owners = core.assembly().owners();
+  standby::Owners& owners = core.replica().owners();
   if (!owners.has_group(value.topic)) return;
   const Result<standby::LoggedRecord> owner = owners.owner(value.topic);
   // A former owner's value is older than all that the present one has written.
@@ -183,7 +183,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, C
 
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
   value.key_text = message.key_text;
-  const TopicOwner owner = core.assembly().owners().has_group(message.topic)
+  const TopicOwner owner = core.replica().owners().has_group(message.topic)
                                ? describe_owner(message.topic, core)
                                : TopicOwner{.source = source};
   if (owner.obstacle.empty() && owner.source != source) {
@@ -198,7 +198,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, C
                          });
   if (const auto reason = why_void(name, message, core); reason && !is_copied)
     return {WaitStatus::kFailed, *reason};
-  return core.assembly().result_store().wait_status_of(value);
+  return core.replica().result_store().wait_status_of(value);
 }
 
 WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& core) {
@@ -208,7 +208,7 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
     case KnownMessage::kOrder: {
       results::Order order{name.first, name.second, message.topic, message.key};
       if (message.key_text) order.keys = {*message.key_text};
-      return core.assembly().result_store().wait_status_of(order);
+      return core.replica().result_store().wait_status_of(order);
     }
     case KnownMessage::kOrderForOthers:
       return {WaitStatus::kFailed, "it is an order for other nodes"};

@@ -27,7 +27,7 @@ Result<> ResultsFollower::begin(const request::FollowResults& request, Core& cor
   if (!request.resumes && core.node().is_recovering())
     return fail("this controller is recovering, and does not yet know its last seq; ask again");
   cursor_.next = std::min(request.resumes ? request.after : old_until_, Seq(INT64_MAX)) + 1;
-  stream_ = core.assembly().result_sweeper()->follow(request.timeout_ms * 1ms);
+  stream_ = core.replica().result_sweeper()->follow(request.timeout_ms * 1ms);
   if (!stream_)
     return fail("{} clients follow this controller's results, which is the most",
                 results::Sweeper::kMaxStreams);
@@ -79,7 +79,7 @@ Result<> ResultsFollower::feed(const request::FollowResults& request, Core& core
                                ClientSocket& socket, Time now) {
   wake_at_ = stream_ ? Time::max() : now;
   if (!stream_) TRY(begin(request, core));
-  results::Sweeper* sweeper = core.assembly().result_sweeper();
+  results::Sweeper* sweeper = core.replica().result_sweeper();
   if (!sweeper || stream_.use_count() == 1) return fail("this node is no longer a controller");
   if (const EntryPtr newest = core.log().newest(cursor_.source))
     sweeper->note_incarnation(newest->header().incarnation);

@@ -123,7 +123,7 @@ Result<> check_results_can_be_had(Core& core) {
     return fail("node {} is not a controller; ask the one that published the message",
                 core.config().node);
   }
-  if (!core.assembly().result_collector())
+  if (!core.replica().result_collector())
     return fail("results need a torus of at most {} nodes", kMaxNodesWithMacs);
   const auto& controllers = core.settings().controllers;
   if (!std::ranges::find(controllers, *source, &Controller::source)->keys.back().mac_key) {
@@ -137,7 +137,7 @@ Result<> check_results_can_be_had(Core& core) {
 Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, Time now) {
   TRY(check_results_can_be_had(core));
   const std::optional<Source> source = core.node().own_source();
-  results::Collector* collector = core.assembly().result_collector();
+  results::Collector* collector = core.replica().result_collector();
   if (request.until > request::AskResults::kFirstFailure) return fail("`until` is 0, 1 or 2");
   Result<std::optional<FoundOrder>> found = find_order(*source, request.seq, core);
   TRY(found);

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "assembly/pacer.h"
-#include "assembly/seal_pacer.h"
 #include "daemon/worker.h"
 #include "node/node.h"
+#include "replica/pacer.h"
+#include "replica/seal_pacer.h"
 
 namespace toruscast {
 

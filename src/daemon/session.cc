@@ -211,7 +211,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   message.approvals = request.approvals.value;
   if (const Result<> dated = check_approval_dates(message.approvals); !dated)
     return turn_down(request, dated.error());
-  standby::StandbyService* standby = core_.assembly().standby();
+  standby::StandbyService* standby = core_.replica().standby();
   const auto& [names_source, source] = request.if_source.value;
   const auto if_source = names_source ? std::optional(source) : std::nullopt;
   const bool is_first_look = publish_asked_at_ == Time::max();

@@ -40,7 +40,7 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
   unanswered_.push_back(to_unanswered(seq, message.topic));
   bytes_since_answer_ = static_cast<uint32_t>(
       std::min<size_t>(kManyBytes, bytes_since_answer_ + message.key.size() + message.data.size()));
-  core_.assembly().publishes()->note_admitted(unanswered_.back());
+  core_.replica().publishes()->note_admitted(unanswered_.back());
   if (unanswered_.size() == 1) core_.node().hurry_seal();
   const bool settles = unanswered_.back().must_settle;
   if (auto outgoing = value_ ? value_->upload->await_receipts(core_, seq, settles, now) : nullptr) {
@@ -50,8 +50,8 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
 }
 
 Session::Unanswered Session::to_unanswered(Seq seq, std::string_view topic) const {
-  return core_.assembly().publishes()->pending(
-      seq, topic, core_.assembly().is_own_state_topic(topic), answers_early_);
+  return core_.replica().publishes()->pending(seq, topic, core_.replica().is_own_state_topic(topic),
+                                              answers_early_);
 }
 
 // This and the next are for the oldest publish that has no answer.
@@ -71,8 +71,7 @@ void Session::forget_value(Unanswered publish) {
 publish::Answer Session::ask_tracker(Unanswered publish, Time now) const {
   const bool is_in_the_way = is_behind_answers_ || bytes_since_answer_ >= kManyBytes ||
                              unanswered_.size() >= kMaxUnansweredPublishes;
-  return core_.assembly().publishes()->answer(publish, spreading_value(publish), is_in_the_way,
-                                              now);
+  return core_.replica().publishes()->answer(publish, spreading_value(publish), is_in_the_way, now);
 }
 
 // Nothing while it has to wait.

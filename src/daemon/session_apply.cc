@@ -28,8 +28,8 @@ std::optional<Seq> last_seq_of(std::string_view topic, const Controller& control
                                const Core& core) {
   const auto changes = controller.topic_changes.find(topic);
   if (changes == controller.topic_changes.end()) return controller.retired_after(topic);
-  return core.assembly().version_marks().last_seq_before(controller.source,
-                                                         changes->second.back().version);
+  return core.replica().version_marks().last_seq_before(controller.source,
+                                                        changes->second.back().version);
 }
 
 TopicRole role_of(std::string_view topic, const Controller& controller, const Core& core) {
@@ -70,14 +70,14 @@ void describe_dropped_values(std::string_view topic, const Core& core,
     }
     dropped_in = std::max(dropped_in, controller->state_dropped_in(topic));
     if (dropped_in == ManifestVersion()) continue;
-    const auto last_seq = core.assembly().version_marks().last_seq_before(source, dropped_in);
+    const auto last_seq = core.replica().version_marks().last_seq_before(source, dropped_in);
     all.push_back({std::string(topic), source, last_seq.value_or(Seq(UINT64_MAX))});
   }
 }
 
 // The good seq of a revocation that has yet to get its fence.
 Seq pending_good_seq(Source source, const Core& core) {
-  const auto& manifests = core.assembly().manifests();
+  const auto& manifests = core.replica().manifests();
   const ControllerRecord* record =
       manifests.store().history().at(core.settings().manifest)->controller(source);
   if (record && record->revocation) return record->revocation->good_state_until;
@@ -96,7 +96,7 @@ void describe_withheld_values(const Controller& controller, const StreamDescript
   for (const ControllerKey& key : controller.keys) {
     if (!key.starts_after) continue;
     const bool has_successor = stream.newest.index > key.starts_after->index;
-    const auto bound = core.assembly().version_marks().last_seq_before(source, key.first_version);
+    const auto bound = core.replica().version_marks().last_seq_before(source, key.first_version);
     all.push_back({source, key.good_state_until,
                    has_successor ? bound.value_or(stream.delivered) : stream.newest_seq,
                    /*is_exact=*/!has_successor});
@@ -119,7 +119,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
   }
   const Status status = core_.status(core_.time_for_answer());
   const auto& controllers = core_.settings().controllers;
-  const auto versions = core_.assembly().manifests().store().history().versions();
+  const auto versions = core_.replica().manifests().store().history().versions();
   reply::Streams reply;
   std::set<std::string> configured;
   for (const Controller& controller : controllers) {
@@ -153,7 +153,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
                         {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
   }
   for (const std::string_view topic : request.topics) {
-    if (!request.wants_owners.value || !core_.assembly().owners().has_group(topic)) continue;
+    if (!request.wants_owners.value || !core_.replica().owners().has_group(topic)) continue;
     reply.owners.value.push_back(describe_owner(topic, core_));
     describe_dropped_values(topic, core_, reply.dropped.value);
   }
@@ -168,7 +168,7 @@ Session::Progress Session::handle(const request::RegisterCursor& request, Turn) 
       sha256(FixedBuffer<36>(uint32_t{user().value_or(UINT32_MAX)}, request.name).bytes());
   const results::CursorOwner owner = cursor_owner(rights_);
   reply::CursorRegistered reply =
-      core_.assembly().cursor_service().report(of_user, core_.time_for_answer(), owner);
+      core_.replica().cursor_service().report(of_user, core_.time_for_answer(), owner);
   reply.is_first_use = core_.cursors().add(request.name, owner.rank * kFirstUsesPerRank);
   return answer(reply);
 }

@@ -6,7 +6,7 @@
 namespace toruscast {
 
 Session::Progress Session::handle(const request::PushChange& request, Turn turn) {
-  reconfig::ManifestService& service = core_.assembly().manifests();
+  reconfig::ManifestService& service = core_.replica().manifests();
   const auto progress = decode_change(request.change).and_then([&](const ManifestChange& change) {
     return service.pusher().push(change, turn.now);
   });
@@ -18,19 +18,19 @@ Session::Progress Session::handle(const request::PushChange& request, Turn turn)
 }
 
 Session::Progress Session::handle(const request::ForceFence&, Turn) {
-  const Result<> forced = core_.assembly().manifests().fences().force();
+  const Result<> forced = core_.replica().manifests().fences().force();
   needs_step_ = true;
   return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
 }
 
 Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {
-  const Assembly& assembly = core_.assembly();
-  const std::string text = reconfig::saved_history_text(assembly.manifests().store());
+  const Replica& replica = core_.replica();
+  const std::string text = reconfig::saved_history_text(replica.manifests().store());
   if (text.size() + KiB > kMaxReplyBytes) {
     return answer(reply::Refused{"the history is too long for a reply; read it with --config"});
   }
   return answer(
-      reply::ManifestFile{assembly.quorum().has_manifest_as_of() >= turn.now - kMaxReadyAge, text});
+      reply::ManifestFile{replica.quorum().has_manifest_as_of() >= turn.now - kMaxReadyAge, text});
 }
 
 }  // namespace toruscast

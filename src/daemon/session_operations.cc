@@ -43,7 +43,7 @@ Session::Progress Session::handle(const request::ForceRecoveryOf& request, Turn)
 }
 
 Session::Progress Session::handle(const request::ForceQuorum&, Turn turn) {
-  const Result<> forced = core_.assembly().quorum().force(turn.now);
+  const Result<> forced = core_.replica().quorum().force(turn.now);
   return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
 }
 

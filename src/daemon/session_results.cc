@@ -56,7 +56,7 @@ void Session::take_last_reports(Time now) {
 }
 
 Session::Progress Session::handle(const request::ForgetApplier& request, Turn) {
-  if (core_.assembly().result_store().forget(request.name)) return answer(reply::Done{});
+  if (core_.replica().result_store().forget(request.name)) return answer(reply::Done{});
   return answer(reply::Refused{
       "nothing to forget: no program of that name has stopped; `toruscast status` lists them"});
 }

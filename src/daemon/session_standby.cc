@@ -10,7 +10,7 @@ Session::Progress Session::handle(const request::TakeOver& request, Turn turn) {
     waits_for_entry_ = false;
     return progress;
   };
-  standby::StandbyService* service = core_.assembly().standby();
+  standby::StandbyService* service = core_.replica().standby();
   if (!service) {
     return finish(reply::Refused{fmt::format(
         "node {} is not a controller; run this on the topic's standby", core_.settings().self)});

@@ -48,7 +48,7 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
     return fail("the value has not reached enough nodes within the publisher's limit on its wait");
   // It has been neither held against the limit on state, nor brought to a quorum of the sentinels.
   if (attribute && !attribute->empty() && !upload.is_state() &&
-      core_.assembly().is_own_state_topic(request.message.topic)) {
+      core_.replica().is_own_state_topic(request.message.topic)) {
     return fail("the topic has become state while the value was on its way; publish it again");
   }
   if (attribute && !attribute->empty() && upload.is_retry() &&

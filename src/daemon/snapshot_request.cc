@@ -73,7 +73,7 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, Clien
 
 // The answer denies every key that it lacks, so it takes statements from after the question.
 Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time now) {
-  standby::Owners& owners = core.assembly().owners();
+  standby::Owners& owners = core.replica().owners();
   owner_.reset();
   if (owners.has_group(question.topic)) {
     const Result<standby::LoggedRecord> owner = owners.owner(question.topic);
@@ -88,7 +88,7 @@ Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time
   if (!found || std::max(state::age_of_answer(question, status, core.settings()), owners_age) >
                     now - asked_at_) {
     needs_step_ = !std::exchange(has_challenged_, true);
-    if (needs_step_) core.assembly().quorum().challenge();
+    if (needs_step_) core.replica().quorum().challenge();
     return false;
   }
   for (const Source source : found->sources) {
@@ -235,14 +235,14 @@ bool SnapshotRequest::is_in_force_anywhere(const state::Slot& slot, const Core& 
 }
 
 bool SnapshotRequest::has_same_owner(std::string_view topic, Core& core) const {
-  standby::Owners& owners = core.assembly().owners();
+  standby::Owners& owners = core.replica().owners();
   if (!owners.has_group(topic)) return !owner_;
   const Result<standby::LoggedRecord> owner = owners.owner(topic);
   return owner && *owner == owner_;
 }
 
 bool SnapshotRequest::is_settled(std::string_view topic, Core& core, Time now) const {
-  if (owner_ && !core.assembly().owners().is_final(topic, *owner_, scans_.front().ended_at, now))
+  if (owner_ && !core.replica().owners().is_final(topic, *owner_, scans_.front().ended_at, now))
     return false;
   return std::ranges::all_of(
       scans_, [&](const Scan& scan) { return is_settled_here(scan.source, scan.ended_at, core); });

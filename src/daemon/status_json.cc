@@ -168,7 +168,7 @@ void add_taken_over(Json& kept, const Core& core, const Controller& controller,
   const state::Table& table = core.keeper().table(controller.source);
   for (const auto& [topic, group] : core.settings().standby_groups) {
     if (!group.members.contains(controller.source)) continue;
-    const Result<standby::LoggedRecord> owner = core.assembly().owners().owner(topic);
+    const Result<standby::LoggedRecord> owner = core.replica().owners().owner(topic);
     if (!owner) continue;
     const auto is_old_key = [&](const std::pair<Seq, state::Slot>& each) {
       return each.second != state::slot_of(topic, kTermKey) &&
@@ -302,7 +302,7 @@ std::string status_json(const Core& core, Time now) {
     sources.push_back(describe(source, config.shape));
     const auto own = core.settings().controller(source.source);
     sources.back()["topics"] = own->topics;
-    sources.back()["settled"] = core.assembly().quorum().settled_seq(source.source).value;
+    sources.back()["settled"] = core.replica().quorum().settled_seq(source.source).value;
     sources.back()["state_topics"] = own->state_topics;
     sources.back()["removed"] = own->is_removed();
   }
@@ -342,14 +342,14 @@ std::string status_json(const Core& core, Time now) {
                        {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
-                       {"quorum", describe_quorum(core.assembly().quorum().status(now))},
+                       {"quorum", describe_quorum(core.replica().quorum().status(now))},
                        {"crawls", status.crawls},
                        {"slow_neighbours", ids_of(status.slow_neighbours)},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
                        {"owners", describe_owners(core)},
                        {"large_values", describe_large_values(core)},
-                       {"appliers", describe_appliers(core.assembly().result_store(), now)},
+                       {"appliers", describe_appliers(core.replica().result_store(), now)},
                        {"lacks_a_source", status.lacked_manifest.has_value()},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},

@@ -24,7 +24,7 @@ Supervisor::Supervisor() {
   }
 }
 
-Time Supervisor::step(const Assembly& node, Time now) {
+Time Supervisor::step(const Replica& node, Time now) {
   if (!socket_) return Time::max();
   if (now < next_) return next_;
   if (owes_ready_) announce_start();

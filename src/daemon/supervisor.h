@@ -1,8 +1,8 @@
 // What systemd is told, by its protocol sd_notify(3). Without NOTIFY_SOCKET it does nothing.
 #pragma once
 
-#include "assembly/assembly.h"
 #include "base/fd.h"
+#include "replica/replica.h"
 
 namespace toruscast {
 
@@ -15,7 +15,7 @@ class Supervisor {
   void announce_stop() const { send("STOPPING=1"); }
   // Feeds the watchdog, so only the event loop may call it. It also repeats what the supervisor
   // could not take. Returns when it is next due.
-  Time step(const Assembly& node, Time now);
+  Time step(const Replica& node, Time now);
 
  private:
   bool send(std::string_view news) const;

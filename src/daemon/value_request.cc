@@ -17,7 +17,7 @@ constexpr Duration kPatienceForIds = 5s;
 constexpr std::string_view kNotKept = "this node no longer keeps the value";
 
 std::optional<Digest> state_slot(const MessageView& message, const Core& core) {
-  if (!core.assembly().is_own_state_topic(message.topic)) return std::nullopt;
+  if (!core.replica().is_own_state_topic(message.topic)) return std::nullopt;
   return state::slot_of(message.topic, message.key);
 }
 

@@ -1,4 +1,4 @@
-#include "assembly/seal_pacer.h"
+#include "replica/seal_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // The pacer of a node on a deep torus whose machine lacks cores.
 #include <gtest/gtest.h>
 
-#include "assembly/pacer.h"
+#include "replica/pacer.h"
 
 namespace toruscast {
 namespace {

@@ -49,7 +49,7 @@ class BusySentinels : public ScriptedWorld {
     RecordProperty("statements", static_cast<int>(checked));
     EXPECT_LE(checked, 16U * (kWindow / kHeartbeatInterval + 1));
   }
-  void challenge_from(NodeId node) { world.machine(node).assembly().quorum().challenge(); }
+  void challenge_from(NodeId node) { world.machine(node).replica().quorum().challenge(); }
 
   std::vector<NodeId> outliers;  // a block far from the controller, without a sentinel
   std::function<void()> before_each_order = [] {};

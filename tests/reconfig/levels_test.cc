@@ -46,7 +46,7 @@ TEST_F(LackedLevel, NobodyVotesForWhatItChoseBeforeItWasRolledBack) {
 // Otherwise a thief of the site keys could stop any node beside its own.
 TEST_F(LackedLevel, AFalseCertificateStopsNobody) {
   using enum ChangeDriver::Forgery;
-  reconfig::ManifestService& service = bystander().assembly().manifests();
+  reconfig::ManifestService& service = bystander().replica().manifests();
   for (const auto how : {kTooFewVotes, kRepeatedVote, kFalseVotes})
     EXPECT_FALSE(service.take_over(driver.forge(rise, how)));
   EXPECT_FALSE(service.store().lacked_level());

@@ -10,9 +10,9 @@ namespace toruscast::lab {
 // It takes the Notary's place, refuses nothing, and otherwise writes what an honest one would.
 class ThiefStamper final : public Stamper {
  public:
-  ThiefStamper(Assembly& assembly, Source source)
-      : table(assembly.keeper().table(source)),
-        last_(assembly.log().newest(source)),
+  ThiefStamper(Replica& replica, Source source)
+      : table(replica.keeper().table(source)),
+        last_(replica.log().newest(source)),
         base_(state::decode_stamp(last_->stamp())) {}
 
   bool resume(const EntryPtr&, const std::deque<EntryPtr>&) override { return false; }
@@ -108,18 +108,18 @@ class Approvals : public StandbyWithShortLogs {
 
   // As the daemon answers `get`.
   std::string get(std::string_view key, NodeId node = kReader, bool as_history = false) {
-    Assembly& assembly = world.machine(node).assembly();
+    Replica& replica = world.machine(node).replica();
     state::Question question{.topic = kShared,
                              .slot = state::slot_of(kShared, key),
                              .wants_certain_absence = true,
                              .is_for_history = as_history};
     const auto found =
-        assembly.owners()
+        replica.owners()
             .owner(kShared)
             .and_then([&](const auto& owner) { return address_to(owner, question); })
             .and_then([&] {
-              return state::look_up(question, assembly.node().status(world.clock().now()),
-                                    assembly.settings(), assembly.keeper());
+              return state::look_up(question, replica.node().status(world.clock().now()),
+                                    replica.settings(), replica.keeper());
             });
     if (!found) return "refused: " + found.error();
     if (!*found) return "absent";
@@ -129,11 +129,11 @@ class Approvals : public StandbyWithShortLogs {
   }
   // The values of that source's log that a subscriber is given.
   std::vector<std::string> subscribe(Source source) {
-    Assembly& assembly = world.machine(kReader).assembly();
-    const state::ApprovalGate gate(kShared, assembly.settings(), assembly.keeper());
+    Replica& replica = world.machine(kReader).replica();
+    const state::ApprovalGate gate(kShared, replica.settings(), replica.keeper());
     std::vector<std::string> values;
-    for (Index index(1); index < assembly.log().next(source); ++index) {
-      const EntryPtr entry = assembly.log().read(source, index);
+    for (Index index(1); index < replica.log().next(source); ++index) {
+      const EntryPtr entry = replica.log().read(source, index);
       Seq next = entry->header().first_seq;
       for (const StoredMessage& message : entry->messages()) {
         const Seq seq = std::exchange(next, next + 1);
@@ -148,7 +148,7 @@ class Approvals : public StandbyWithShortLogs {
 
   // That node then finds nothing wrong with any entry's approvals, and vouches for it.
   void corrupt(NodeId node) {
-    const_cast<Settings&>(world.machine(node).assembly().settings()).approved_topics = {};
+    const_cast<Settings&>(world.machine(node).replica().settings()).approved_topics = {};
   }
   ThiefStamper& steal(Source source, size_t neighbours = 1) {
     thief_ = std::make_unique<ThiefStamper>(at(source), source);

@@ -103,7 +103,7 @@ TEST_P(Thief, GetsNoSuchEntryIntoAHealthyLog) {
   };
   ASSERT_EQ(attack(), "");
   world.run_for(3s);
-  EXPECT_EQ(world.machine(kReader).assembly().log().next(a), last);
+  EXPECT_EQ(world.machine(kReader).replica().log().next(a), last);
   EXPECT_THAT(get("key"), testing::AnyOf("new", StartsWith("refused")));
 }
 
@@ -143,7 +143,7 @@ TEST_F(Approvals, AFalseFingerprintGivesAReimagedNodeNoOlderTable) {
   }
   ASSERT_FALSE(at(c).log().read(a, first));
   reimage(kReader);
-  ASSERT_TRUE(world.machine(kReader).assembly().keeper().table(a).is_proven());
+  ASSERT_TRUE(world.machine(kReader).replica().keeper().table(a).is_proven());
   EXPECT_THAT(get("gone"), HasSubstr("lacks part of source"));
 }
 
@@ -182,7 +182,7 @@ TEST_F(Approvals, AClearingRecordRemovesNoApprovedValue) {
   thief.record->is_inherited = true;
   ASSERT_EQ(send(a, "key", std::nullopt), "");
   world.run_for(3s);
-  EXPECT_EQ(world.machine(kReader).assembly().log().next(a), last);
+  EXPECT_EQ(world.machine(kReader).replica().log().next(a), last);
 }
 
 TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {

@@ -13,7 +13,7 @@ TEST(SharedConditions, AChallengeIsNotDatedBeforeItsPublish) {
   }));
   const Bytes lock =
       Transaction{.operations = {{false, "k"}}, .conditions = {{"k", Seq()}}}.encode();
-  Assembly& keeper = world.controller(world.first).assembly();
+  Replica& keeper = world.controller(world.first).replica();
   for (int round = 0; round < 5; ++round) {
     world.run_for(310ms);
     // A daemon reads a publish after its step has begun.

@@ -46,7 +46,7 @@ TEST(SkippedCopy, BeginsNoTermUntilAQuorumHaveFetchedIt) {
   world.repair();
 
   const auto is_owner = [&] {
-    const auto ownership = machine.assembly().owners().ownership(kShared);
+    const auto ownership = machine.replica().owners().ownership(kShared);
     return ownership && ownership->owner() && ownership->owner()->source() == standby;
   };
   for (Duration waited{}; !is_owner(); waited += 5ms) {

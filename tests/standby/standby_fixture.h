@@ -18,7 +18,7 @@ class Standby : public testing::Test {
     const Result<Keys> keys = world.read(kReader);
     return keys ? *keys : Keys{{"refused", keys.error()}};
   }
-  Assembly& at(Source source) { return world.controller(source).assembly(); }
+  Replica& at(Source source) { return world.controller(source).replica(); }
   void add_ballast(Source owner) {
     for (int key = 0; key < 8; ++key)
       ASSERT_TRUE(world.put(owner, fmt::format("ballast-{}", key), std::string(60'000, 'x')));

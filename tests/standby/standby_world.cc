@@ -8,14 +8,14 @@ namespace {
 
 constexpr Duration kClientsTurn = 1ms;
 
-Result<Keys> keys_of(Assembly& assembly, Source source) {
+Result<Keys> keys_of(Replica& replica, Source source) {
   Keys keys;
   for (const auto& [seq, slot] :
-       state::changed_in_force(*assembly.settings().controller(source),
-                               assembly.keeper().table(source), kShared, Seq(), SIZE_MAX)) {
-    const std::optional<std::string>& key = assembly.keeper().table(source).rows().at(slot).key;
+       state::changed_in_force(*replica.settings().controller(source),
+                               replica.keeper().table(source), kShared, Seq(), SIZE_MAX)) {
+    const std::optional<std::string>& key = replica.keeper().table(source).rows().at(slot).key;
     if (key && key->starts_with("ballast")) continue;
-    const Result<Bytes> value = state::read_value(source, kShared, slot, assembly.keeper());
+    const Result<Bytes> value = state::read_value(source, kShared, slot, replica.keeper());
     TRY(value);
     Bytes scratch;
     const MessageView message = decompress(state::decode_value(*value)->message, scratch);
@@ -60,17 +60,16 @@ bool StandbyWorld::add_standby(Source source) {
 
 void StandbyWorld::start_clients() { has_clients_ = true; }
 
-Assembly* StandbyWorld::serving(NodeId node) {
-  return machine(node).running() && !machine(node).is_paused() ? &machine(node).assembly()
-                                                               : nullptr;
+Replica* StandbyWorld::serving(NodeId node) {
+  return machine(node).running() && !machine(node).is_paused() ? &machine(node).replica() : nullptr;
 }
 
 void StandbyWorld::serve_clients() {
   clock().at(clock().now() + kClientsTurn, [this] { serve_clients(); });
   for (auto& [source, request, outcome] : requests_) {
-    Assembly* assembly = outcome ? nullptr : serving(host(source));
-    if (!assembly || !assembly->standby()) continue;
-    const auto owner = request.poll(*assembly->standby(), clock().now());
+    Replica* replica = outcome ? nullptr : serving(host(source));
+    if (!replica || !replica->standby()) continue;
+    const auto owner = request.poll(*replica->standby(), clock().now());
     if (!owner || *owner) outcome = owner.map([](const auto& record) { return *record; });
   }
   for (const Source source : {first, second, third}) {
@@ -87,26 +86,26 @@ void StandbyWorld::serve_clients() {
 
 bool StandbyWorld::admit(Source source, const MessageView& message,
                          std::optional<VersionAudit::Version> version) {
-  Assembly* assembly = serving(host(source));
-  if (!assembly || !assembly->standby() || assembly->standby()->check_publish(message, source))
+  Replica* replica = serving(host(source));
+  if (!replica || !replica->standby() || replica->standby()->check_publish(message, source))
     return false;
-  const auto seq = assembly->node().publish(message);
+  const auto seq = replica->node().publish(message);
   if (!seq) return false;
-  const publish::Pending pending = assembly->publishes()->pending(*seq, kShared, /*is_state=*/true,
-                                                                  /*wants_early_answer=*/false);
-  assembly->publishes()->note_admitted(pending);
+  const publish::Pending pending = replica->publishes()->pending(*seq, kShared, /*is_state=*/true,
+                                                                 /*wants_early_answer=*/false);
+  replica->publishes()->note_admitted(pending);
   admitted_[source].push_back({version, pending});
   return true;
 }
 
 bool StandbyWorld::write(Source source) {
-  Assembly* assembly = serving(host(source));
+  Replica* replica = serving(host(source));
   const std::deque<Admitted>& earlier = admitted_[source];
-  if (!assembly || earlier.size() >= 64) return false;
+  if (!replica || earlier.size() >= 64) return false;
   Admitted parent{0, {}};
   if (!earlier.empty() && earlier.back().version) {
     parent = earlier.back();
-  } else if (const auto head = assembly->keeper().read(source, state::slot_of(kShared, "head"))) {
+  } else if (const auto head = replica->keeper().read(source, state::slot_of(kShared, "head"))) {
     Bytes scratch;
     const state::Value value = *state::decode_value(*head);
     parent = {std::stoul(std::string(as_text(decompress(value.message.data, scratch)))),
@@ -138,12 +137,12 @@ bool StandbyWorld::put(Source source, const std::string& key, const std::string&
 
 void StandbyWorld::collect_answers(Source source) {
   std::deque<Admitted>& waiting = admitted_[source];
-  Assembly* assembly = waiting.empty() ? nullptr : serving(host(source));
-  if (assembly && !assembly->standby()) waiting.clear();
-  for (; assembly && !waiting.empty(); waiting.pop_front()) {
+  Replica* replica = waiting.empty() ? nullptr : serving(host(source));
+  if (replica && !replica->standby()) waiting.clear();
+  for (; replica && !waiting.empty(); waiting.pop_front()) {
     const auto& [version, pending] = waiting.front();
     const publish::Answer answer =
-        assembly->publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, clock().now());
+        replica->publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, clock().now());
     // Its clients outwait an outage of the quorum.
     if (answer.kind == publish::Answer::kWait || answer.kind == publish::Answer::kUnsettled) return;
     unknown_answers += answer.kind == publish::Answer::kUnknown;
@@ -154,28 +153,27 @@ void StandbyWorld::collect_answers(Source source) {
 }
 
 Result<StandbyWorld::Reading> StandbyWorld::begin_read(NodeId node) {
-  Assembly& assembly = machine(node).assembly();
+  Replica& replica = machine(node).replica();
   const Time now = clock().now();
-  const Result<standby::LoggedRecord> owner = assembly.owners().owner(kShared);
+  const Result<standby::LoggedRecord> owner = replica.owners().owner(kShared);
   TRY(owner);
   state::Question question{.topic = kShared};
   TRY(address_to(*owner, question));
-  TRY(find_whole_topic(question, assembly.node().status(now), assembly.settings(),
-                       assembly.keeper()));
-  Result<Keys> keys = keys_of(assembly, owner->source());
+  TRY(find_whole_topic(question, replica.node().status(now), replica.settings(), replica.keeper()));
+  Result<Keys> keys = keys_of(replica, owner->source());
   TRY(keys);
-  return Reading{*owner, assembly.keeper().table(owner->source()).last_change(kShared),
-                 now - assembly.owners().age(kShared, now), std::move(*keys)};
+  return Reading{*owner, replica.keeper().table(owner->source()).last_change(kShared),
+                 now - replica.owners().age(kShared, now), std::move(*keys)};
 }
 
 Result<std::optional<StandbyWorld::Reading>> StandbyWorld::poll_read(NodeId node) {
-  Assembly* assembly = serving(node);
-  if (!assembly || !assembly->owners().has_group(kShared)) return fail("it has no such topic");
+  Replica* replica = serving(node);
+  if (!replica || !replica->owners().has_group(kShared)) return fail("it has no such topic");
   auto waiting = readings_.extract(node);
-  const bool goes_on = waiting && assembly->owners().owner(kShared) == waiting.mapped().owner;
+  const bool goes_on = waiting && replica->owners().owner(kShared) == waiting.mapped().owner;
   Result<Reading> reading = goes_on ? std::move(waiting.mapped()) : begin_read(node);
   TRY(reading);
-  if (assembly->owners().is_final(kShared, reading->owner, reading->index, clock().now()))
+  if (replica->owners().is_final(kShared, reading->owner, reading->index, clock().now()))
     return *reading;
   readings_[node] = std::move(*reading);
   return std::nullopt;
@@ -216,7 +214,7 @@ bool StandbyWorld::is_in_service() {
 bool StandbyWorld::becomes_ready() {
   const auto is_ready = [this](NodeId node) {
     return !machine(node).running() ||
-           machine(node).assembly().status(clock().now()).state == State::kReady;
+           machine(node).replica().status(clock().now()).state == State::kReady;
   };
   return run_until([&] { return std::ranges::all_of(nodes(), is_ready); }, kPatience);
 }

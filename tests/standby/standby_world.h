@@ -69,7 +69,7 @@ class StandbyWorld : public ChangingWorld {
   };
 
   // Null while it can serve no client.
-  Assembly* serving(NodeId node);
+  Replica* serving(NodeId node);
   void serve_clients();
   void collect_answers(Source source);
   bool admit(Source source, const MessageView& message, std::optional<VersionAudit::Version>);

@@ -147,7 +147,7 @@ Result<> run(const std::vector<std::string_view>& arguments) {
 
 }  // namespace
 
-// A real release would add its service in Assembly::start(). Here the linker's --wrap leads that
+// A real release would add its service in Replica::start(). Here the linker's --wrap leads that
 // function's calls of Router::add() to add_service().
 void real_add(Router& router, Service& service,
               Router::Order order) asm("__real__ZN9toruscast6Router3addERNS_7ServiceENS0_5OrderE");

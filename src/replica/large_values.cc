@@ -1,4 +1,4 @@
-#include "assembly/large_values.h"
+#include "replica/large_values.h"
 
 #include "log/retention.h"
 

@@ -1,4 +1,4 @@
-#include "assembly/settle_window.h"
+#include "replica/settle_window.h"
 
 namespace toruscast {
 namespace {

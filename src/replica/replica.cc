@@ -1,13 +1,13 @@
-#include "assembly/assembly.h"
+#include "replica/replica.h"
 
 #include <algorithm>
 
-#include "assembly/disk_probe.h"
-#include "assembly/stream_end.h"
 #include "broadcast/link_scheduler.h"
 #include "consensus/id_sync.h"
 #include "manifest/former_ids.h"
 #include "node/readiness.h"
+#include "replica/disk_probe.h"
+#include "replica/stream_end.h"
 #include "rollcall/reporter.h"
 #include "state/revocation.h"
 
@@ -44,7 +44,7 @@ size_t most_state_keys(const Settings& settings) {
 
 }  // namespace
 
-Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
+Replica::Replica(Settings& settings, Disk& disk, ReplicaOptions options)
     : settings_(settings),
       disk_(disk),
       options_(std::move(options)),
@@ -56,7 +56,7 @@ Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
   keeper_->shelf().set_observer(std::bind_front(&LargeValues::note_value, large_values_.get()));
 }
 
-Result<> Assembly::open_log(LogOptions options, WallTime now) {
+Result<> Replica::open_log(LogOptions options, WallTime now) {
   const LogLimits limits = options.limits;
   if (options.limits.retain_bytes > 0 || options.limits.retain_age > 0s) keeper_->expect_trimming();
   for (auto* callback : {&options.on_entry, &options.on_old_entry, &options.on_append}) {
@@ -131,7 +131,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
 }
 
 // A log that cannot tell how far its streams had come is worth no more than an empty one.
-Result<> Assembly::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked) {
+Result<> Replica::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked) {
   using enum LostDiskMark::Loss;
   LostDiskMark::Loss loss = marked;
   if (damage.is_found) loss = std::max(marked, damage.has_spared_entries ? kPartial : kWhole);
@@ -142,7 +142,7 @@ Result<> Assembly::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked
   return loss == marked ? Result<>() : with_advice(LostDiskMark::make(disk_, loss));
 }
 
-void Assembly::start(Store& store, Links& links, Time now) {
+void Replica::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   own_up_to_lost_pledges(kFirstManifest);
   mark_queued_revocations();
@@ -209,7 +209,7 @@ void Assembly::start(Store& store, Links& links, Time now) {
   equip_controller();
 }
 
-void Assembly::equip_controller() {
+void Replica::equip_controller() {
   const std::optional<Source> own = node_->own_source();
   if (!own || notary_) return;
   notary_ = std::make_unique<state::Notary>(*keeper_, settings_, *own);
@@ -237,7 +237,7 @@ void Assembly::equip_controller() {
 }
 
 // Each part comes after those that it reads.
-void Assembly::adopt(Settings next, Time now) {
+void Replica::adopt(Settings next, Time now) {
   const ManifestVersion before = settings_.manifest;
   const bool steps_down = node_->steps_down(next);
   for (const Controller& controller : settings_.controllers) {
@@ -272,7 +272,7 @@ void Assembly::adopt(Settings next, Time now) {
 }
 
 // True if that has changed the settings.
-bool Assembly::mark_queued_revocations() {
+bool Replica::mark_queued_revocations() {
   bool has_changed = false;
   for (Controller& controller : settings_.controllers) {
     const bool is_queued = manifests_ && manifests_->queued().revokes(controller.source);
@@ -283,7 +283,7 @@ bool Assembly::mark_queued_revocations() {
 
 // A node that has lost its disk starts on an old manifest. So it learns only later of some
 // controllers to which it may have made promises.
-void Assembly::own_up_to_lost_pledges(ManifestVersion known) {
+void Replica::own_up_to_lost_pledges(ManifestVersion known) {
   // planted: a-lost-disk-forgets-only-the-first-controllers
   if (!has_lost_disk_) return;
   for (const Controller& controller : settings_.controllers) {
@@ -298,7 +298,7 @@ void Assembly::own_up_to_lost_pledges(ManifestVersion known) {
 
 // No neighbour is asked for the stream of a source that the manifest does not have. But the
 // node may have lost the version that added it, which its entries then name.
-void Assembly::give_up_retired_holes() {
+void Replica::give_up_retired_holes() {
   damage_events_ = log_->damage_events();
   for (const Source source : log_->sources()) {
     if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0 &&
@@ -309,7 +309,7 @@ void Assembly::give_up_retired_holes() {
   }
 }
 
-void Assembly::begin_turn(Time now, WallTime wall_time) {
+void Replica::begin_turn(Time now, WallTime wall_time) {
   result_store_.set_clock(now, wall_time);
   pacer_.set_slow_links(node_->has_slow_links());
   LinkScheduler& links = node_->link_scheduler();
@@ -324,7 +324,7 @@ void Assembly::begin_turn(Time now, WallTime wall_time) {
   node_->set_turn_interval(pacer_.interval(), now);
 }
 
-Time Assembly::step(Time now) {
+Time Replica::step(Time now) {
   if (has_new_damage()) give_up_retired_holes();
   // A chore may be long on a sound disk, so it counts only from when a probe would have been due.
   if (chore_ != Chore::kNone) {
@@ -347,7 +347,7 @@ Time Assembly::step(Time now) {
 // Nothing if that cannot be known. A successor whose good seq has failed repeats the revoked stamp,
 // which may be false. All that state is withheld, and must not keep every node unready, and every
 // sentinel from counting, until the operator withdraws the seq.
-std::optional<bool> Assembly::has_whole_state(const Controller& controller) const {
+std::optional<bool> Replica::has_whole_state(const Controller& controller) const {
   const state::Table& table = keeper_->table(controller.source);
   if (table.is_proven()) return keeper_->lacking(controller.source).empty();
   if (table.at() > controller.fence() && state::has_unchecked_stamp(controller, table))
@@ -357,7 +357,7 @@ std::optional<bool> Assembly::has_whole_state(const Controller& controller) cons
 
 // An operator replaces the next node once this one is ready, so it must have its state by then. The
 // sources' own states stay as they are, since `get` can go on with the keys that are here.
-Status Assembly::status(Time now) const {
+Status Replica::status(Time now) const {
   Status status = node_->status(now);
   std::vector<Readiness::KeptState> kept;
   for (const Controller& controller : settings_.controllers) {
@@ -369,22 +369,22 @@ Status Assembly::status(Time now) const {
   return status;
 }
 
-void Assembly::note_suspension(Duration length) {
+void Replica::note_suspension(Duration length) {
   node_->note_suspension(length);
   quorum_->note_suspension(length);
   if (large_values_ && large_values_->outbox()) large_values_->outbox()->note_suspension(length);
 }
 
-bool Assembly::is_own_state_topic(std::string_view topic) const {
+bool Replica::is_own_state_topic(std::string_view topic) const {
   return notary_ && notary_->keeps(topic);
 }
 
-void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
+void Replica::finish_commit(std::unique_ptr<Commit> commit, Time now) {
   disk_answered_ = now;
   log_->finish_commit(std::move(commit));
 }
 
-std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
+std::unique_ptr<Commit> Replica::begin_chore(Time now, WallTime wall_time) {
   if (chore_ != Chore::kNone) return nullptr;
   chore_began_ = now;
   if (const auto free = large_values_ ? large_values_->take_shrink_request() : std::nullopt)
@@ -416,7 +416,7 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
 }
 
 // They take turns, so that on a slow disk a busy one starves no other.
-std::unique_ptr<Commit> Assembly::begin_small_file(Time now) {
+std::unique_ptr<Commit> Replica::begin_small_file(Time now) {
   const auto files = small_files();
   for (size_t tried = 0; tried < files.size(); ++tried) {
     small_file_ = (small_file_ + 1) % files.size();
@@ -425,7 +425,7 @@ std::unique_ptr<Commit> Assembly::begin_small_file(Time now) {
   return nullptr;
 }
 
-void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
+void Replica::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Source kSource(0);
 
-TEST(Assembly, ARollCallNamesTheNodeThatLacksAMessage) {
+TEST(Replica, ARollCallNamesTheNodeThatLacksAMessage) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
   ASSERT_TRUE(world.settle(1s));
   world.machine(NodeId(13)).kill();
@@ -23,7 +23,7 @@ TEST(Assembly, ARollCallNamesTheNodeThatLacksAMessage) {
   EXPECT_EQ(controller.clerk().who_holds(Seq(1), round), expected);
 }
 
-TEST(Assembly, ANodeWithAnEmptyDiskGetsTheStateThatRetentionHasPassed) {
+TEST(Replica, ANodeWithAnEmptyDiskGetsTheStateThatRetentionHasPassed) {
   World world(
       {.shape = *Shape::parse("3x3x3"),
        .controllers = {NodeId(0)},
@@ -53,11 +53,11 @@ TEST(Assembly, ANodeWithAnEmptyDiskGetsTheStateThatRetentionHasPassed) {
 
 // A node takes a turn for each frame if it can, but its pacer keeps it to about a quarter of a
 // core.
-TEST(Assembly, ABusyNodeRestsBetweenItsTurns) {
+TEST(Replica, ABusyNodeRestsBetweenItsTurns) {
   const auto share_of_a_core = [](std::optional<Duration> pace) {
     World world({.shape = *Shape::parse("3x3x3"),
                  .controllers = {NodeId(0)},
-                 .machine = {.costs = {.step = 100us}, .assembly = {.pace = pace}}});
+                 .machine = {.costs = {.step = 100us}, .replica = {.pace = pace}}});
     EXPECT_TRUE(world.settle(1s));
     const auto load = [&] {
       for (int i = 0; i < 500; ++i) {

@@ -1,4 +1,4 @@
-#include "assembly/pacer.h"
+#include "replica/pacer.h"
 
 #include <algorithm>
 #include <cmath>

@@ -2,16 +2,16 @@
 // the state and the pacer, joined together. The daemon and the simulator both run this class.
 #pragma once
 
-#include "assembly/cursor_witnesses.h"
-#include "assembly/large_values.h"
-#include "assembly/lost_disk_mark.h"
-#include "assembly/pacer.h"
-#include "assembly/settle_window.h"
-#include "assembly/version_marks.h"
 #include "node/router.h"
 #include "publish/publish_tracker.h"
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_service.h"
+#include "replica/cursor_witnesses.h"
+#include "replica/large_values.h"
+#include "replica/lost_disk_mark.h"
+#include "replica/pacer.h"
+#include "replica/settle_window.h"
+#include "replica/version_marks.h"
 #include "results/file.h"
 #include "results/logged_results.h"
 #include "results/service.h"
@@ -22,7 +22,7 @@
 
 namespace toruscast {
 
-struct AssemblyOptions {
+struct ReplicaOptions {
   std::optional<Duration> pace;          // a fixed interval between turns
   blobs::BlobDisk* blob_disk = nullptr;  // without it the node carries no large values
   blobs::BlobLimits blob_limits{};
@@ -33,10 +33,10 @@ struct AssemblyOptions {
 
 // Call open_log() and then start(). After that, tell listener() what the links bring, and take
 // turns: begin_turn(), step(), and then begin whichever commit and chore are waiting.
-class Assembly {
+class Replica {
  public:
   // The settings and the disk must outlive it.
-  Assembly(Settings& settings, Disk& disk, AssemblyOptions options);
+  Replica(Settings& settings, Disk& disk, ReplicaOptions options);
 
   // The callbacks in `options` are called in addition to the state's own.
   Result<> open_log(LogOptions options, WallTime now);
@@ -105,7 +105,7 @@ class Assembly {
 
   Settings& settings_;
   Disk& disk_;
-  const AssemblyOptions options_;
+  const ReplicaOptions options_;
   Pacer pacer_;
 
   std::unique_ptr<state::Keeper> keeper_;

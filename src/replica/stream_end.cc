@@ -1,4 +1,4 @@
-#include "assembly/stream_end.h"
+#include "replica/stream_end.h"
 
 #include "state/revocation.h"
 
