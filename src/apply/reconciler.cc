@@ -378,6 +378,7 @@ std::optional<Delivery> Reconciler::begin_turn(const Digest& slot) try {
   // The search for a way back may have taken long.
   if (pass_over_if_expired(*chosen, reporter_)) return std::nullopt;
   held_.begin_run(slot, Source(chosen->source), Seq(chosen->seq));
+  for (auto& [source, slots] : overwritten_) slots.erase(slot);
   return chosen;
 } catch (const client::Error& error) {
   report_waiting(error.what());

@@ -967,6 +967,19 @@ class Retirements(ApplyTest):
         self.wait_handed(4)
         self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
 
+    def test_a_value_that_came_after_the_order_is_not_handed_over_again(self):
+        self.keep_launch(4)
+        self.hold_up_a_running_apply(4).touch()
+        for count, (source, key) in enumerate([(0, "k"), (4, "k"), (4, "other"), (0, "other")], 3):
+            self.nodes[source].publish(b":", key=key)
+            self.wait_handed(count)
+        self.keep_launch(0)
+        self.publish_and_wait(message_line(b"", "policy"))
+        wait_until(lambda: self.handed().count("4:3 other") == 2, "the overwritten value has come again")
+        self.nodes[4].publish(b":", key="last")
+        wait_until(lambda: "4:4 last" in self.handed(), "it has the last value")
+        self.assertEqual(self.handed()[2:], ["0:2 k", "4:2 k", "4:3 other", "0:3 other", "4:3 other", "4:4 last"])
+
     def test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
