@@ -74,7 +74,7 @@ toruscast_unit_tests(net toruscast_net)
 toruscast_unit_tests(config toruscast_site)
 toruscast_unit_tests(daemon toruscast_daemon toruscast_client)
 
-toruscast_unit_tests(lab toruscast_lab_fleet)
+toruscast_unit_tests(lab toruscast_lab_fleet toruscast_lab_disk)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
 add_test(NAME scale_tables COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/scale_tables_test.py)
 set_tests_properties(scale_tables PROPERTIES LABELS unit)

@@ -1,6 +1,15 @@
 #include "lab/check/log_check.h"
 
 namespace toruscast::lab {
+namespace {
+
+bool lies_in(const std::vector<Gap>& gaps, Source source, Seq first, Seq last) {
+  return std::ranges::any_of(gaps, [&](const Gap& gap) {
+    return gap.source == source && gap.first <= first && last <= gap.last;
+  });
+}
+
+}  // namespace
 
 LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads)
     : node_(node),
@@ -12,8 +21,14 @@ LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& p
 void LogCheck::read(Source source, Seq seq, const MessageView& message) {
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
-  const bool is_excused = (first && leeway_.trimmed) || is_skipped(source, previous + 1, seq - 1);
-  const bool may_skip = skipping_.erase(source) > 0 || leeway_.damaged || is_excused;
+  // Retention takes the start of a stream, but a hole there is no work of retention.
+  const bool follows_hole = is_in_hole(source, seq - 1);
+  const bool is_excused = first && leeway_.trimmed
+                              ? !follows_hole || is_skipped(source, seq - 1, seq - 1)
+                              : is_skipped(source, previous + 1, seq - 1);
+  const bool may_skip =
+      skipping_.erase(source) > 0 || leeway_.damaged || is_excused || follows_hole;
+  if (!first && seq > previous + 1) jumps_.push_back({source, previous + 1, seq - 1});
   if (seq <= previous || (seq != previous + 1 && !may_skip)) {
     ledger_.accuse(Wrong::kOutOfOrder, node_, source, seq);
   }
@@ -60,22 +75,36 @@ bool LogCheck::is_exact(size_t index, const MessageView& message) {
          as_text(message.data) == as_text(expected_);
 }
 
-void LogCheck::compare_with_shown(const Heads& shown) {
+void LogCheck::compare_with_shown(const Heads& shown, const std::vector<Gap>& told,
+                                  const Heads& began) {
   if (leeway_.damaged) return;
-  for (const auto& [source, seq] : shown) {
-    if (heads_[source] < seq) ledger_.accuse(Wrong::kNotInLog, node_, source, seq);
+  for (const auto& [source, head] : shown) {
+    std::optional<Seq> lacked = heads_[source] < head ? std::optional(head) : std::nullopt;
+    const Seq start = (began.contains(source) ? began.at(source) : Seq()) + 1;
+    for (const std::vector<Gap>* absent : {&holes_, &jumps_}) {
+      for (const Gap& gap : *absent) {
+        const Seq first = std::max(gap.first, start);
+        const Seq last = std::min(gap.last, head);
+        if (gap.source == source && first <= last && !lies_in(told, source, first, last))
+          lacked = first;
+      }
+    }
+    if (lacked) ledger_.accuse(Wrong::kNotInLog, node_, source, *lacked);
   }
 }
 
 bool LogCheck::is_skipped(Source source, Seq first, Seq last) const {
-  return std::ranges::any_of(leeway_.skipped, [&](const Gap& gap) {
-    return gap.source == source && gap.first <= first && last <= gap.last;
-  });
+  return lies_in(leeway_.skipped, source, first, last);
+}
+
+bool LogCheck::is_in_hole(Source source, Seq seq) const {
+  return lies_in(holes_, source, seq, seq);
 }
 
 bool LogCheck::is_trimmed(size_t index) const {
   const auto first = firsts_.find(ledger_.messages()[index].source);
-  return leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second;
+  return leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second &&
+         !is_in_hole(first->first, ledger_.seq_of(index));
 }
 
 std::optional<RunTime> LogCheck::newest_trimmed() const {

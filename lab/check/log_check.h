@@ -28,9 +28,13 @@ class LogCheck {
   // The log itself says that it has skipped what comes before the source's next message. Those
   // messages are then missing, but the next one is not out of order.
   void note_logged_skip(Source source) { skipping_.insert(source); }
+  // The same for a hole in the log. Call it before the first message is read.
+  void note_hole(Gap hole) { holes_.push_back(hole); }
   void count(const Entry& entry);
-  // After the last: all that the node has shown to a subscriber must have been there.
-  void compare_with_shown(const Heads& shown);
+  // After the last: all that the node has shown to a subscriber must have been there. That is all
+  // after `began` and up to `shown`, except for the gaps that it has told the subscriber of.
+  void compare_with_shown(const Heads& shown, const std::vector<Gap>& told = {},
+                          const Heads& began = {});
 
   // The acknowledged messages of each source that it lacks.
   std::map<Source, uint64_t> missing() const;
@@ -50,6 +54,7 @@ class LogCheck {
  private:
   std::optional<Wrong> judge(Source source, Seq seq, const MessageView& message);
   bool is_skipped(Source source, Seq first, Seq last) const;
+  bool is_in_hole(Source source, Seq seq) const;
   bool is_trimmed(size_t index) const;
   bool is_exact(size_t index, const MessageView& message);
 
@@ -61,6 +66,8 @@ class LogCheck {
   Heads unbroken_;
   std::map<Source, Seq> firsts_;
   std::set<Source> skipping_;
+  std::vector<Gap> holes_;
+  std::vector<Gap> jumps_;  // what lies between two messages that follow each other in the log
   std::vector<bool> held_;  // by message
   Bytes expected_;
   Volume own_;

@@ -9,10 +9,19 @@ namespace toruscast::lab {
 Result<> read_log(const Path& data, LogCheck& check) {
   const auto disk = open_directory(data, Access::kReadOnly);
   TRY(disk);
-  const auto log = Log::inspect(**disk);
+  return read_log(**disk, check);
+}
+
+Result<> read_log(Disk& disk, LogCheck& check) {
+  const auto log = Log::inspect(disk);
   TRY(log);
   std::vector<Cursor> cursors;
-  for (Source source : (*log)->sources()) cursors.push_back({source});
+  for (Source source : (*log)->sources()) {
+    cursors.push_back({source});
+    // A log does not record which holes its node had given up, and a reader waits at an open one.
+    (*log)->give_up_holes(source);
+  }
+  for (const auto& [source, first, last] : (*log)->losses()) check.note_hole({source, first, last});
 
   Bytes scratch;
   std::map<Source, Index> last_read;

@@ -14,6 +14,17 @@ void raise(T& most, T other) {
   most = std::max(most, other);
 }
 
+void lower(std::optional<RunTime>& least, std::optional<RunTime> other) {
+  if (other) least = std::min(*other, least.value_or(kNever));
+}
+
+std::vector<float> in_milliseconds(const std::vector<RunTime>& waits) {
+  std::vector<float> all;
+  for (RunTime wait : waits)
+    all.push_back(wait == kNoWait ? NAN : wait == kNever ? INFINITY : wait.count() / 1e3F);
+  return all;
+}
+
 }  // namespace
 
 Merger::Merger(const Scenario& scenario, RunTime from)
@@ -49,6 +60,7 @@ Result<> Merger::add(const Summary& summary) {
     report_.host_of[node] = summary.place;
   report_.hosts[summary.place].figures.merge(figures_of_nodes(summary));
   rank_host(summary);
+  report_.waits_by_host.push_back(in_milliseconds(summary.waits.slowest));
   return {};
 }
 
@@ -98,6 +110,8 @@ void Merger::add_report(const Report& part, size_t place) {
   report_.payload_bytes += part.payload_bytes;
   raise(report_.bring_up, part.bring_up);
   raise(report_.drain, part.drain);
+  lower(report_.least_retention, part.least_retention);
+  lower(report_.youngest_skipped, part.youngest_skipped);
   raise(report_.max_rss_bytes, part.max_rss_bytes);
   raise(report_.max_pss_bytes, part.max_pss_bytes);
   raise(report_.idle_pss_bytes, part.idle_pss_bytes);

@@ -154,6 +154,8 @@ Json pack_report(const Report& report) {
                {"outages", Json::array()}};
   each_plain_field(report, [&](const char* name, const auto& field) { json[name] = field; });
   if (!report.unready.empty()) json["unready"] = report.unready;
+  if (report.least_retention) json["retention_us"] = report.least_retention->count();
+  if (report.youngest_skipped) json["youngest_skipped_us"] = report.youngest_skipped->count();
   for (const auto& [node, cores] : report.cpu_cores)
     json["cpu_cores"].push_back({node.value, cores});
   for (const auto& [heads, logs] : report.endings) {
@@ -177,6 +179,9 @@ Report unpack_report(const Json& json) {
                 .hosts = {HostUse()}};
   each_plain_field(report, [&](const char* name, auto& field) { json.at(name).get_to(field); });
   if (json.contains("unready")) json["unready"].get_to(report.unready);
+  if (json.contains("retention_us")) report.least_retention = time(json["retention_us"]);
+  if (json.contains("youngest_skipped_us"))
+    report.youngest_skipped = time(json["youngest_skipped_us"]);
   for (const Json& cores : json.at("cpu_cores")) {
     report.cpu_cores[NodeId(cores.at(0).get<uint32_t>())] = cores.at(1);
   }

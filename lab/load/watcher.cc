@@ -31,11 +31,11 @@ Watcher::Watcher(const Scenario& scenario, const Cluster& cluster, Ledger& ledge
   }
 }
 
-Result<> Watcher::start(bool is_rejoining) {
+Result<> Watcher::start(const std::set<NodeId>& resuming) {
   const std::vector<NodeId>& nodes = cluster_.nodes();
   TRY(in_parallel(nodes.size(), [&](size_t i) -> Result<> {
     Post& post = posts_.at(nodes[i]);
-    if (is_rejoining) {
+    if (resuming.contains(post.node)) {
       const Result<NodeStatus> status = ask_status(cluster_.folder().socket(post.node), 5s);
       TRY(status);
       post.heads = post.first_heads = status->delivered;
@@ -134,7 +134,13 @@ void Watcher::note(Post& post, const reply::Delivery& delivery) {
     // Only the logs can show whether the nodes agree on it.
   } else if (const auto message = ledger_.identify(delivery.message.publish_id, source, seq)) {
     const uint64_t stamp = delivery.durable_unix_ns;
-    post.arrivals.note(*message, stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now());
+    const RunTime at = stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now();
+    post.arrivals.note(*message, at);
+    for (size_t earlier = *message; gap > 0 && earlier-- > 0;) {
+      if (scenario_.messages[earlier].source != source) continue;
+      post.gaps.youngest = std::min(post.gaps.youngest, at - scenario_.messages[earlier].due);
+      break;
+    }
     if (check_) check_->note(post.node, *message, delivery);
     post.compared += check_.has_value();
   } else {

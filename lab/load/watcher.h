@@ -19,9 +19,9 @@ class Watcher {
  public:
   Watcher(const Scenario&, const Cluster&, Ledger&, const Payloads&, const RunClock&);
 
-  // Subscribes everywhere, and collects until stop(). On a machine that is rejoining the run it
-  // begins where the logs end, since to read them out again would slow the nodes' catching up.
-  Result<> start(bool is_rejoining);
+  // Subscribes everywhere, and collects until stop(). On the nodes that are `resuming` the run it
+  // begins where the logs end, since to read them out again would slow their catching up.
+  Result<> start(const std::set<NodeId>& resuming);
   void stop();
 
   bool watches(NodeId node) const { return posts_.contains(node); }
@@ -36,6 +36,8 @@ class Watcher {
   struct Gaps {
     uint64_t messages = 0;
     std::vector<Gap> each;
+    // The least time for which a gap's last message had been due when the node went past it.
+    RunTime youngest = kNever;
   };
   // What the node has told its subscriber that it cannot show.
   const Gaps& gaps(NodeId node) const { return posts_.at(node).gaps; }

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "lab/run/failure_report.h"
 #include "lab/run/latency_report.h"
 
 namespace toruscast::lab {
@@ -174,9 +175,12 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"evidence", report.evidence},
                {"problems", report.problems}};
   if (report.least_retention) json["retention_s"] = to_seconds(*report.least_retention);
+  if (report.youngest_skipped) json["youngest_skipped_s"] = to_seconds(*report.youngest_skipped);
   if (scenario.watches_readiness) json["unready"] = unready_nodes(report);
   if (report.floor) json["floor"] = true;
   json.update(latency);
+  if (const Json failures = failures_json(report, scenario, from); !failures.is_null())
+    json["failures"] = failures;
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
   if (report.stages) json["stages"] = breakdown_json(*report.stages);
   for (size_t kind = 0; kind < kWrongNames.size(); ++kind) {
@@ -298,6 +302,16 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
         fmt::format("  {:g}-{:g} s", phase["from_s"].get<double>(), phase["until_s"].get<double>()),
         fmt::format("{}: {} ({} messages)", phase["what"].get<std::string>(), show_latency(phase),
                     show(phase["messages"])));
+  }
+  if (json.contains("failures")) {
+    const Json& failures = json["failures"];
+    for (const auto& [label, key] :
+         {std::pair("all nodes", "all_nodes_ms"), {"median host", "median_host_ms"}}) {
+      if (!failures["calm"].contains(key)) continue;
+      line(label, fmt::format("p99 {} while calm, and {} while nodes fail and return",
+                              show_ms(failures["calm"][key]["p99"]),
+                              show_ms(failures["during"][key]["p99"])));
+    }
   }
   if (json["ack_ms"]["messages"] > 0) line("until the ack", show_latency(json["ack_ms"]));
   if (json["ack_to_last_node_ms"]["messages"] > 0) {

@@ -34,6 +34,10 @@ struct Report {
 
   // The shortest stretch of the load that a healthy log holds at the end, if any has been trimmed.
   std::optional<RunTime> least_retention;
+  // The nodes of this machine that come back with an empty disk, and the least age at which one of
+  // them has given a message up.
+  std::set<NodeId> emptied;
+  std::optional<RunTime> youngest_skipped;
 
   std::vector<Waits::Wait> waits;
   // If nodes have a cap: the waits of those alone and of the rest, and the payload that each of
@@ -43,6 +47,8 @@ struct Report {
   // After a merge: the slowest 2% of the hosts, and the waits of the nodes on all the others.
   std::vector<uint32_t> slowest_hosts;
   std::vector<Waits::Wait> waits_outside_slowest;
+  // After a merge: by host and message, the wait of the host's last node in ms, or NaN.
+  std::vector<std::vector<float>> waits_by_host;
   std::vector<Unreadiness> unready;
   std::vector<RunTime> acknowledged_at;  // by message; kNever or absent where it is not known
   WaitSample sample;

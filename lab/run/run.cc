@@ -87,6 +87,11 @@ class Run {
     const auto logs = size_run(scenario_, cluster_.nodes(), venue_.is_rejoining(), folder_.root());
     TRY(logs);
     options_.say(fmt::format("starting {} nodes", cluster_.nodes().size()));
+    for (NodeId node : cluster_.nodes()) {
+      const bool has_lost_disk = venue_.is_rejoining() && !exists(folder_.data(node));
+      if (has_lost_disk || scenario_.strikes(node, &Fault::wipes)) report_.emptied.insert(node);
+      if (venue_.is_rejoining() && !has_lost_disk) resuming_.insert(node);
+    }
     TRY(shaper_.install());
     TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
     const auto set_rate = [&](ControllerPolicy& policy) {
@@ -97,7 +102,8 @@ class Run {
       config.pace = scenario_.pace;
       config.prefer_pull = scenario_.prefer_pull;
       // A restart resets the count of skips, by which the verdict would know of one.
-      if (!scenario_.allows_skips && scenario_.strikes(config.node, &Fault::kills))
+      if (!may_skip(scenario_, report_, config.node) &&
+          scenario_.strikes(config.node, &Fault::kills))
         config.skip_gaps = false;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       // A flooder seals each message as soon as it has it.
@@ -131,7 +137,7 @@ class Run {
     TRY(shaper_.follow(0us));  // before the clock starts, since `tc` may be slow
     TRY(venue_.start_clock());
     joined_ = std::max(clock_.now(), 0us);
-    TRY(watcher_.start(venue_.is_rejoining()));
+    TRY(watcher_.start(resuming_));
     TRY(injector_.start());
     for (NodeId controller : scenario_.controllers) {
       if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
@@ -267,6 +273,7 @@ class Run {
   const Payloads& payloads_ = books_.payloads;
   Ledger& ledger_ = books_.ledger;
   Health& health_ = books_.health;
+  std::set<NodeId> resuming_;  // They rejoin the run with their logs.
   RunTime joined_{};
   RunTime ended_{};
   size_t nodes_on_spares_ = 0;

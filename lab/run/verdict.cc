@@ -76,6 +76,10 @@ size_t count_nodes_on_spares(const Scenario& scenario, const Cluster& cluster, c
   return seen.size();
 }
 
+bool may_skip(const Scenario& scenario, const Report& report, NodeId node) {
+  return scenario.allows_skips || (scenario.may_trim_logs && report.emptied.contains(node));
+}
+
 void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites& bites,
                   Report& report) {
   report.evidence = {
@@ -106,6 +110,8 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.evidence["reconnects"] += status.reconnects;
     report.evidence["log_findings"] += status.log_findings;
     report.evidence["skips"] += status.skips;
+    if (status.skips > 0 && !may_skip(scenario, report, node))
+      report.evidence["skips_not_allowed"] += status.skips;
     report.evidence["links_down"] += status.links_down.size();
     report.evidence["held_back_ms"] += status.held_back_ms;
     report.evidence["undecided"] += status.undecided;
@@ -120,14 +126,15 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     const NodeId node = cluster.nodes()[i];
     const bool healthy = !health.under_fault(node);
     const bool recovered = healthy && !health.catching_up().contains(node);
+    const Watcher::Gaps& gaps = watcher.gaps(node);
     const LogCheck::Leeway leeway{
         .trimmed = scenario.may_trim_logs,
         .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
         .rivals = rivals_of_equivocators(scenario),
-        .skipped = scenario.allows_skips ? watcher.gaps(node).each : std::vector<Gap>()};
+        .skipped = may_skip(scenario, report, node) ? gaps.each : std::vector<Gap>()};
     LogCheck check(node, leeway, ledger, payloads);
     const Result<> read = read_log(cluster.folder().data(node), check);
-    check.compare_with_shown(watcher.heads(node));
+    check.compare_with_shown(watcher.heads(node), gaps.each, watcher.first_heads(node));
     const std::map<Source, uint64_t> missing = check.missing();
 
     std::lock_guard lock(mutex);
@@ -140,12 +147,18 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
       report.evidence["flood_bytes"] += check.own().bytes;
     }
     if (!healthy) return {};
-    if (const uint64_t unshown = watcher.gaps(node).messages) {
+    const bool is_emptied = report.emptied.contains(node);
+    if (const uint64_t unshown = gaps.messages) {
       ++report.evidence["nodes_with_gaps"];
+      report.evidence["gaps"] += gaps.each.size();
       report.evidence["messages_in_gaps"] += unshown;
-      if (!report.outages.contains(node)) report.evidence["gaps_without_a_fault"] += unshown;
+      if (!report.outages.contains(node)) {
+        report.evidence["gaps_without_a_fault"] += unshown;
+      } else if (is_emptied) {
+        report.youngest_skipped = std::min(gaps.youngest, report.youngest_skipped.value_or(kNever));
+      }
     }
-    if (const std::optional<RunTime> due = check.newest_trimmed()) {
+    if (const std::optional<RunTime> due = check.newest_trimmed(); due && !is_emptied) {
       const RunTime kept = scenario.duration - *due;
       report.least_retention = std::min(kept, report.least_retention.value_or(kept));
     }
@@ -186,10 +199,17 @@ void judge(const Scenario& scenario, const Ledger& ledger, const Health& health,
     problems.push_back(fmt::format(
         "nodes that had no fault gave their subscribers gaps of {} messages", unshown->second));
   }
-  const auto skips = report.evidence.find("skips");
-  if (skips != report.evidence.end() && skips->second > 0 && !scenario.allows_skips) {
+  if (const auto skips = report.evidence.find("skips_not_allowed");
+      skips != report.evidence.end()) {
     problems.push_back(
         fmt::format("nodes fell past retention, and skipped {} times", skips->second));
+  }
+  // What a log keeps varies by a segment or two, and is measured only at the end of the run.
+  const RunTime kept = report.least_retention.value_or(scenario.duration);
+  if (report.youngest_skipped && *report.youngest_skipped < kept * 2 / 3) {
+    problems.push_back(fmt::format(
+        "an emptied node gave up a message that was {:.1f} s old, though the logs keep {:.1f} s",
+        to_seconds(*report.youngest_skipped), to_seconds(kept)));
   }
   if (turned_away > 0) {
     problems.push_back(

@@ -19,6 +19,9 @@ uint64_t sample_memory(const Scenario&, const Cluster&, uint64_t (*measure)(pid_
 size_t count_nodes_on_spares(const Scenario&, const Cluster&, const Health&, const RunClock&,
                              std::stop_token);
 
+// An emptied node cannot get back what the other logs have trimmed.
+bool may_skip(const Scenario&, const Report&, NodeId);
+
 // While the nodes still run: their memory, their traffic, and what they noticed of the faults.
 void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
 

@@ -89,6 +89,7 @@ struct Fault {
 
   std::string_view name() const { return kNames[kind]; }
   bool kills() const { return kind >= kKill && kind <= kRot; }
+  bool wipes() const { return kind == kWipe; }
   bool damages_disk() const { return kind >= kWipe && kind <= kRot; }
   bool is_rogue() const { return kind >= kLie && kind <= kEquivocate; }
   bool equivocates() const { return kind == kEquivocate; }

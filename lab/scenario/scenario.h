@@ -48,7 +48,7 @@ struct Scenario {
   bool may_trim_logs = false;
   bool compares_deliveries = false;  // every node's subscriber reads the data, and checks it
   bool watches_readiness = false;
-  bool allows_skips = false;   // by nodes that had a fault
+  bool allows_skips = false;   // by all nodes that had a fault, and not only by emptied ones
   bool early_answers = false;  // the publishers do not wait for their orders to settle
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
 

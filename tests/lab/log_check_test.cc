@@ -193,6 +193,25 @@ TEST_F(LogCheckTest, FailsADeliveryThatIsNotInTheLog) {
   EXPECT_EQ(charged(Wrong::kNotInLog), 1);
 }
 
+TEST_F(LogCheckTest, FailsADeliveryThatALoggedSkipHasPassed) {
+  LogCheck check = log_of({1});
+  check.note_logged_skip(kSource);
+  check.read(kSource, Seq(3), as_sent(2));
+  check.compare_with_shown({{kSource, Seq(3)}}, {{kSource, Seq(2), Seq(2)}});
+  check.compare_with_shown({{kSource, Seq(3)}}, {}, /*began=*/{{kSource, Seq(2)}});
+  EXPECT_EQ(ledger_.charges().total(), 0);
+  check.compare_with_shown({{kSource, Seq(3)}});
+  EXPECT_EQ(charged(Wrong::kNotInLog), 1);
+}
+
+TEST_F(LogCheckTest, RetentionDoesNotExcuseAHoleAtTheStartOfALog) {
+  LogCheck check = open({.trimmed = true});
+  check.note_hole({kSource, Seq(2), Seq(2)});
+  check.read(kSource, Seq(3), as_sent(2));
+  EXPECT_EQ(check.missing()[kSource], 1);
+  EXPECT_EQ(check.unbroken_heads().at(kSource), Seq());
+}
+
 TEST_F(LogCheckTest, RetentionExcusesTheStartOfALogAndNothingElse) {
   EXPECT_TRUE(log_of({2, 3}, {.trimmed = true}).missing().empty());
   EXPECT_EQ(log_of({2}, {.trimmed = true}).missing()[kSource], 1);

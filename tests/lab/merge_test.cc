@@ -125,6 +125,22 @@ TEST_F(Merge, TellsTheHostThatStalledFromTheOneBehindIt) {
             R"({"ms": 48, "node": 8, "host": 4, "source": 0, "due_s": 1})"_json);
 }
 
+TEST_F(Merge, SetsTheWaitsDuringAFailureAgainstTheCalmOfTheSameRun) {
+  EXPECT_FALSE(merged().contains("failures"));
+  for (RunTime due = 3s; due < 9s; due += 1ms)
+    scenario.messages.push_back({.due = due, .source = Source(0), .bytes = 100});
+  for (NodeId node : blocks[3]) outages[node] = {{.from = 6s, .fault_ended = 7s, .caught_up = 8s}};
+  delay = [](NodeId, RunTime due) { return due < 1s ? 90ms : due >= 6s && due < 7s ? 4ms : 0ms; };
+  const Json failures = merged()["failures"];
+  EXPECT_EQ(failures["during"]["messages"], 3000);
+  EXPECT_EQ(failures["calm"]["median_host_ms"]["p99"], 4);
+  EXPECT_EQ(failures["during"]["median_host_ms"]["p99"], 7);
+  EXPECT_EQ(failures["p99_ratio"], R"({"all_nodes_ms": 1.5, "spreading_ms": 1, "last_node_ms": 1.5,
+                                       "median_host_ms": 1.75})"_json);
+  ASSERT_EQ(failures["each"].size(), 1u);
+  EXPECT_EQ(failures["each"][0]["hosts"], Json({3}));
+}
+
 TEST_F(Merge, TakesTheAnswersTimesFromThePublishersHost) {
   EXPECT_EQ(merged()["ack_ms"]["messages"], 3000);
   EXPECT_EQ(merged(1s)["ack_ms"], R"({"p50": 7, "p99": 7, "max": 7, "messages": 2000})"_json);
