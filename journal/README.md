@@ -87,6 +87,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [an-hour-of-history.md](an-hour-of-history.md): An hour of history, and the default retention
 - [storms.md](storms.md): One controller's storm, and the sources beside it
 - [feedback-loops.md](feedback-loops.md): Which feedback loops the data path needs
+- [failing-machines.md](failing-machines.md): Machines that fail at the peak
 - [commit-round.md](commit-round.md): Taking the waits out of the commit round
 - [ways-to-commit.md](ways-to-commit.md): Two ways to commit
 - [the-relays-path.md](the-relays-path.md): The protocol's share of a relay's CPU
