@@ -6,7 +6,7 @@ endfunction()
 include_directories(${PROJECT_SOURCE_DIR})
 
 # The simulator and the rogue nodes.
-toruscast_lab_folder(disk     toruscast_log)
+toruscast_lab_folder(disk     toruscast_log toruscast_blobs)
 toruscast_lab_folder(rogue    toruscast_daemon)
 toruscast_lab_folder(sim      toruscast_lab_disk toruscast_lab_rogue)
 

@@ -51,6 +51,7 @@ struct Totals {
   uint64_t runs_with_stretches = 0;
   StretchCounts stretches;
   uint64_t acknowledged = 0;
+  uint64_t large_values = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
@@ -82,6 +83,7 @@ struct Totals {
     stretches.cut_short += outcome.stretches.cut_short;
     stretches.deaths_while_sealing += outcome.stretches.deaths_while_sealing;
     acknowledged += outcome.acknowledged;
+    large_values += outcome.large_values;
     frames += outcome.frames;
     fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -175,6 +177,7 @@ Result<> simulate(SimArguments options) {
   fmt::print("{} of the latter were excused for leaving nodes unready, {} of them by rival locks\n",
              totals.unready, totals.unready_by_rivals);
   fmt::print("{} changes of the manifest came into force\n", totals.manifest_changes);
+  fmt::print("{} acknowledgements were of large values\n", totals.large_values);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
   fmt::print("{} runs met overload, and {} of them had a backlog when it ended\n", totals.overloads,

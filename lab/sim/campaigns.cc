@@ -69,6 +69,7 @@ Outcome conclude(World& world, Outcome outcome) {
   outcome.manifest_changes = world.ledger().manifest_audit().newest_adopted() - kFirstManifest;
   outcome.stretches = world.ledger().stretches();
   outcome.acknowledged = world.ledger().acknowledgements();
+  outcome.large_values = world.ledger().value_audit().checks();
   outcome.spare_decisions = world.ledger().spare_decisions();
   outcome.frames = world.network().frames();
   outcome.fingerprint = world.network().fingerprint();

@@ -44,6 +44,7 @@ struct Outcome {
   uint64_t spare_decisions = 0;         // by nodes whose own trees had not carried a majority
   StretchCounts stretches;
   uint64_t acknowledged = 0;
+  uint64_t large_values = 0;  // of those
   uint64_t frames = 0;
   uint64_t fingerprint = 0;
   Duration slowest_catch_up{};

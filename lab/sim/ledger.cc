@@ -20,6 +20,7 @@ bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageVie
       messages, transaction ? transaction->messages(offer) : std::vector{offer},
       [&](const StoredMessage& got, const MessageView& wanted) {
         return got.topic == wanted.topic && got.key == wanted.key && got.change == wanted.change &&
+               same_bytes(got.blob, wanted.blob) &&
                std::ranges::equal(decompress(got.data, scratch), wanted.data);
       });
 }
@@ -29,10 +30,12 @@ bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageVie
 MessageView Message::view() const {
   if (!transaction.empty())
     return {.topic = "routes", .publish_id = key, .transaction = transaction};
-  return {.topic = "routes",
-          .key = key,
-          .publish_id = has_publish_id ? std::string_view(key) : "",
-          .data = data};
+  MessageView view{.topic = "routes",
+                   .key = key,
+                   .publish_id = has_publish_id ? std::string_view(key) : "",
+                   .data = data};
+  view.blob = blob;
+  return view;
 }
 
 const SectorPool& content_pool() {
@@ -63,6 +66,14 @@ MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id, Con
 MessageId SimLedger::offer(Source source, const Transaction& transaction) {
   const MessageId id = offer(source, 0, /*has_publish_id=*/true);
   offers_[id].message.transaction = transaction.encode();
+  return id;
+}
+
+MessageId SimLedger::offer(Source source, std::shared_ptr<const blobs::Value> value,
+                           bool has_publish_id) {
+  const MessageId id = offer(source, 0, has_publish_id);
+  offers_[id].message.blob = value->ref.encode();
+  offers_[id].message.value = std::move(value);
   return id;
 }
 

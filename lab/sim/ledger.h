@@ -10,6 +10,7 @@
 #include "lab/sim/manifest_audit.h"
 #include "lab/sim/quorum_audit.h"
 #include "lab/sim/supply_tracker.h"
+#include "lab/sim/value_audit.h"
 #include "wire/transaction.h"
 
 namespace toruscast::lab {
@@ -27,6 +28,8 @@ struct Message {
   bool has_publish_id = false;
   Bytes transaction{};  // if it is one. The key is then only its publish id
   bool wants_early_answer = false;
+  std::shared_ptr<const blobs::Value> value{};  // if it has a large one
+  Bytes blob{};                                 // the attribute that names that value
 
   MessageView view() const;
 };
@@ -45,8 +48,10 @@ class SimLedger {
   MessageId offer(Source source, size_t bytes, bool has_publish_id,
                   Content content = Content::kRandom);
   MessageId offer(Source source, const Transaction& transaction);
+  MessageId offer(Source source, std::shared_ptr<const blobs::Value> value, bool has_publish_id);
   void ask_for_early_answer(MessageId id) { offers_[id].message.wants_early_answer = true; }
   const Message& message(MessageId id) const { return offers_[id].message; }
+  bool is_decided(MessageId id) const { return offers_[id].seq != Seq(); }
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 
   void decided(NodeId node, const EntryPtr& entry);
@@ -80,6 +85,7 @@ class SimLedger {
   bool ever_left_a_hole(NodeId node) const { return leapers_.contains(node); }
   SupplyTracker& supply() { return supply_; }
   QuorumAudit& quorum_audit() { return quorum_audit_; }
+  ValueAudit& value_audit() { return value_audit_; }
   ManifestAudit& manifest_audit() { return manifest_audit_; }
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
@@ -149,6 +155,7 @@ class SimLedger {
   std::set<NodeId> leapers_;
   SupplyTracker supply_;
   QuorumAudit quorum_audit_;
+  ValueAudit value_audit_;
   ManifestAudit manifest_audit_;
   uint64_t acknowledgements_ = 0;
   uint64_t spare_decisions_ = 0;

@@ -13,13 +13,16 @@ Machine::Machine(Settings settings, const SimSite& site, MachineOptions options,
       network_(network),
       ledger_(ledger),
       random_(seed),
-      disk_(seed) {
+      disk_(seed),
+      blob_random_(~seed) {
   INVARIANT(Log::found(disk_, settings_.cluster, id(), clock_.wall()));
   set_costs(options_.costs);
   if (settings_.signer) publisher_.emplace(Source(id().value), ledger_);
 }
 
-Machine::~Machine() = default;
+Machine::~Machine() {
+  if (publisher_) publisher_->lose_connection();
+}
 
 Status Machine::status() const { return process_->node().status(clock_.now()); }
 
@@ -67,6 +70,11 @@ void Machine::publish(MessageId id) {
   wake();
 }
 
+void Machine::publish_large(MessageId id, bool repeats) {
+  publisher_->add_large(id, repeats);
+  wake();
+}
+
 void Machine::skip_gaps() {
   if (!process_) return;
   process_->witness.allow_skipping();
@@ -93,7 +101,10 @@ void Machine::start() {
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   options.on_old_entry = options.on_entry;
   const bool newly_blank = disk_.used_bytes() == 0;
+  options_.replica.blob_disk = &blob_disk_;
+  blob_disk_.jobs.clear();
   auto replica = std::make_unique<Replica>(settings_, disk_, options_.replica);
+  find_blobs(replica->large_values().store(), newly_damaged_, newly_blank);
   const Result<> opened = replica->open_log(std::move(options), clock_.wall());
   if (!opened) return fail(opened.error());
   check_recovery(replica->log());
@@ -231,14 +242,17 @@ void Machine::end_process() {
   }
   if (process_->seal) ledger_.died_while_sealing();
   ledger_.supply().stopped(settings_);
-  process_.reset();
-  network_.attach(id(), nullptr);
+  abandon_blob_jobs();
   if (publisher_) publisher_->lose_connection();
+  process_.reset();
+  blob_disk_.jobs.clear();
+  network_.attach(id(), nullptr);
 }
 
 void Machine::lose_power() {
   kill();
   disk_.crash();
+  tear_blobs();
 }
 
 void Machine::fail(const std::string& why) {
@@ -326,6 +340,7 @@ void Machine::repair() {
   disk_.revive();
   disk_.set_capacity(std::nullopt);
   extra_sync_time_ = {};
+  set_blob_disk_hung(false);
   set_costs(options_.costs);
   if (process_ && process_->commit_due != Time::max()) {
     schedule<&Machine::run_commit>(process_->commit_due = clock_.now() + options_.sync_time);

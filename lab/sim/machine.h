@@ -50,9 +50,11 @@ class Machine final : public Host {
   rollcall::Clerk& clerk();
   // What subscribers have been shown, unless it has since come back without it.
   Seq delivered(Source source) const;
+  bool has_value(const blobs::BlobId& blob) const;  // whole and synced
   // Null unless the node is a controller.
   Publisher* publisher() { return publisher_ ? &*publisher_ : nullptr; }
   void publish(MessageId id);
+  void publish_large(MessageId id, bool repeats);
   void skip_gaps();
   bool force_recovery(std::optional<Source> source = {});
 
@@ -69,6 +71,8 @@ class Machine final : public Host {
   SimDisk& damage_disk();
   void wipe_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
+  // The log goes on meanwhile.
+  void set_blob_disk_hung(bool is_hung);
 
   // The cores on which its costs are paid. Until this is called it has one to itself.
   void set_cpu(std::shared_ptr<Cpu> cpu) { cpu_ = std::move(cpu); }
@@ -137,6 +141,11 @@ class Machine final : public Host {
   void finish_commit();
   void begin_chore();
   void run_chore();
+  void find_blobs(blobs::BlobStore& store, bool is_damaged, bool is_blank);
+  void begin_blob_jobs();
+  void run_blob_jobs();
+  void abandon_blob_jobs();
+  void tear_blobs();
   void adopt_saved_manifests();
   void adopt_while_running(Settings next);
   void show_subscriber();
@@ -160,6 +169,10 @@ class Machine final : public Host {
   SimLedger& ledger_;
   Random random_;
   SimDisk disk_;
+  // The files of large values draw numbers of their own, so they shift no other event.
+  Random blob_random_;
+  blobs::MemoryDisk blob_disk_;
+  bool is_blob_disk_hung_ = false;
   std::optional<Publisher> publisher_;
 
   std::unique_ptr<Process> process_;

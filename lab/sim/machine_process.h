@@ -32,6 +32,7 @@ struct Machine::Process {
   std::unique_ptr<Commit> chore;  // until it has run
   std::unique_ptr<SealJob> seal;  // until it has run
   std::vector<Cursor> subscriber;
+  bool has_blob_jobs = false;  // Their run is scheduled.
   bool paused = false;
   bool awake = false;
   Urgency urgency;               // as the last step left it

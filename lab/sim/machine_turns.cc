@@ -97,6 +97,8 @@ void Machine::step() {
   if (publisher_) {
     if (publisher_->offer_to(*process.replica)) wake();
     publisher_->collect_answers(*process.replica, now);
+    const Time due = publisher_->step_values(*process.replica, blob_disk_, now);
+    due <= now ? wake() : set_timer(due);
   }
   if (ever_damaged_) check_readiness();
   check_quorum();
@@ -107,6 +109,7 @@ void Machine::step() {
   set_timer(next);
 
   begin_chore();
+  begin_blob_jobs();
   if (process.replica->has_new_damage() || std::exchange(process.is_interrupted, false)) wake();
   if (process.commit || !(process.commit = process.log.begin_commit(clock_.wall()))) return;
   const Duration sync = options_.sync_time + extra_sync_time_;

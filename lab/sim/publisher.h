@@ -3,9 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
-#include "lab/sim/ledger.h"
-#include "replica/replica.h"
+#include "lab/sim/value_client.h"
 
 namespace toruscast::lab {
 
@@ -14,6 +14,9 @@ class Publisher {
   Publisher(Source source, SimLedger& ledger) : source_(source), ledger_(ledger) {}
 
   void add(MessageId id) { waiting_.push_back(id); }
+  void add_large(MessageId id, bool repeats) {
+    values_.emplace_back(source_, id, repeats, ledger_);
+  }
   // Gives up the messages that the node has not taken yet.
   void abandon_waiting() { waiting_.clear(); }
   size_t waiting() const { return waiting_.size(); }
@@ -39,8 +42,7 @@ class Publisher {
       if (!seq) break;
       publish::PublishTracker& tracker = *replica.publishes();
       const std::string_view topic = message.view().topic;
-      const publish::Pending pending = tracker.pending(
-          *seq, topic, replica.is_own_state_topic(topic), message.wants_early_answer);
+      const publish::Pending pending = tracker.pending(*seq, topic, message.wants_early_answer);
       tracker.note_admitted(pending);
       if (admitted_.empty()) node.hurry_seal();
       admitted_.push_back({waiting_.front(), pending});
@@ -53,19 +55,31 @@ class Publisher {
     committed_ = replica.node().acknowledgeable();
     for (; !admitted_.empty(); admitted_.pop_front()) {
       const auto [id, pending] = admitted_.front();
-      const Seq seq = pending.seq;
       const publish::Answer answer =
           replica.publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, now);
       if (answer.kind == publish::Answer::kAcknowledged) {
-        ledger_.acknowledged(source_, id, seq);
-        audit(replica, pending);
-      } else if (answer.kind == publish::Answer::kWait || !may_give_up(replica, pending, now)) {
+        note_acknowledged(replica, id, pending, ledger_);
+      } else if (answer.kind == publish::Answer::kWait ||
+                 !may_stay_unknown(replica, pending, ledger_, now)) {
         break;
       }
     }
   }
 
+  // Returns when the large values need another step.
+  Time step_values(Replica& replica, blobs::MemoryDisk& disk, Time now) {
+    Time wake = Time::max();
+    for (ValueClient& client : values_) wake = std::min(wake, client.step(replica, disk, now));
+    return wake;
+  }
+  // Describes a large value that still waits for its answer, if any does. idle() leaves those out.
+  std::string unanswered_value() const {
+    const auto waiting = std::ranges::find(values_, false, &ValueClient::is_done);
+    return waiting == values_.end() ? "" : waiting->describe();
+  }
+
   void lose_connection() {
+    for (ValueClient& client : values_) client.lose_connection();
     for (; !admitted_.empty(); admitted_.pop_back()) {
       const MessageId id = admitted_.back().id;
       if (ledger_.message(id).has_publish_id) waiting_.push_front(id);
@@ -78,32 +92,11 @@ class Publisher {
     publish::Pending pending;
   };
 
-  // A message that a quorum has, and that no log need have trimmed, must be acknowledged in the
-  // end. The client stays busy until then, so a false "unknown" fails the run.
-  bool may_give_up(const Replica& replica, publish::Pending pending, Time now) {
-    if (pending.seq > replica.quorum().settled_seq(source_)) return false;
-    // A value is rightly unknown once its topic has been dropped or taken over.
-    if (!replica.standby()->may_acknowledge(pending.ticket, pending.seq, now)) return true;
-    return replica.node().is_forked_controller() || replica.log().floor(source_) > Index(1) ||
-           !lack_of_quorum(replica, pending).empty();
-  }
-
-  std::string lack_of_quorum(const Replica& replica, publish::Pending pending) {
-    return ledger_.quorum_audit().check_acknowledged(replica.settings(), source_, pending.seq,
-                                                     pending.is_state, ledger_.rogues());
-  }
-
-  // A node that its operator has told to do without a quorum promises nothing.
-  void audit(const Replica& replica, publish::Pending pending) {
-    if (!pending.must_settle || replica.quorum().was_ever_forced()) return;
-    const std::string broken = lack_of_quorum(replica, pending);
-    if (!broken.empty()) ledger_.violate("{}", broken);
-  }
-
   const Source source_;
   SimLedger& ledger_;
   std::deque<MessageId> waiting_;
   std::deque<Admitted> admitted_;
+  std::list<ValueClient> values_;
   Seq committed_;
 };
 

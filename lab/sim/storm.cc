@@ -116,6 +116,7 @@ Outcome Storm::run() {
   calm(leave_some_faults());
   if (trims()) outrun_a_node();
   if (random_.one_in(4)) overload();
+  send_large_values();
   return conclude(world_, outcome_);
 }
 

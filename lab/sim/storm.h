@@ -45,6 +45,9 @@ class Storm {
   // In overload.cc.
   void overload();
 
+  // In large_values.cc.
+  void send_large_values();
+
   // What must follow.
   void calm(const std::vector<NodeId>& faulty);
   bool abstains(NodeId node, Source source);

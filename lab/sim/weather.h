@@ -32,6 +32,8 @@ class Weather {
   NodeId any_spare_root();
   // Until the next clear(), the cards, links or cores of some or all nodes can take only this much.
   void limit_capacity(uint64_t bytes_per_s);
+  // On some nodes, the files of large values can be neither read nor written for so long.
+  void hang_blob_disks(Source source, Duration length);
 
  private:
   using Fault = void (Weather::*)();

@@ -1,5 +1,6 @@
 #include "lab/sim/witness.h"
 
+#include "blobs/frames.h"
 #include "lab/sim/describe.h"
 #include "torus/trees.h"
 
@@ -159,8 +160,12 @@ void Witness::send(Port port, const Frame& frame) {
                                 parent_has_refused(port, *reply));
   }
   size_t& overflow = sent_without_room_[port.value];
-  overflow = has_room(port) ? 0 : overflow + 1;
-  if (overflow > 2)
+  size_t& requests = chunk_requests_without_room_[port.value];
+  // A request for a chunk does not wait for room, since only a few can be under way.
+  const auto* service = std::get_if<ServiceFrame>(&frame);
+  ++(service && is_frame<blobs::ChunkRequest>(service->bytes) ? requests : overflow);
+  if (has_room(port)) overflow = requests = 0;
+  if (overflow > 2 || requests > blobs::kChunksPerLink)
     ledger_.violate("memory: n{} goes on sending to a full link: {}", settings_.self,
                     frame_name(frame.index()));
   links_->send(port, frame);

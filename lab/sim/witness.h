@@ -122,6 +122,7 @@ class Witness final : public Store, public Links {
   // The ports on which a request for that old entry has been refused.
   std::map<std::pair<Source, Index>, std::bitset<kMaxLinks>> refusals_;
   std::array<size_t, kMaxLinks> sent_without_room_{};
+  std::array<size_t, kMaxLinks> chunk_requests_without_room_{};
 };
 
 }  // namespace toruscast::lab

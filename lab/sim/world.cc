@@ -85,6 +85,14 @@ MessageId World::publish(Source source, size_t bytes, bool with_publish_id, Cont
   return id;
 }
 
+MessageId World::publish(Source source, std::shared_ptr<const blobs::Value> value,
+                         bool with_publish_id, bool repeats) {
+  const MessageId id = ledger_.offer(source, std::move(value), with_publish_id);
+  if (wants_early_answers_) ledger_.ask_for_early_answer(id);
+  controller(source).publish_large(id, repeats);
+  return id;
+}
+
 EntryPtr World::sign(Source source, const EntryPtr& previous, Incarnation incarnation,
                      std::string_view data) const {
   Header header = header_after(source, previous.get(), incarnation);

@@ -61,6 +61,9 @@ class World {
   // The controller's client keeps the message until the controller takes it.
   MessageId publish(Source source, size_t bytes = 64, bool with_publish_id = true,
                     Content content = Content::kRandom);
+  // The same for a large value, which has a client of its own. See ValueClient for `repeats`.
+  MessageId publish(Source source, std::shared_ptr<const blobs::Value> value,
+                    bool with_publish_id = true, bool repeats = false);
   // Whether the orders that are published from now on are acknowledged before they are settled.
   void ask_for_early_answers(bool early = true) { wants_early_answers_ = early; }
 

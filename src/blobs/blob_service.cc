@@ -418,8 +418,11 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
     for (ChunkNumber& mark : status.marks) mark = std::min(mark, transfer.released.value_or(mark));
     send(port, status);
   }
-  while (const std::optional<Receipt> receipt = transfer.receipts.next_for(port))
+  while (links_.has_room(port)) {
+    const std::optional<Receipt> receipt = transfer.receipts.next_for(port);
+    if (!receipt) break;
     send(port, *receipt);
+  }
   return neighbour.tell_at;
 }
 

@@ -1,9 +1,9 @@
 #include "daemon/session.h"
 #include "consensus/dedup_cache.h"
-#include "daemon/approval_check.h"
-#include "daemon/expiry_unit.h"
-#include "daemon/first_try.h"
 #include "daemon/prerequisite_request.h"
+#include "publish/approval_check.h"
+#include "publish/expiry_unit.h"
+#include "publish/first_try.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
 
@@ -205,11 +205,12 @@ Session::Progress Session::skip_input(Time now) {
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
-  if (const Result<> unit = check_expiry_unit(message.expires_unix_ms); !unit)
+  const WallTime wall_time = std::chrono::system_clock::now();
+  if (const Result<> unit = publish::check_expiry_unit(message.expires_unix_ms, wall_time); !unit)
     return turn_down(request, unit.error());
   message.transaction = request.transaction.value;
   message.approvals = request.approvals.value;
-  if (const Result<> dated = check_approval_dates(message.approvals); !dated)
+  if (const Result<> dated = publish::check_approval_dates(message.approvals, wall_time); !dated)
     return turn_down(request, dated.error());
   standby::StandbyService* standby = core_.replica().standby();
   const auto& [names_source, source] = request.if_source.value;
@@ -244,7 +245,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.blob = *blob;
   }
   if (request.only_checks_approvals.value) {
-    const Result<> approved = not_owner ? Result<>() : check_approvals_ahead(message, core_);
+    const publish::PublishTracker* tracker = core_.replica().publishes();
+    const Result<> approved =
+        not_owner || !tracker ? Result<>() : check_approvals_ahead(message, tracker->parts());
     if (!approved) return turn_down(request, approved.error());
     return can_answer() ? answer(reply::Acknowledged{}) : Progress::kWaiting;
   }
@@ -264,7 +267,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
     const Seq first = seq.error().first_seq;
-    const FirstTry found = compare_with_first_try(message, first, core_);
+    using publish::FirstTry;
+    const FirstTry found =
+        compare_with_first_try(message, first, core_.replica().publishes()->parts());
     waits_for_entry_ = found == FirstTry::kBeingRead;
     if (found == FirstTry::kSame) {
       seq = first;

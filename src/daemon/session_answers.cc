@@ -42,16 +42,14 @@ void Session::note_admitted(Seq seq, const MessageView& message, Time now) {
       std::min<size_t>(kManyBytes, bytes_since_answer_ + message.key.size() + message.data.size()));
   core_.replica().publishes()->note_admitted(unanswered_.back());
   if (unanswered_.size() == 1) core_.node().hurry_seal();
-  const bool settles = unanswered_.back().must_settle;
-  if (auto outgoing = value_ ? value_->upload->await_receipts(core_, seq, settles, now) : nullptr) {
-    if (!spreading_) spreading_ = std::make_unique<std::list<SpreadingValue>>();
-    spreading_->push_back({seq, now, std::move(outgoing)});
-  }
+  if (!value_) return;
+  if (!spreading_) spreading_ = std::make_unique<std::list<SpreadingValue>>();
+  spreading_->push_back(
+      value_->upload->publish().note_admitted(seq, unanswered_.back().must_settle, now));
 }
 
 Session::Unanswered Session::to_unanswered(Seq seq, std::string_view topic) const {
-  return core_.replica().publishes()->pending(seq, topic, core_.replica().is_own_state_topic(topic),
-                                              answers_early_);
+  return core_.replica().publishes()->pending(seq, topic, answers_early_);
 }
 
 // This and the next are for the oldest publish that has no answer.

@@ -1,6 +1,6 @@
 // The handlers of the requests that carry or fetch a large value.
-#include "daemon/approval_check.h"
 #include "daemon/session.h"
+#include "publish/approval_check.h"
 
 namespace toruscast {
 
@@ -22,7 +22,7 @@ Result<> Session::check_large_publish(const request::Publish& request) const {
   TRY(check_limits(request.message));
   if (request.to.is_set()) TRY(core_.targets().resolve(request.to.value.second));
   const Controller* own = core_.settings().running_controller();
-  if (!own)
+  if (!own || !core_.replica().publishes())
     return fail("node {} is not a controller; publish on one that is", core_.settings().self);
   // Only the bytes can tell whether a retry is the message that was sent while that was allowed.
   if (!own->may_publish(request.message.topic) && !core_.node().may_be_retry(request.message))
@@ -36,24 +36,16 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
   message.approvals = request.approvals.value;
   if (!value_) {
     TRY(check_large_publish(request));
-    TRY(check_approvals_of_unread(message, request.value_bytes.value, core_));
+    const publish::Parts& parts = core_.replica().publishes()->parts();
+    TRY(check_approvals_of_unread(message, request.value_bytes.value, parts));
     value_ = std::make_unique<ValueRequest>();
-    value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()), core_, turn.now);
+    value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()), parts, turn.now);
   }
-  if (!value_->id) value_->id = core_.node().pin_id(request.message);
   ValueUpload& upload = *value_->upload;
-  Result<ByteSpan> attribute = upload.advance(message, core_, socket_, value_->id.get(), turn.now);
+  Result<ByteSpan> attribute = upload.advance(message, core_.blob_workers(), socket_, turn.now);
   if (can_answer()) upload.report_progress(socket_, turn.now);
   if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
     return fail("the value has not reached enough nodes within the publisher's limit on its wait");
-  // It has been neither held against the limit on state, nor brought to a quorum of the sentinels.
-  if (attribute && !attribute->empty() && !upload.is_state() &&
-      core_.replica().is_own_state_topic(request.message.topic)) {
-    return fail("the topic has become state while the value was on its way; publish it again");
-  }
-  if (attribute && !attribute->empty() && upload.is_retry() &&
-      !request.only_checks_approvals.value && !core_.node().may_be_retry(request.message))
-    return fail("this controller has forgotten the id while the value was on its way");
   return attribute;
 }
 

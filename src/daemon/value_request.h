@@ -19,21 +19,15 @@ struct ValueAvailability {
 // A publish whose value follows it on the socket. The request itself stays unread meanwhile.
 class ValueUpload {
  public:
-  ValueUpload(const request::Publish& request, size_t request_bytes, Core& core, Time now);
+  ValueUpload(const request::Publish& request, size_t request_bytes, const publish::Parts& parts,
+              Time now);
 
-  // The attribute for the message once it may be proposed, and no bytes until then. `id` is null
-  // unless the publish has one that the controller can judge.
-  Result<ByteSpan> advance(const MessageView& message, Core& core, ClientSocket& socket,
-                           const PinnedId* id, Time now);
-  // Its id has been used, so its bytes are only hashed. It must not be admitted as a new message.
-  bool is_retry() const { return upload_ && !outgoing_; }
+  // The attribute for the message once it may be proposed, and no bytes until then.
+  Result<ByteSpan> advance(const MessageView& message, BlobWorkers& workers, ClientSocket& socket,
+                           Time now);
   // Tells the client how far the value has come, unless it has lately.
   void report_progress(ClientSocket& socket, Time now);
-  // Whether its topic was state when it began.
-  bool is_state() const { return slot_.has_value(); }
-  // Once its message is admitted under that seq. See Outbox::confirm().
-  std::shared_ptr<const blobs::Outgoing> await_receipts(Core& core, Seq seq, bool must_settle,
-                                                        Time now);
+  publish::ValuePublish& publish() { return publish_; }
   // Another thread is reading the socket, so the request cannot be answered yet.
   bool is_reading() const { return upload_ && !*upload_; }
   // Of the bytes that follow the request, those that have been taken out of the socket.
@@ -43,14 +37,9 @@ class ValueUpload {
 
  private:
   const size_t request_bytes_;
-  const uint64_t size_;
-  const std::optional<Digest> slot_;  // of the key, on a state topic
-  const Time awaits_id_until_;
-  const bool only_hashes_;
-  std::shared_ptr<blobs::Outgoing> outgoing_;  // null for a retry, and until that is known
+  publish::ValuePublish publish_;
   BlobWorkers::Pending<BlobFiles::Upload> upload_;
   size_t head_bytes_ = 0;  // of the value, that the session had read along with the request
-  Bytes attribute_;
   uint64_t reported_bytes_ = 0;
   Time report_at_;
 };
@@ -70,7 +59,6 @@ class ValueOpening {
 
 // A session has one of these at a time.
 struct ValueRequest {
-  std::shared_ptr<const PinnedId> id;  // of the upload, which many other ids may pass
   std::optional<ValueUpload> upload;
   std::optional<ValueOpening> opening;
 };

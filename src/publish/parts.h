@@ -1,10 +1,12 @@
-// What the answers to a controller's publishes depend on.
+// What a controller's publishes depend on.
 #pragma once
 
+#include "blobs/outbox.h"
 #include "log/log.h"
 #include "node/node.h"
 #include "publish/unsettled_trims.h"
 #include "quorum/quorum_service.h"
+#include "state/notary.h"
 
 namespace toruscast::publish {
 
@@ -15,6 +17,11 @@ struct Parts {
   Log& log;
   const quorum::QuorumService& quorum;
   UnsettledTrims& trims;  // Its owner saves it.
+  state::Keeper& keeper;
+  state::Notary& notary;
+  // These two are null on a node that carries no large values.
+  blobs::BlobStore* blobs;
+  blobs::Outbox* outbox;
 };
 
 }  // namespace toruscast::publish

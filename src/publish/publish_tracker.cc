@@ -32,8 +32,8 @@ void PublishTracker::step(Time now) {
   record_.step(now);
 }
 
-Pending PublishTracker::pending(Seq seq, std::string_view topic, bool is_state,
-                                bool wants_early_answer) const {
+Pending PublishTracker::pending(Seq seq, std::string_view topic, bool wants_early_answer) const {
+  const bool is_state = parts_.notary.keeps(topic);
   return {seq, is_state, is_state || !wants_early_answer, standby_.ticket_for(topic)};
 }
 
@@ -64,6 +64,7 @@ standby::Verdict PublishTracker::is_safe(Pending publish, const SpreadingValue* 
   if (value) {
     const Result<bool> is_whole = value->outgoing->is_on_a_quorum(now);
     if (!is_whole) return tl::unexpected(std::string_view(value->outgoing->error));
+    // planted: a-value-is-acknowledged-with-its-message
     if (!*is_whole) return false;
   }
   if (publish.must_settle) {

@@ -4,6 +4,7 @@
 
 #include "publish/quorum_record.h"
 #include "publish/settle_watch.h"
+#include "publish/value_publish.h"
 #include "standby/standby_service.h"
 
 namespace toruscast::publish {
@@ -14,13 +15,6 @@ struct Pending {
   bool is_state = false;
   bool must_settle = true;  // Otherwise the controller and a majority of its neighbours will do.
   standby::StandbyService::Ticket ticket = 0;
-};
-
-// The large value of a publish, whose bytes travel apart from its message.
-struct SpreadingValue {
-  Seq seq;
-  Time sent_at;
-  std::shared_ptr<const blobs::Outgoing> outgoing;
 };
 
 // There is no refusal here, since a message that has a seq may be delivered.
@@ -43,13 +37,14 @@ class PublishTracker {
   // The parts and the standby service must outlive it.
   PublishTracker(const Parts& parts, standby::StandbyService& standby);
 
+  const Parts& parts() const { return parts_; }
   // The manifest has changed, which may have begun the stream anew.
   void adopt() { parts_.node.set_note_writer(record_); }
   // Call it after each step of the node and the quorum.
   void step(Time now);
 
   // For a retry, `seq` is that of the first try. State never gets the early answer.
-  Pending pending(Seq seq, std::string_view topic, bool is_state, bool wants_early_answer) const;
+  Pending pending(Seq seq, std::string_view topic, bool wants_early_answer) const;
   void note_admitted(Pending publish);
   // `value` is null unless the publish has a large one. One that `is_in_the_way` of later publishes
   // is given less time to settle.

@@ -233,7 +233,10 @@ void Replica::equip_controller() {
   }
   standby_ = std::make_unique<standby::StandbyService>(parts);
   publishes_ = std::make_unique<publish::PublishTracker>(
-      publish::Parts{settings_, *own, *node_, *log_, *quorum_, unsettled_trims_}, *standby_);
+      publish::Parts{settings_, *own, *node_, *log_, *quorum_, unsettled_trims_, *keeper_, *notary_,
+                     large_values_ ? &large_values_->store() : nullptr,
+                     large_values_ ? large_values_->outbox() : nullptr},
+      *standby_);
 }
 
 // Each part comes after those that it reads.

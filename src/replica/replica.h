@@ -58,7 +58,6 @@ class Replica {
   // So much time has passed that the clock has not counted, because the machine was suspended.
   void note_suspension(Duration length);
   // Whether this node's own controller keeps the topic as state, or is about to.
-  Stamper* stamper() const { return notary_.get(); }  // null unless it is a controller
   bool is_own_state_topic(std::string_view topic) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);

@@ -199,6 +199,8 @@ BUGS = {
     "a-run-spans-a-skip": [("entry.index() != run.next", "run.start == Seq()")],
     "a-sentinel-vouches-for-state-that-it-lacks": [(WHOLE, "")],
     "a-settled-message-is-acknowledged": [(WHOLE, "if (seq > parts_.quorum.settled_seq(parts_.own)) return false;")],
+    "a-value-is-acknowledged-with-its-message": [(WHOLE, "")],
+    "a-message-goes-ahead-of-its-value": [(WHOLE, "")],
     "a-restart-forgets-what-has-settled": [(WHOLE, "")],
     "a-leap-settles-its-hole": [
         (WHOLE, ""),

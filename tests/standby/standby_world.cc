@@ -91,7 +91,7 @@ bool StandbyWorld::admit(Source source, const MessageView& message,
     return false;
   const auto seq = replica->node().publish(message);
   if (!seq) return false;
-  const publish::Pending pending = replica->publishes()->pending(*seq, kShared, /*is_state=*/true,
+  const publish::Pending pending = replica->publishes()->pending(*seq, kShared,
                                                                  /*wants_early_answer=*/false);
   replica->publishes()->note_admitted(pending);
   admitted_[source].push_back({version, pending});

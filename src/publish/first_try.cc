@@ -1,8 +1,8 @@
-#include "daemon/first_try.h"
+#include "publish/first_try.h"
 
 #include "wire/content_hash.h"
 
-namespace toruscast {
+namespace toruscast::publish {
 namespace {
 
 FirstTry compare(const MessageView& retry, const StoredMessage& first) {
@@ -13,10 +13,10 @@ FirstTry compare(const MessageView& retry, const StoredMessage& first) {
 
 }  // namespace
 
-FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Core& core) {
-  const Source own = *core.node().own_source();
+FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Parts& parts) {
+  const Source own = parts.own;
   const Cursor cursor{own, seq};
-  const NextEntry next = core.log().try_read_next({&cursor, 1});
+  const NextEntry next = parts.log.try_read_next({&cursor, 1});
   if (next.waits_for_disk) return FirstTry::kBeingRead;
   if (next.entry && next.entry->header().first_seq <= seq &&
       seq < next.entry->header().next_seq()) {
@@ -25,7 +25,7 @@ FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Core& c
   }
 
   // The state keeps a message past retention for as long as it is its key's newest.
-  state::Keeper& keeper = core.keeper();
+  state::Keeper& keeper = parts.keeper;
   const auto kept = keeper.table(own).changed_after(retry.topic, seq - 1, 1);
   if (kept.empty() || kept.front().first != seq) return FirstTry::kGone;
   if (!keeper.is_at_hand(own, kept.front().second)) return FirstTry::kBeingRead;
@@ -34,4 +34,4 @@ FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Core& c
   return value ? compare(retry, value->message) : FirstTry::kGone;
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::publish

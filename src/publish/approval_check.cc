@@ -1,11 +1,11 @@
-#include "daemon/approval_check.h"
+#include "publish/approval_check.h"
 
 #include <set>
 
 #include "wire/approval.h"
 #include "wire/reserved_keys.h"
 
-namespace toruscast {
+namespace toruscast::publish {
 namespace {
 
 constexpr auto kMostApproverClockLead = 10min;
@@ -16,9 +16,9 @@ std::vector<Approval> readable_approvals(ByteSpan text) {
 
 }  // namespace
 
-Result<> check_approval_dates(ByteSpan approvals_text) {
+Result<> check_approval_dates(ByteSpan approvals_text, WallTime now) {
   if (approvals_text.empty()) return {};
-  const uint64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  const uint64_t now_us = now.time_since_epoch() / 1us;
   for (const Approval& approval : readable_approvals(approvals_text)) {
     const uint64_t signed_us = approval.signature.signed_unix_us;
     if (signed_us <= now_us + kMostApproverClockLead / 1us) continue;
@@ -31,17 +31,14 @@ Result<> check_approval_dates(ByteSpan approvals_text) {
 }
 
 // A retry is answered with its first try, whatever has been approved since.
-Result<> check_approvals_ahead(const MessageView& message, const Core& core) {
-  Stamper* stamper = core.replica().stamper();
-  if (!stamper) return {};
-  const auto approvals = stamper->approvals_for(message, {&message, 1});
-  if (approvals || approvals.error().kind != Refusal::kInvalid ||
-      core.replica().node().may_be_retry(message))
+Result<> check_approvals_ahead(const MessageView& message, const Parts& parts) {
+  const auto approvals = parts.notary.approvals_for(message, {&message, 1});
+  if (approvals || approvals.error().kind != Refusal::kInvalid || parts.node.may_be_retry(message))
     return {};
   return tl::unexpected(approvals.error().reason);
 }
 
-Result<> check_approvals_of_unread(const MessageView& message, uint64_t size, const Core& core) {
+Result<> check_approvals_of_unread(const MessageView& message, uint64_t size, const Parts& parts) {
   // A rollout saves the key's present value under the approvals that it already has.
   if (is_copy_key(message.key)) return {};
   std::set<Digest> contents;
@@ -55,9 +52,9 @@ Result<> check_approvals_of_unread(const MessageView& message, uint64_t size, co
     const Bytes blob = BlobRef{size, content}.encode();
     MessageView claimed = message;
     claimed.blob = blob;
-    if ((verdict = check_approvals_ahead(claimed, core))) break;
+    if ((verdict = check_approvals_ahead(claimed, parts))) break;
   }
   return verdict;
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::publish

@@ -1,9 +1,9 @@
 // Judges a retry whose first try was stored without a content hash, as up to log format 14.
 #pragma once
 
-#include "daemon/core.h"
+#include "publish/parts.h"
 
-namespace toruscast {
+namespace toruscast::publish {
 
 enum class FirstTry {
   kSame,
@@ -13,6 +13,6 @@ enum class FirstTry {
 };
 
 // Compares `retry` with this controller's own message at `seq`, without waiting for the disk.
-FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Core& core);
+FirstTry compare_with_first_try(const MessageView& retry, Seq seq, const Parts& parts);
 
-}  // namespace toruscast
+}  // namespace toruscast::publish
