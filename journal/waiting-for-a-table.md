@@ -38,11 +38,30 @@ Tests on real daemons found three ways for a job to run early, and six in which 
 
 One mark for orders would have been simpler than two. But a job that waits for a lost message would then also have waited for every program that had not yet read that far.
 
-Three cases remain. They were found by reading, and have no test:
+## What is not proven fails
 
-- If every key of a trimmed transaction has been replaced or deleted, only its last key is awaited.
-- If a withheld value becomes good again, the program's mark is too high until it next asks for that key.
-- If a trimmed value's key has been deleted and the deletion forgotten, an installer with another prefix is awaited for ever.
+Three more cases were found by reading, and then reproduced on real daemons. In each, the node went on where it had no proof.
+
+| fault | what was taken for granted |
+|---|---|
+| It ran though a key of a trimmed transaction had failed, once all its keys had changed. | A message of which only a result is left was alone. |
+| It ran just after approvals had been ended, before the table was installed. | The program's mark had passed the key, because the program had been given nothing for it. |
+| It waited for ever beside the installer of another prefix, once the key had been deleted and forgotten. | That installer would report one day. |
+
+The mark was the common cause. It spoke of each key's *newest* seq, so it was of no use without the key. It now speaks of messages: each up to this seq has had its turn, or a newer one of its key has.
+With it come three seqs that bound the keys which the program lacks, because they have failed, expired or been withheld. So the node can judge a message whose key it does not know, and a whole range that may have been a transaction.
+A job runs on a result, or on a mark that lacks nothing in that range. It waits only while the mark is still on its way there, and otherwise fails.
+That also ends a fourth case. One failing key used to stop the mark, and a job whose table's result had been dropped for room then waited until that key was mended.
+
+| option that lost | why |
+|---|---|
+| Keep a transaction's bounds in each result and tombstone. | It is exact for the first case alone, and needs a new record in the results file. |
+| Judge each of the up to 255 earlier seqs by its own result. | An order for other nodes leaves no result, so most jobs that name a replaced table would fail. |
+| Drop the marks whenever the manifest changes. | A mark may be on its way, and another controller's approval changes what is withheld too. |
+| Stop the mark at the first key that has no answer. | One withheld key would hold every later one for good. |
+
+The price is a job that fails though its table was installed. Its seq must have been replaced and trimmed, and some key that has changed since must be lacking.
+The first draft counted the keys that rollouts and approvals reserve as lacking, since the node gave the same answer for those as for a withheld key. It now says which it is.
 
 ## What it costs
 

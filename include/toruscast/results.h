@@ -52,9 +52,17 @@ class Reporter {
   void skipped(const std::string& topic, const Gap& gap);
   // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
   void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
-  // The program holds the newest value of each key that the source has last changed up to `seq`.
-  // Orders that wait for those then need no single results.
-  void passed_values(uint32_t source, const std::string& topic, uint64_t seq);
+  // The keys whose newest message the program does not hold, because it has failed, expired or been
+  // withheld. It lacks no message before `since`, and their newest lie from `first` to `last`.
+  struct Lacking {
+    uint64_t since;
+    uint64_t first;
+    uint64_t last;
+  };
+  // The program has applied each of the source's messages up to `seq`, or a newer one of its key,
+  // but for those keys. Orders that wait for them then need no single results.
+  void passed_values(uint32_t source, const std::string& topic, uint64_t seq,
+                     const Lacking& lacking = {});
   // The program is done with the source's orders up to `seq`, and those that it has yet to finish
   // end at `last_in_hand`. An order that waits for one which it has left without a result then
   // fails.

@@ -227,6 +227,17 @@ std::optional<Index> ApplyPlan::fence(Source source, const std::string& topic) c
   return std::nullopt;
 }
 
+std::vector<WithheldValues> ApplyPlan::withheld(Source source, const std::string& topic) const {
+  std::vector<WithheldValues> ranges;
+  const bool withholds_any = knows(source) && !role(stream(source), topic).withheld.empty();
+  for (const WithheldValues& each : description_.withheld.value) {
+    const bool awaits_fence = each.last_seq == Seq(UINT64_MAX);
+    if (each.source == source && each.after < each.last_seq && (withholds_any || awaits_fence))
+      ranges.push_back(each);
+  }
+  return ranges;
+}
+
 bool ApplyPlan::may_be_withheld(Source source, Seq seq, bool only_if_certain) const {
   return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& each) {
     return each.source == source && each.after < seq && seq <= each.last_seq &&

@@ -49,6 +49,8 @@ class ApplyPlan {
   bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
   // The source's latest fence, if it has kept the topic since before that.
   std::optional<Index> fence(Source source, const std::string& topic) const;
+  // The seqs among which a revocation withholds values of the topic.
+  std::vector<WithheldValues> withheld(Source source, const std::string& topic) const;
   bool may_be_withheld(Source source, Seq seq, bool only_if_certain = false) const;
   // Whether the node's description shows that the value has gone with its topic, or that a
   // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known.

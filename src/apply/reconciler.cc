@@ -89,7 +89,7 @@ void Reconciler::ask_again(Source source) try {
   if (slots.empty()) return;
   slots.push_back(slots.front());
   slots.pop_front();
-  if (ask_for(slots.back(), source)) listed_[source].reset();
+  if (ask_for(slots.back(), source).value) listed_[source].reset();
 } catch (const client::Error&) {
   return;  // The listing reports why the node does not answer.
 }
@@ -200,6 +200,7 @@ void Reconciler::list_changes(Source source) try {
   const auto& changes = listing.keys;
   if (!listed || has_missed_deletions) note_missing_keys(source, changes);
   forgotten_[source] = listing.forgotten;
+  const Seq listed_before = listed.value_or(Seq());
   listed = changes.empty() ? std::max(listed.value_or(Seq()), listing.last) : listing.last;
   dates_[source].note(*listed, asked_at);
   std::vector<Digest> records;
@@ -210,6 +211,7 @@ void Reconciler::list_changes(Source source) try {
     for (const auto& [each, until] : covered) {
       if (is_first_listing) owed_[each].add(slot, each == source ? newest : Seq());
     }
+    if (!lacks(slot)) keys_[slot].lacks_since[source] = std::min(seq, listed_before + 1);
     newest = seq;
     if (heard_ && seq > (*heard_)[source]) keys_[slot].with_news.insert(source);
     note_change(slot);
@@ -223,7 +225,8 @@ void Reconciler::list_changes(Source source) try {
   drop_paid_debts();
   // A lease must be renewed while the program is busy, so these do not wait for their turn.
   for (const Digest& slot : records) {
-    if (auto record = client::get_slot(options_.socket, topic_, source, slot)) note_record(*record);
+    if (auto record = client::get_slot(options_.socket, topic_, source, slot).value)
+      note_record(*record);
   }
 } catch (const client::Error& error) {
   report_waiting(error.what());
@@ -255,6 +258,7 @@ void Reconciler::report_doubt(const Delivery& deletion) {
 void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all) {
   owes_report_.insert(source);
   unanswered_.erase(source);
+  set_aside_.erase(source);
   std::set<Digest> present;
   for (const auto& [seq, slot] : all) present.insert(slot);
   for (const auto& [slot, held] : held_.by_slot()) {
@@ -293,24 +297,57 @@ void Reconciler::report_passed_deletions() {
 // With many keys still to come, they are gone through only once a second.
 void Reconciler::report_passed_values() {
   const Time now = steady_clock::now();
-  if (!knows_every_source_ ||
-      (queue_.size() + expired_.size() > DueKeys::kFew && now < count_passed_at_))
-    return;
+  size_t keys_to_count = queue_.size() + expired_.size();
+  for (const auto& [source, slots] : set_aside_) keys_to_count += slots.size();
+  if (!knows_every_source_ || (keys_to_count > DueKeys::kFew && now < count_passed_at_)) return;
   count_passed_at_ = now + 1s;
   for (const auto& [source, listed] : listed_) {
     if (!listed) continue;
-    Seq first_lacking = std::max(*listed, forgotten_[source]) + 1;
-    const auto lacks = [&, of = source](const Digest& slot) {
-      const auto key = keys_.find(slot);
-      if (key != keys_.end() && key->second.newest.contains(of))
-        first_lacking = std::min(first_lacking, key->second.newest.at(of));
-    };
-    std::ranges::for_each(queue_.slots(), lacks);
-    std::ranges::for_each(expired_, lacks);
-    if (turn_) lacks(*turn_);
-    if (first_lacking > Seq())
-      reporter_.passed_values(source.value, topic_, first_lacking.value - 1);
+    const PassedValues passed = passed_values(source, *listed);
+    reporter_.passed_values(
+        source.value, topic_, passed.last.value,
+        {passed.lacks_since.value, passed.first_lacking.value, passed.last_lacking.value});
   }
+}
+
+bool Reconciler::lacks(const Digest& slot) const {
+  return slot == turn_ || queue_.contains(slot) || expired_.contains(slot) ||
+         std::ranges::any_of(set_aside_, [&](const auto& of) { return of.second.contains(slot); });
+}
+
+void Reconciler::set_aside(const Digest& slot, Source source) {
+  if (const auto newest = keys_.at(slot).newest.extract(source))
+    set_aside_[source][slot] = newest.mapped();
+}
+
+PassedValues Reconciler::passed_values(Source source, Seq listed) const {
+  // A key that has gone may have had its last message at any seq up to this one.
+  const Seq forgotten = forgotten_.contains(source) ? forgotten_.at(source) : Seq();
+  PassedValues passed{std::max(listed, forgotten)};
+  const auto add = [&](const Digest& slot) {
+    const auto found = keys_.find(slot);
+    if (found == keys_.end() || !found->second.newest.contains(source)) return;
+    const Key& key = found->second;
+    const Seq newest = key.newest.at(source);
+    const Seq since =
+        key.lacks_since.contains(source) ? std::min(key.lacks_since.at(source), newest) : Seq();
+    if (key.rejected || key.backoff > 0s || expired_.contains(slot)) {
+      passed.add_lacking(since, newest, std::max(newest, forgotten));
+    } else {
+      passed.last = std::min(passed.last, std::max(since, Seq(1)) - 1);
+    }
+  };
+  std::ranges::for_each(queue_.slots(), add);
+  std::ranges::for_each(expired_, add);
+  if (turn_) add(*turn_);
+  if (set_aside_.contains(source)) {
+    for (const Seq newest : set_aside_.at(source) | std::views::values)
+      passed.add_lacking(Seq(), newest, std::max(newest, forgotten));
+  }
+  // The node leaves these out of its listings, and they may become good again.
+  for (const WithheldValues& each : plan_.withheld(source, topic_))
+    passed.add_lacking(Seq(), each.after + 1, each.last_seq);
+  return passed;
 }
 
 // Any deletion that the node has forgotten may have been meant for a value that no source serves.
@@ -345,9 +382,11 @@ void Reconciler::note_record(const Delivery& record) {
 void Reconciler::forget(Source source) {
   dates_.erase(source);
   unanswered_.erase(source);
+  set_aside_.erase(source);
   owes_report_.erase(source);
   listed_.erase(source);
   for (auto& [slot, key] : keys_) {
+    key.lacks_since.erase(source);
     if (key.newest.erase(source) > 0) note_change(slot);
   }
 }
@@ -514,7 +553,7 @@ std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery
       "the program has not been told of a deletion; teach it TORUSCAST_KIND=deleted, and give "
       "`apply` --deletions: {} {}",
       topic_, printable(chosen->message.key));
-  keys_.at(slot).newest.erase(source);  // so that a later trial of the key can begin
+  set_aside(slot, source);  // so that a later trial of the key can begin
   keys_.at(slot).is_deleted = true;
   warn(reason);
   reporter_.finished(*chosen, EX_CONFIG, reason, /*will_retry=*/true);
@@ -525,6 +564,7 @@ void Reconciler::note_success(const Delivery& value) {
   const Digest slot = state::slot_of(topic_, value.message.key);
   Key& key = keys_.at(slot);
   key.rejected.reset();
+  key.lacks_since[Source(value.source)] = Seq(value.seq) + 1;
   if (!queue_.contains(slot)) key.with_news.clear();
   key.is_deleted = false;
   for (const Delivery& deletion : std::exchange(key.pending_deletions, {}))
@@ -573,7 +613,7 @@ void Reconciler::stop_retrying(const Key& key, Source source) {
     reporter_.finished(key.rejected->value, key.rejected->exit.code, key.rejected->exit.error);
 }
 
-std::optional<Delivery> Reconciler::ask_for(const Digest& slot, Source source) const {
+client::SlotAnswer Reconciler::ask_for(const Digest& slot, Source source) const {
   // An owner's answer may be in doubt because of the revocation of an earlier one.
   const bool takes_doubt = std::ranges::any_of(plan_.streams(), [&](const StreamDescription& each) {
     return (each.source == source || plan_.owner(topic_)) && plan_.fence(each.source, topic_);
@@ -586,7 +626,7 @@ std::optional<Delivery> Reconciler::ask_for(const Digest& slot, Source source) c
 
 // The source has dropped its state, or the node withholds it.
 void Reconciler::note_no_answer(const Digest& slot, Source source) {
-  keys_.at(slot).newest.erase(source);
+  set_aside(slot, source);
   unanswered_[source].push_back(slot);
   stop_retrying(keys_.at(slot), source);
   // An owner may be unable to tell what a revoked one had deleted from what it has only left out.
@@ -610,7 +650,12 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
           fmt::format("this node is not ready on source {}; see its status", source));
     }
     const HeldKeys::Key* held = find_held(slot, source);
-    std::optional<Delivery> value = ask_for(slot, source);
+    auto [value, is_reserved] = ask_for(slot, source);
+    if (set_aside_.contains(source)) set_aside_.at(source).erase(slot);
+    if (is_reserved) {
+      newest.erase(source);
+      continue;
+    }
     if (!value) {
       note_no_answer(slot, source);
       continue;
@@ -620,7 +665,7 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
       if (value->seq == 0) value->seq_at_most = forgotten_[source].value;
       if (value->is_withheld) {
         report_doubt(*value);
-        newest.erase(source);
+        set_aside(slot, source);
         continue;
       }
       newest[source] = std::max(seq, Seq(value->seq));

@@ -9,9 +9,11 @@
 #include "apply/owed_values.h"
 #include "apply/trials.h"
 #include "base/time.h"
+#include "client/state_keys.h"
 #include "rollout/listing_dates.h"
 #include "toruscast/results.h"
 #include "wire/hash.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::cli {
 
@@ -59,7 +61,7 @@ class Reconciler {
   bool owes_report() const { return !owes_report_.empty(); }
   // Call it while no value of the topic is running.
   void report_passed_deletions();
-  // Tells the node up to which seq of each source the program holds every value.
+  // Tells the node how far the program has come with each source, and what it lacks of that.
   void report_passed_values();
 
  private:
@@ -69,8 +71,10 @@ class Reconciler {
   };
   struct Key {
     std::map<Source, Seq> newest;  // of each source that has published it
-    Duration backoff{};            // after the last failure, or zero if the key has changed since
-    Index kept_from;               // of the value that was last chosen
+    // None of that source's earlier messages with this key is still to be applied. See lacks().
+    std::map<Source, Seq> lacks_since;
+    Duration backoff{};  // after the last failure, or zero if the key has changed since
+    Index kept_from;     // of the value that was last chosen
     std::optional<Rejection> rejected;  // if the last run has failed
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
@@ -92,9 +96,14 @@ class Reconciler {
   };
 
   bool awaits_owner();
+  // Whether the program may not hold the key's newest message.
+  bool lacks(const Digest& slot) const;
+  PassedValues passed_values(Source source, Seq listed) const;
+  // The key's turn has ended without a run, and it has no further one to come.
+  void set_aside(const Digest& slot, Source source);
   void note_revocation(const StreamDescription& stream);
   void ask_again(Source source);
-  std::optional<client::Delivery> ask_for(const Digest& slot, Source source) const;
+  client::SlotAnswer ask_for(const Digest& slot, Source source) const;
   void note_no_answer(const Digest& slot, Source source);
   void stop_retrying(const Key& key, Source source);
   // Null unless the program has a value of the key that this source may have deleted.
@@ -135,7 +144,9 @@ class Reconciler {
   std::map<Digest, Key> keys_;  // by slot
   DueKeys queue_;
   std::set<Digest> expired_;  // at their last turn, and no source had another value
-  Time count_passed_at_;      // while the queue is long
+  // The keys that were set aside, with their newest seqs. Each stays until its next turn.
+  std::map<Source, std::map<Digest, Seq>> set_aside_;
+  Time count_passed_at_;  // while the queue is long
   std::map<Source, OwedValues> owed_;
   std::set<Source> accounted_;  // `owed_` has every change of theirs that the program has not had
   std::optional<Digest> turn_;  // the key that is being fetched or run

@@ -276,9 +276,11 @@ void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint6
                       .scope = {request::ReportResult::kOtherDeletions}});
 }
 
-void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq) {
+void Reporter::passed_values(uint32_t source, const std::string& topic, uint64_t seq,
+                             const Lacking& lacking) {
   const auto lock = parts_->begin_call();
-  parts_->send_note(topic, Source(source), PassedValues::kPrefix, PassedValues{Seq(seq)}.to_note());
+  const PassedValues passed{Seq(seq), Seq(lacking.since), Seq(lacking.first), Seq(lacking.last)};
+  parts_->send_note(topic, Source(source), PassedValues::kPrefix, passed.to_note());
 }
 
 void Reporter::passed_orders(uint32_t source, const std::string& topic, uint64_t seq,

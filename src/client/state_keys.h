@@ -29,12 +29,15 @@ KeyChanges list_keys(const std::string& socket, const std::string& topic, Source
                      const KeyFilter& only = {});
 // The slot of every key that the source's table has, even if its value is withheld.
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source);
+struct SlotAnswer {
+  std::optional<Delivery> value{};
+  bool is_reserved = false;  // Otherwise a listed key that has no value is being withheld.
+};
 // The key's value or its deletion. A deletion that the node can only infer from `held` has neither
 // a seq nor a key. If an attacker may have made it, it is given only to a caller that names the
 // fence which the key has `outlasted`, or else 0, and it is then marked as withheld.
-std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot, HeldValue held = {},
-                                 std::optional<Index> outlasted = {});
+SlotAnswer get_slot(const std::string& socket, const std::string& topic, Source source,
+                    const Digest& slot, HeldValue held = {}, std::optional<Index> outlasted = {});
 // Nothing while the node has yet to fetch that entry.
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request);

@@ -19,13 +19,13 @@ constexpr auto kStatusTimeout = 5s;
 // `apply` has other keys to go on with while the node fetches a large value.
 constexpr auto kSlotPatience = 200ms;
 
-std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
-                                      std::chrono::milliseconds timeout) {
+SlotAnswer ask_for_value(const std::string& socket, auto get, std::chrono::milliseconds timeout) {
   get.takes_large_value = {true};
   const Request request = get;
   Connection connection(socket);
   const Reply reply = connection.ask(request, timeout);
-  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  if (const auto* done = std::get_if<reply::Done>(&reply))
+    return {.is_reserved = done->is_reserved.value};
   const auto& frame = expect<reply::Delivery>(connection, reply);
   Delivery value = to_delivery(frame);
   if (value.kind != Delivery::kDeleted) value.kind = Delivery::kState;
@@ -36,7 +36,7 @@ std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
     value.message.file =
         open_value(socket, frame.source, frame.blob.value, patience).file_or_throw();
   }
-  return value;
+  return {std::move(value)};
 }
 
 constexpr std::string_view kUnknownRequest = "not version 1 of the toruscast client protocol";
@@ -242,15 +242,15 @@ std::optional<Delivery> get(const std::string& socket, const std::string& topic,
 std::optional<Delivery> get_in_file(const std::string& socket, const std::string& topic,
                                     const std::string& key, std::optional<uint32_t> source,
                                     std::chrono::milliseconds timeout) {
-  return ask_for_value(
-      socket,
-      request::Get{topic, key, source.has_value(), Source(source.value_or(0)), /*wants_age=*/{1}},
-      timeout);
+  return ask_for_value(socket,
+                       request::Get{topic, key, source.has_value(), Source(source.value_or(0)),
+                                    /*wants_age=*/{1}},
+                       timeout)
+      .value;
 }
 
-std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot, HeldValue held,
-                                 std::optional<Index> outlasted) {
+SlotAnswer get_slot(const std::string& socket, const std::string& topic, Source source,
+                    const Digest& slot, HeldValue held, std::optional<Index> outlasted) {
   request::GetSlot request{topic, source, slot};
   request.wants_records = {true};
   request.wants_deletion.value = {true, held};

@@ -38,6 +38,13 @@ bool is_hidden(std::string_view key, const Request& request) {
   return get && is_reserved_key(key) && !(get->wants_records.value && is_record_key(key));
 }
 
+bool is_reserved_slot(const state::Table& table, const state::Slot& slot) {
+  if (const state::Tombstone* gone = table.tombstones().find(slot))
+    return is_reserved_key(gone->key);
+  const auto row = table.rows().find(slot);
+  return row != table.rows().end() && row->second.key && is_reserved_key(*row->second.key);
+}
+
 bool takes_large_value(const Request& request) {
   const auto* get = std::get_if<request::GetSlot>(&request);
   return get ? get->takes_large_value.value
@@ -196,6 +203,9 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
     if (is_awaited(core, now)) return false;
   }
   const auto* get = std::get_if<request::GetSlot>(&request);
+  if (get && core.settings().controller(get->source) &&
+      is_reserved_slot(core.keeper().table(get->source), get->slot))
+    return finish(socket, reply::Done{.is_reserved = {true}});
   if (!get || !get->wants_deletion.is_set() ||
       !state::ApprovalGate(get->topic, core.settings(), core.keeper())
            .is_deletion_approved(get->slot))
@@ -217,7 +227,7 @@ bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket,
   };
   if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt)
     return doubt(*doubted);
-  if (!deletion || is_reserved_key(deletion->key)) return finish(socket, reply::Done{});
+  if (!deletion) return finish(socket, reply::Done{});
   if (wait_->owner) {
     const standby::Lineage lineage =
         standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.replica().owners());
@@ -259,7 +269,8 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
     wait.value = std::move((*found)->value);
   }
   const state::Value value = *state::decode_value(wait.value);
-  if (is_hidden(value.message.key, request)) return finish(socket, reply::Done{});
+  if (is_hidden(value.message.key, request))
+    return finish(socket, reply::Done{.is_reserved = {true}});
   wait.index = value.index;
   if (is_awaited(core, now)) {
     if (memory_bytes() > room_bytes) wait.value = Bytes();

@@ -32,7 +32,8 @@ struct KnownMessage {
   std::optional<std::string> key_text{};
   std::optional<state::Slot> slot{};
   Index index{};
-  std::optional<Change> change{};  // unless only a tombstone or a result is left
+  std::optional<Change> change{};     // unless only a tombstone or a result is left
+  std::optional<Seq> unknown_from{};  // as in AwaitedValue
 };
 
 KnownMessage known_value(std::string_view topic, std::string_view key, Index index,
@@ -107,34 +108,50 @@ KnownMessage find_known(MessageName name, bool needs_transaction, Core& core, Ti
   return {may_come ? KnownMessage::kBeingFetched : KnownMessage::kLost};
 }
 
-// If it ends a transaction, so many messages before it belong to that too. Nothing while a value
-// is being read or fetched.
-std::optional<size_t> count_earlier(MessageName name, const KnownMessage& last, Core& core) {
-  if (last.change) return last.change->after == 0 ? last.change->before : 0;
-  if (last.kind != KnownMessage::kValue) return 0;
+// The messages just before one, which it stands for if it ends a transaction.
+struct Earlier {
+  size_t count = 0;
+  // Otherwise they only may belong to it. Each has been replaced or deleted, or is of another
+  // topic.
+  bool is_certain = true;
+};
+
+// Nothing while a value is being read or fetched.
+std::optional<Earlier> find_earlier(MessageName name, const KnownMessage& last, Core& core) {
+  if (last.change) return Earlier{last.change->after == 0 ? last.change->before : size_t{0}};
+  if (last.kind != KnownMessage::kValue) return Earlier{};
   // The nearest value before it that is still its key's newest tells where its transaction ends.
   const auto [source, seq] = name;
   constexpr size_t kReach = std::numeric_limits<decltype(Change::after)>::max();
-  Seq nearest;
-  for (const auto& [each, slot] : core.keeper().table(source).changed_after(
-           last.topic, seq - std::min<uint64_t>(seq.value, kReach + 1), kReach)) {
+  const Seq out_of_reach = seq - std::min<uint64_t>(seq.value, kReach + 1);
+  Seq nearest = out_of_reach;
+  for (const auto& [each, slot] :
+       core.keeper().table(source).changed_after(last.topic, out_of_reach, kReach)) {
     if (each < seq) nearest = each;
   }
-  if (nearest == Seq()) return 0;
+  if (nearest == out_of_reach) return Earlier{seq - nearest - 1, /*is_certain=*/false};
   const KnownMessage member = known_from_state({source, nearest}, true, core.keeper());
   if (!member.change) return std::nullopt;
-  return nearest + member.change->after == seq ? member.change->before + member.change->after : 0;
+  const auto [before, after] =
+      std::pair<size_t, size_t>(member.change->before, member.change->after);
+  if (nearest + after < seq) return Earlier{seq - nearest - after - 1, /*is_certain=*/false};
+  return Earlier{nearest + after == seq ? before + after : 0};
 }
 
 // Fills in what the table says of the key's newest message, which is what `apply` hands over.
-void describe_newest(const KnownMessage& message, results::AwaitedValue& value, const Core& core) {
+void describe_newest(const KnownMessage& message, const TopicOwner& term,
+                     results::AwaitedValue& value, const Core& core) {
   const Controller* keeper = core.settings().controller(value.keeper);
   const state::Table& table = core.keeper().table(value.keeper);
   if (!keeper || !table.is_proven() || keeper->is_being_revoked()) return;
   const state::ApprovalGate gate(value.topic, core.settings(), core.keeper());
   if (!gate.check_is_sure()) return;
   value.newest = Seq();
-  if (!message.slot) return;
+  if (!message.slot) {
+    if (value.keeper != value.source || value.seq <= term.copied_after)
+      value.withheld = "its topic has changed hands, and this node has forgotten its keys";
+    return;
+  }
   if (const auto row = table.rows().find(*message.slot); row != table.rows().end()) {
     value.newest = row->second.seq;
     if (state::is_withheld(*keeper, row->second)) {
@@ -183,6 +200,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, C
 
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
   value.key_text = message.key_text;
+  value.unknown_from = message.unknown_from;
   const TopicOwner owner = core.replica().owners().has_group(message.topic)
                                ? describe_owner(message.topic, core)
                                : TopicOwner{.source = source};
@@ -190,7 +208,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, C
     value.keeper = owner.source;
     value.keepers_first = owner.copied_after + 1;
   }
-  if (owner.obstacle.empty()) describe_newest(message, value, core);
+  if (owner.obstacle.empty()) describe_newest(message, owner, value, core);
   // A new owner vouches for what it has copied, whatever has become of the old one since.
   const bool is_copied = value.keeper != source && message.slot && !value.is_gone &&
                          std::ranges::any_of(owner.inherits_after, [&](const MessageName& after) {
@@ -231,16 +249,23 @@ std::optional<WaitStatus> find_wait_status(MessageName name, Core& core, Time no
   if (core.log().delivered(source) < seq)
     return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
   const KnownMessage last = find_known(name, /*needs_transaction=*/true, core, now);
-  const std::optional<size_t> earlier = count_earlier(name, last, core);
+  const std::optional<Earlier> earlier = find_earlier(name, last, core);
   if (!earlier) return WaitStatus{WaitStatus::kWaiting, "this node is fetching it"};
   std::optional<WaitStatus> worst;
-  for (size_t back = 0; back <= *earlier; ++back) {
+  const size_t members = earlier->is_certain ? earlier->count : 0;
+  for (size_t back = 0; back <= members; ++back) {
     const MessageName each{source, seq - back};
     const KnownMessage message = back == 0 ? last : find_known(each, false, core, now);
     if (message.kind == KnownMessage::kBeingRead) return std::nullopt;
-    if (message.kind == KnownMessage::kReserved && *earlier > 0) continue;
+    if (message.kind == KnownMessage::kReserved && members > 0) continue;
     WaitStatus status = wait_status_of(each, message, core);
     if (!worst || status.verdict > worst->verdict) worst = std::move(status);
+  }
+  if (members < earlier->count) {
+    const KnownMessage unknown{
+        .kind = KnownMessage::kValue, .topic = last.topic, .unknown_from = seq - earlier->count};
+    WaitStatus status = wait_status_of({source, seq - 1}, unknown, core);
+    if (status.verdict > worst->verdict) worst = std::move(status);
   }
   return worst ? worst : wait_status_of(name, last, core);
 }

@@ -1,13 +1,19 @@
 // The rule by which an order's wait for a message ends.
 //
 // An order's result counts for good. A value's counts only if the program's present process has
-// reported it, because the value's effects may have gone in a reboot.
+// reported it, because the value's effects may have gone in a reboot. In place of a result, the
+// program's mark can prove it. What neither can prove any more fails.
 #include "results/prerequisite.h"
 
 #include "results/store.h"
 
 namespace toruscast::results {
 namespace {
+
+WaitStatus wait_status_of_unprovable() {
+  return {WaitStatus::kFailed,
+          "this node can no longer tell whether it has been applied; name a newer seq"};
+}
 
 WaitStatus wait_status_of_failure(std::string_view subject, const NodeResult& result) {
   if (result.outcome == Outcome::kExpired)
@@ -136,8 +142,9 @@ bool ResultStore::History::has_gone_back_from(ResultId id) const {
   });
 }
 
-// Nothing if the key is not among those that this program takes.
+// Nothing if the key may not be among those that this program takes, and is not due to it.
 std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValue& value) const {
+  if (value.unknown_from) return wait_status_by_mark(value);
   if (leaves_out(value.key, value.key_text ? &*value.key_text : nullptr)) return std::nullopt;
   std::optional<WaitStatus> failure;
   const auto has_success = [&](Source source, Seq first) {
@@ -167,15 +174,32 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
       (value.keeper != value.source && has_success(value.keeper, value.keepers_first)))
     return WaitStatus{WaitStatus::kApplied};
   if (failure) return failure;
-  if (!value.withheld.empty()) return WaitStatus{WaitStatus::kFailed, value.withheld};
+  return wait_status_by_mark(value);
+}
 
-  // The result may have been dropped for room, or the program may have had nothing to do.
+// The result may have been dropped for room, or the program may have had nothing to do.
+std::optional<WaitStatus> ResultStore::Applier::wait_status_by_mark(
+    const AwaitedValue& value) const {
+  if (!value.withheld.empty()) return WaitStatus{WaitStatus::kFailed, value.withheld};
+  const WaitStatus waiting{WaitStatus::kWaiting,
+                           is_connected ? "has not installed it" : "is not running"};
   const auto history = histories.find(value.keeper);
-  const auto mark = history == histories.end() ? std::nullopt : history->second.passed;
-  const bool is_known = value.newest && (*value.newest > Seq() || value.is_gone);
-  if (is_known && !failing.contains(value.key) && mark && mark->last >= *value.newest)
-    return WaitStatus{WaitStatus::kApplied};
-  return WaitStatus{WaitStatus::kWaiting, is_connected ? "has not installed it" : "is not running"};
+  if (!value.newest || history == histories.end() || !history->second.passed) return waiting;
+  const PassedValues& mark = *history->second.passed;
+
+  if (*value.newest > Seq() || value.is_gone) {
+    if (mark.last < *value.newest) return waiting;
+    if (!failing.contains(value.key) && !mark.may_lack_key_changed_at(*value.newest))
+      return WaitStatus{WaitStatus::kApplied};
+    // If no result can have been dropped, the program has yet to run it.
+    const bool is_to_come = !value.is_gone && history->second.forgotten < *value.newest;
+    return is_to_come ? waiting : wait_status_of_unprovable();
+  }
+  if (mark.may_lack_any(value.unknown_from.value_or(value.seq), value.seq))
+    return wait_status_of_unprovable();
+  if (mark.last < value.seq) return waiting;
+  const bool vouches = value.unknown_from && only.takes_all();
+  return vouches ? std::optional(WaitStatus{WaitStatus::kApplied}) : std::nullopt;
 }
 
 WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
@@ -200,7 +224,12 @@ WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
     }
     keep_worst(applier.has_left ? of_stopped : of_present, std::move(*status));
   }
-  return of_present.value_or(of_stopped.value_or(wait_status_of_untaken(stopped, is_left_out)));
+  if (of_present || of_stopped) return of_present ? *of_present : *of_stopped;
+  // Only a result is left of it, which may be that of an order, or of a topic that has been
+  // dropped.
+  if (is_left_out && !stopped && value.newest == Seq() && !value.is_gone && !value.unknown_from)
+    return wait_status_of_unprovable();
+  return wait_status_of_untaken(stopped, is_left_out);
 }
 
 }  // namespace toruscast::results

@@ -29,6 +29,8 @@ struct AwaitedValue {
   bool is_gone = false;    // The key has been deleted, at `newest` or before.
   std::string withheld{};  // why the node does not hand the newest over, if it does not
   std::optional<std::string> key_text{};  // unless only its hash is known
+  // If it is set, this stands for all messages from that seq up to `seq`, whose keys are unknown.
+  std::optional<Seq> unknown_from{};
 };
 
 }  // namespace toruscast::results

@@ -199,6 +199,7 @@ class ResultStore final : public RecordStore {
     void note_run(uint64_t new_run);
     const Finished* find(MessageId message) const;
     std::optional<WaitStatus> wait_status_of(const AwaitedValue& value) const;
+    std::optional<WaitStatus> wait_status_by_mark(const AwaitedValue& value) const;
     std::optional<NodeResult> result_of(const Order& order) const;
     std::pair<ApplierStatus::State, std::string> health(Time now, WallTime wall_time) const;
   };

@@ -271,7 +271,8 @@ struct Sent {
 };
 struct Done {
   static constexpr uint8_t kType = 4;
-  auto fields() { return std::tie(); }
+  Extension<1, bool> is_reserved{};  // for GetSlot: the slot is that of no user's key
+  auto fields() { return std::tie(is_reserved); }
 };
 struct Delivery {
   static constexpr uint8_t kType = 5;

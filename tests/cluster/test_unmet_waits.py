@@ -3,6 +3,7 @@
 import signal
 import unittest
 
+from faults import start, stop
 from harness import PATIENCE_S, succeed, wait_until
 from manifests import change_manifest, controller_setting, setting
 from test_orders import job, toruscast, until_there_is
@@ -10,6 +11,9 @@ from test_waiting_orders import WaitingTest
 
 
 class Values(WaitingTest):
+    def status_of(self, name):
+        return toruscast.prerequisites([tuple(map(int, name.split(":")))], self.node.socket)[0].status
+
     def test_a_value_that_lacks_approvals_is_not_applied(self):
         self.TABLES = "tables"
         key = succeed("toruscast", "key", "make", "approver", self.dir / "approver").decode().strip()
@@ -31,6 +35,22 @@ class Values(WaitingTest):
         self.start_installer()
         self.start_apply()
         self.assert_unmet(self.launch("job", table), "job", "left its key out")
+
+    def test_a_value_that_is_good_again_must_be_installed_first(self):
+        self.TABLES = "tables"
+        key = succeed("toruscast", "key", "make", "approver", self.dir / "approver").decode().strip()
+        change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]))
+        table = self.slow_table()
+        change_manifest(self, setting(approval=[{"topic": "tables", "approvers": [key], "needed": 1}]))
+        installer = self.start_installer()
+        self.start_apply()
+        self.assert_unmet(self.launch("early", table), "early", "approval")
+        installer.send_signal(signal.SIGSTOP)  # so that it cannot ask for the key again in time
+        change_manifest(self, setting(approval=None))
+        self.assertEqual(self.status_of(table), "waiting")
+        self.launch("job", table)
+        installer.send_signal(signal.SIGCONT)
+        self.assert_released("job")
 
     def test_a_withdrawn_rollout_does_not_stand_in_for_a_value_that_failed(self):
         self.start_installer()
@@ -95,6 +115,40 @@ class Trimmed(WaitingTest):
         self.wait_for("other")
         self.trim(last)
         self.assert_unmet(self.launch("early", f"0:{last}"), "early", "exit code 2")
+        self.assertEqual(self.result(self.launch("job", table)).outcome, "succeeded")
+
+    def test_a_transaction_whose_keys_have_all_changed_is_awaited_whole(self):
+        self.begin_with_a_short_log()
+        self.start_installer()
+        self.start_apply()
+        with toruscast.Publisher(self.nodes[0].socket) as publisher:
+            _, last = publisher.transact("routes", {"first": b"exit 2", "second": b":"})
+        self.wait_for("second")
+        self.table(b"exit 3", key="first")
+        self.table(key="second")
+        # It leaves reserved keys, which no program is given and none lacks.
+        self.nodes[0].command("rollout", "routes", "tried", "-", "--stage", 8, "--soak", 0, input=b":")
+        self.trim(last + 2)
+        self.assert_unmet(self.launch("early", f"0:{last}"), "early", "can no longer tell")
+        self.table(key="first")
+        wait_until(lambda: toruscast.prerequisites([(0, last)], self.node.socket)[0].status == "applied",
+                   "the first key has been mended")
+
+    def test_a_forgotten_key_is_not_awaited_from_an_apply_with_another_prefix(self):
+        self.begin_with_a_short_log()
+        self.start_installer("--prefix", "a/")
+        self.start_apply()
+        self.spawn("apply", "--socket", self.node.socket, "--topic", "routes", "--prefix", "b/",
+                   "--cursor", self.dir / "other", "--", "sh", "-c", 'echo other >>"$1"', "sh", self.notes)
+        table = self.table(key="a/table")
+        self.table(key="b/table")
+        self.wait_for("a/table")
+        self.wait_for("other")
+        self.nodes[0].command("delete", "routes", "a/table")
+        self.assertTrue(toruscast.applied(3, self.nodes[0].socket, timeout=PATIENCE_S, nodes="8").all_succeeded)
+        self.trim(3)
+        stop([self.node], signal.SIGTERM)  # A node has its deletions only in memory and in the log.
+        start([self.node])
         self.assertEqual(self.result(self.launch("job", table)).outcome, "succeeded")
 
 

@@ -144,6 +144,53 @@ TEST_F(AwaitedTable, TheProgramsMarkStandsInForAResultThatWasDropped) {
   EXPECT_EQ(verdict(), kApplied);
 }
 
+TEST_F(AwaitedTable, AKeyThatTheProgramLacksHoldsNoOtherKey) {
+  connect();
+  report(7, kSucceeded);
+  for (uint64_t seq = 8; seq < 10000; ++seq) report(seq, kSucceeded, kRoutes, "busy");
+  store->note_passed(kRoutes, Source(0), {Seq(9999), Seq(), Seq(3), Seq(3)});
+  EXPECT_EQ(verdict(), kApplied);
+  store->note_passed(kRoutes, Source(0), {Seq(9999), Seq(), Seq(3), Seq(7)});
+  EXPECT_THAT(reason(), HasSubstr("can no longer tell"));
+}
+
+TEST_F(AwaitedTable, AValueThatWasWithheldFromTheProgramIsStillToCome) {
+  connect();
+  store->note_passed(kRoutes, Source(0), {Seq(9), Seq(), Seq(7), Seq(7)});
+  EXPECT_EQ(verdict(), kWaits);
+}
+
+TEST_F(AwaitedTable, MessagesOfUnknownKeysNeedAMarkThatLacksNoneOfThem) {
+  connect();
+  value.newest = Seq();
+  value.unknown_from = Seq(5);
+  report(7, kSucceeded);
+  const auto verdict_by = [&](std::string_view note) {
+    store->note_passed(kRoutes, Source(0), PassedValues::from_note(note).value());
+    return verdict();
+  };
+  EXPECT_EQ(verdict_by("passed 6 0 0 0"), kWaits);
+  EXPECT_EQ(verdict_by("passed 7 0 0 0"), kApplied);
+  EXPECT_EQ(verdict_by("passed 9 0 4 4"), kApplied);
+  EXPECT_EQ(verdict_by("passed 9 8 9 9"), kApplied);
+  EXPECT_EQ(verdict_by("passed 9 7 9 9"), kUnmet);
+  EXPECT_EQ(verdict_by("passed 9 0 5 5"), kUnmet);
+}
+
+TEST_F(AwaitedTable, AKeyThatIsKnownByItsHashNeedsAResultAndEveryOtherMark) {
+  ASSERT_TRUE(store->connect(kMirror, {.only = {.prefixes = {"other/"}}}, now));
+  connect();
+  value.newest = Seq();
+  report(7, kSucceeded);
+  EXPECT_EQ(verdict(), kWaits);
+  store->note_passed(kMirror, Source(0), {Seq(7)});
+  EXPECT_EQ(verdict(), kApplied);
+  store->disconnect(kRoutes, /*on_purpose=*/false, now);
+  connect(kRoutes, /*run=*/2);
+  store->note_passed(kRoutes, Source(0), {Seq(7)});
+  EXPECT_EQ(verdict(), kUnmet);
+}
+
 TEST_F(AwaitedTable, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
   ASSERT_TRUE(store->connect(kRoutes, {.only = {.keys = {"other"}}}, now));
   connect(kMirror);
