@@ -29,8 +29,10 @@ class Run(NamedTuple):
 
 
 class Applier:
-    def __init__(self, node, options=()):
-        self.options = options
+    def __init__(self, node, keys=(), prefixes=()):
+        self.keys, self.prefixes = tuple(keys), tuple(prefixes)
+        self.options = [*(word for key in keys for word in ("--key", key)),
+                        *(word for prefix in prefixes for word in ("--prefix", prefix))]
         self.node = node
         self.host = node.folder.name
         # This folder has the cursor. Like the program's effects, it is part of the host's backup.
@@ -48,6 +50,9 @@ class Applier:
         self.abandoned = set()
         # By source, the seq of the last order that has run here or that this host is excused from.
         self.orders_until = {}
+
+    def takes(self, key):
+        return not self.options or key in self.keys or key.startswith(self.prefixes)
 
     def start(self, *options):
         topics = [word for topic in (ORDERS, PROBES, JOBS, *STATE_TOPICS) for word in ("--topic", topic)]

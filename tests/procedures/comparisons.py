@@ -125,7 +125,7 @@ def judge_order(model, applier, run):
             assert model.may_be_trimmed(message, applier.host), f"{what} passes over {message}: {applier.last_words()}"
     for topic in model.topics.values():
         for key, row in topic.in_force().items():
-            is_earlier = row.source == run.source and row.seq < run.seq
+            is_earlier = row.source == run.source and row.seq < run.seq and applier.takes(key)
             assert not is_earlier or (topic.name, key, digest(row.data)) in applier.ever_handed, \
                 f"{what} runs {run.source}:{run.seq} before it has handed over {row}"
     if run.topic != PROBES:
@@ -135,6 +135,7 @@ def judge_order(model, applier, run):
 
 def judge_new_runs(world, applier):
     for run in applier.new_runs():
+        assert applier.takes(run.key), f"`apply` on {applier.host} hands over a key that it is to leave out: {run}"
         if run.topic == JOBS:
             judge_job(world, applier, run)
         elif run.kind == "ordered":
@@ -153,7 +154,7 @@ def compare_apply(world, applier):
     what = f"`apply` on {applier.host}"
     rows = {(topic.name, key): row for topic in world.model.topics.values() for key, row in topic.in_force().items()}
     for name, row in rows.items():
-        if applier.held.get(name) != digest(row.data):
+        if applier.takes(row.key) and applier.held.get(name) != digest(row.data):
             raise NotYet(f"{what} has not handed over {row}: {applier.last_words()}")
     if deleted := applier.held.keys() - rows.keys() - applier.abandoned:
         raise NotYet(f"{what} has not told of the deletion of {sorted(deleted)}: {applier.last_words()}")

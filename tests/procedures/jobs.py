@@ -64,6 +64,8 @@ def judge_job(world, applier, run):
     job, what = world.jobs[run.key], f"`apply` on {applier.host} runs {run.key}"
     assert applier.host not in job.ran_on, f"{what} twice"
     job.ran_on.append(applier.host)
+    if not applier.takes(job.row.key):
+        return
     name = job.topic.name, job.row.key
     assert None in job.newer or any((*name, each) in applier.ever_handed for each in job.newer), \
         f"{what} before it has handed over {job.row} or a newer value"

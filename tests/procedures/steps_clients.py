@@ -78,7 +78,7 @@ def roll_out(world):
     """The value is good, or one of the programs rejects it and the other goes back."""
     topic = world.random.choice(list(world.model.topics.values()))
     key, data, is_good = world.random.choice(KEYS), world.new_value(), world.random.random() < 0.6
-    appliers = world.running_appliers()
+    appliers = [each for each in world.running_appliers() if each.takes(key)]
     if not is_good:
         world.random.choice(appliers).reject_on_trial(data)
     print(f"  {topic.name} {key}, with a {'good' if is_good else 'bad'} value")

@@ -34,10 +34,10 @@ class World:
 
     def install(self):
         self.cluster.install(self.model.inventory())
-        # This takes every key that is used, by the code that leaves others out.
-        by_filter = ["--key", "", "--prefix", "k"]
-        for host, options in ((self.steady_host, []), (self.flaky_host, by_filter)):
-            self.appliers[host] = Applier(self.cluster.nodes[host], options)
+        # This takes every order and job, and every key but the last.
+        by_filter = {"keys": ["", *KEYS[:-2]], "prefixes": ["key of job", KEYS[-2]]}
+        for host, options in ((self.steady_host, {}), (self.flaky_host, by_filter)):
+            self.appliers[host] = Applier(self.cluster.nodes[host], **options)
             self.appliers[host].start()
 
     def close(self):
