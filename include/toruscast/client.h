@@ -151,6 +151,10 @@ struct Delivery {
   // Only in a subscription `with_withheld`: it is a revoked controller's state from after the last
   // good seq, and so may be an attacker's. Such a value or deletion must not be acted on.
   bool is_withheld = false;
+  // The publisher's user id on its controller, and when that controller took the message, by its
+  // clock. A message from below level 3 has neither, and 0 for the time.
+  std::optional<uint32_t> uid{};
+  uint64_t published_unix_ms = 0;
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.

@@ -82,6 +82,9 @@ struct Version {
   bool is_current = false;
   bool is_available = false;  // to rollback() and get_version()
   std::string note;           // why it was withdrawn, or what it was a rollback to
+  // As in a Delivery, while the node has the message or the copy that its rollout has saved.
+  std::optional<uint32_t> uid{};
+  uint64_t published_unix_ms = 0;
 };
 
 // The key's latest versions, newest first. It works on any node.

@@ -11,7 +11,8 @@ namespace toruscast::lab {
 namespace {
 
 // Whether these messages of one entry are all that the client has asked for.
-bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageView& offer) {
+bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageView& offer,
+                    bool is_of_third_level) {
   const auto transaction = offer.transaction.empty()
                                ? std::nullopt
                                : std::optional(*Transaction::decode(offer.transaction));
@@ -21,6 +22,7 @@ bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageVie
       [&](const StoredMessage& got, const MessageView& wanted) {
         return got.topic == wanted.topic && got.key == wanted.key && got.change == wanted.change &&
                same_bytes(got.blob, wanted.blob) &&
+               got.origin == (is_of_third_level ? wanted.origin : Origin()) &&
                std::ranges::equal(decompress(got.data, scratch), wanted.data);
       });
 }
@@ -29,12 +31,13 @@ bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageVie
 
 MessageView Message::view() const {
   if (!transaction.empty())
-    return {.topic = "routes", .publish_id = key, .transaction = transaction};
+    return {.topic = "routes", .publish_id = key, .transaction = transaction, .origin = origin};
   MessageView view{.topic = "routes",
                    .key = key,
                    .publish_id = has_publish_id ? std::string_view(key) : "",
                    .data = data};
   view.blob = blob;
+  view.origin = origin;
   return view;
 }
 
@@ -60,6 +63,8 @@ MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id, Con
     }
   }
   offers_.push_back({source, {std::to_string(id), std::move(data), has_publish_id}});
+  offers_.back().message.origin = {uint32_t(random.next()),
+                                   1 + random.below(Origin::kLatestUnixMs)};
   return id;
 }
 
@@ -157,7 +162,7 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
     std::from_chars(got.publish_id.begin(), got.publish_id.end(), id);
     std::from_chars(got.key.begin(), got.key.end(), id);
     if (id >= offers_.size() || offers_[id].source != entry.source() ||
-        !are_as_offered(std::exchange(parts, {}), message(id).view())) {
+        !are_as_offered(std::exchange(parts, {}), message(id).view(), entry.needs_third_level())) {
       const Stream& stream = streams_[entry.source()];
       if (stream.compromised || entry.index() <= stream.fence) return;
       return violate("forgery: n{} decided {}, which no client sent", node, describe(entry));

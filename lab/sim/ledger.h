@@ -30,6 +30,7 @@ struct Message {
   bool wants_early_answer = false;
   std::shared_ptr<const blobs::Value> value{};  // if it has a large one
   Bytes blob{};                                 // the attribute that names that value
+  Origin origin{};
 
   MessageView view() const;
 };

@@ -17,6 +17,8 @@ _IS_STATE, _NOT_FOR_THIS_NODE, _IS_DELETION, _IS_WITHHELD = 1, 2, 4, 16
 _FLAGS_TAG, _TARGETS_TAG, _REFERENCE_TAG, _TRANSACTION_TAG, _AFTER_TAG = 1, 2, 8, 10, 15
 _UP_TO_TOPIC = struct.Struct("<IQQQI")
 _UP_TO_DATA = struct.Struct("<QI")
+_ORIGIN_TAG, _ORIGIN, _UNKNOWN_USER = 16, struct.Struct("<IQ"), 0xFFFFFFFF
+_LONE_ORIGIN = struct.Struct("<BIIQ")  # with its tag and its length
 
 
 class _DeliveryFields(NamedTuple):
@@ -43,6 +45,10 @@ class Delivery(_DeliveryFields):
     after: tuple[tuple[int, int], ...] = ()  # what must be applied before it: see prerequisites()
     is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
     is_withheld: bool = False  # a revoked controller's state from after the last good seq. Do not act on it either.
+    # The publisher's user id on its controller, and when that controller took the message, by its
+    # clock. A message from below level 3 has neither.
+    uid: int | None = None
+    published_unix_ms: int | None = None
 
     @property
     def size(self) -> int:
@@ -115,6 +121,9 @@ def _with_extensions(delivery: Delivery, extensions: dict[int, bytes]) -> Delive
         delivery.to = _hostlist(first, targets[12:])
     if others := extensions.get(_TRANSACTION_TAG):
         delivery.transaction = delivery.seq - others[0], delivery.seq + others[1]
+    if origin := extensions.get(_ORIGIN_TAG):
+        uid, delivery.published_unix_ms = _ORIGIN.unpack(origin)
+        delivery.uid = None if uid == _UNKNOWN_USER else uid
     if after := extensions.get(_AFTER_TAG):
         # Only a faulty controller sends a malformed list. It becomes one that can never be met.
         delivery.after = ((0, 0),) if len(after) % 12 else tuple(
@@ -144,4 +153,8 @@ def read_delivery(fields: Fields, missed: dict[int, int]) -> Delivery:
                         frame[topic_end + 4:key_end].decode("utf-8", "surrogateescape"),
                         frame[key_end + 4:id_end].decode("utf-8", "surrogateescape"),
                         expires_unix_ms, frame[end - size:end])
+    if len(frame) - end == _LONE_ORIGIN.size and frame[end] == _ORIGIN_TAG:
+        _, _, uid, delivery.published_unix_ms = _LONE_ORIGIN.unpack_from(frame, end)
+        delivery.uid = None if uid == _UNKNOWN_USER else uid
+        return delivery
     return delivery if end == len(frame) else _with_extensions(delivery, fields.extensions())

@@ -30,7 +30,7 @@ class RolloutResult(NamedTuple):
     unconfirmed: list[ResultGroup]
 
 
-class Version(NamedTuple):
+class _VersionFields(NamedTuple):
     seq: int
     status: Literal["published", "kept", "withdrawn", "on-trial"]
     unix_ms: int | None
@@ -38,6 +38,19 @@ class Version(NamedTuple):
     current: bool
     available: bool  # to rollback()
     note: str
+
+
+class Version(_VersionFields):
+    """These two are as in a Delivery, and are not part of the tuple."""
+
+    uid: int | None = None
+    published_unix_ms: int | None = None
+
+
+def _to_version(members: dict[str, Any]) -> Version:
+    version = Version(*(members[name] for name in Version._fields))
+    version.uid, version.published_unix_ms = members.get("uid"), members.get("published_unix_ms")
+    return version
 
 
 def _run_command(words: list[str], path: SocketPath, stdin: IO[bytes] | int = subprocess.DEVNULL,
@@ -109,4 +122,4 @@ def history(topic: str, key: str, path: SocketPath = None, *, source: int | None
     """The key's latest versions, newest first."""
     options = [] if source is None else [f"--source={source}"]
     versions = _run_command(["history", "--json", *options, "--", topic, key], path)["versions"]
-    return [Version(*(version[name] for name in Version._fields)) for version in versions]
+    return [_to_version(version) for version in versions]

@@ -41,6 +41,7 @@ struct SubscribeOptions {
   bool withheld = false;
   uint64_t count = UINT64_MAX;
   bool jsonl = false;
+  bool who = false;
 };
 Result<> subscribe(const SubscribeOptions& options);
 
@@ -177,6 +178,7 @@ Result<> good_state(const GoodStateOptions& options);
 struct LogDumpOptions {
   std::string data;
   bool jsonl = false;
+  bool who = false;
 };
 Result<> log_dump(const LogDumpOptions& options);
 

@@ -30,7 +30,7 @@ std::string dump_line(Source source, Seq seq, const MessageView& message, bool j
       after.emplace_back(name.first.value, name.second.value);
     const std::string to =
         (targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "") +
-        after_member(after);
+        after_member(after) + origin_members(message.origin.user(), message.origin.unix_ms);
     return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"{}}})",
                        source, seq, to, json_string(message.topic), key_members(message.key), size,
                        hash, message.change.is_deletion ? R"(,"deleted":true)" : "");
@@ -52,7 +52,7 @@ void warn_of_staged(const Log& log) {
   }
 }
 
-void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
+void dump(Log& log, std::vector<Cursor>& cursors, const LogDumpOptions& options) {
   for (const Source source : log.sources()) {
     if (std::ranges::count(cursors, source, &Cursor::source) == 0) cursors.push_back({source});
     log.give_up_holes(source);
@@ -69,7 +69,11 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
     }
     cursor.next = first;
     for (const StoredMessage& message : entry->messages()) {
-      print_line(dump_line(cursor.source, cursor.next, decompress(message, scratch), json));
+      const std::string who = options.who && !options.jsonl
+                                  ? origin_text(message.origin.user(), message.origin.unix_ms)
+                                  : "";
+      print_line(
+          who + dump_line(cursor.source, cursor.next, decompress(message, scratch), options.jsonl));
       ++cursor.next;
     }
   }
@@ -91,7 +95,7 @@ Result<> log_dump(const LogDumpOptions& options) {
     if (!log) return fail("{}: {}", options.data, log.error());
     for (const std::string& finding : (*log)->findings()) warn(finding);
     lacks_entries = (*log)->has_holes() || !(*log)->losses().empty();
-    dump(**log, cursors, options.jsonl);
+    dump(**log, cursors, options);
   }
   warn_of_staged(**log);
   if (lacks_entries && (*log)->findings().empty() && (*log)->damage_events() == 0) {

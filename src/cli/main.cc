@@ -193,6 +193,8 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_flag("--all-targets", options.all_targets, "Also the orders for other nodes");
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
+  command->add_flag("--who", options.who,
+                    "Begin each line of text with its time and its publisher");
 }
 
 void define_apply(CLI::App& app, Commands& commands) {
@@ -672,6 +674,8 @@ void define_log(CLI::App& app, Commands& commands) {
   auto& options = commands.bind(command, log_dump);
   command->add_option("--data", options.data, "The node's data folder")->required();
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each");
+  command->add_flag("--who", options.who,
+                    "Begin each line of text with its time and its publisher");
 }
 
 void define_trees(CLI::App& app, Commands& commands) {

@@ -138,15 +138,16 @@ constexpr std::array kStatuses{"published", "kept", "withdrawn", "on-trial"};
 
 std::string to_json(const Version& version) {
   return fmt::format(
-      R"({{"seq":{},"status":"{}","unix_ms":{},"bytes":{},"current":{},"available":{},"note":{}}})",
+      R"({{"seq":{},"status":"{}","unix_ms":{},"bytes":{},"current":{},"available":{},{}"note":{}}})",
       version.seq, kStatuses[version.status],
       version.unix_ms == 0 ? "null" : std::to_string(version.unix_ms), version.bytes,
-      version.is_current, version.is_available, json_string(version.note));
+      version.is_current, version.is_available,
+      origin_members(version.uid, version.published_unix_ms), json_string(version.note));
 }
 
-std::string to_row(std::string_view mark, const auto& seq, std::string_view time, const auto& bytes,
-                   std::string_view status) {
-  return fmt::format("{:1}{:>10}  {:20}  {:>10}  {}", mark, seq, time, bytes, status);
+std::string to_row(std::string_view mark, const auto& seq, std::string_view time,
+                   std::string_view uid, const auto& bytes, std::string_view status) {
+  return fmt::format("{:1}{:>10}  {:20}  {:>10}  {:>10}  {}", mark, seq, time, uid, bytes, status);
 }
 
 std::string to_row(const Version& version) {
@@ -157,8 +158,8 @@ std::string to_row(const Version& version) {
   if (!version.is_available && version.status <= Version::kKept) status += ", no longer saved";
   if (!version.note.empty()) status += ": " + printable(version.note);
   return to_row(version.is_current ? "*" : "", version.seq,
-                time == 0 ? "-" : fmt::format("{:%FT%TZ}", fmt::gmtime(time)), version.bytes,
-                status);
+                time == 0 ? "-" : fmt::format("{:%FT%TZ}", fmt::gmtime(time)),
+                version.uid ? std::to_string(*version.uid) : "-", version.bytes, status);
 }
 
 }  // namespace
@@ -207,7 +208,7 @@ Result<> history(const HistoryOptions& options) {
   if (options.json) {
     print_line(fmt::format(R"({{"versions":[{}]}})", fmt::join(lines, ",")));
   } else {
-    print_line(to_row("", "seq", "time", "bytes", "status"));
+    print_line(to_row("", "seq", "time", "uid", "bytes", "status"));
     std::ranges::for_each(lines, print_line);
   }
   return {};

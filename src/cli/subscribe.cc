@@ -87,7 +87,10 @@ Result<> subscribe(const SubscribeOptions& options) {
       TRY(flush_output());  // before each wait, and not for each line of a backlog
       delivery = subscriber.next();
     }
-    options.jsonl ? print_json(*delivery) : print_line(to_text(*delivery));
+    const std::string who =
+        options.who ? origin_text(delivery->uid, delivery->published_unix_ms) : "";
+    options.jsonl ? print_json(*delivery, /*with_origin=*/true)
+                  : print_line(who + to_text(*delivery));
   }
   return {};
 }

@@ -124,6 +124,23 @@ Version to_version(const Revision& revision) {
           .note = revision.note};
 }
 
+void note_origin(Version& version, const Delivery& message) {
+  version.uid = message.uid;
+  version.published_unix_ms = message.published_unix_ms;
+  if (message.published_unix_ms != 0) version.unix_ms = message.published_unix_ms;
+}
+
+// A record is only its publisher's word, so who has rolled a value out is told by the copy's own
+// origin. The copy of a value that no rollout has sent was saved by somebody else.
+void note_origin_of_copy(Version& version, const VersionedKey& key, rollout::Copy copy) try {
+  if (version.published_unix_ms != 0 || version.status == Version::kPublished) return;
+  if (const std::optional<Unopened> saved = key.look_up_copy(copy))
+    note_origin(version, saved->value);
+} catch (const Error&) {
+  // The node withholds that copy, and the rest of the history still holds.
+  version.uid.reset();
+}
+
 }  // namespace
 
 std::optional<Delivery> find_previous_version(const VersionedKey& key) {
@@ -160,7 +177,8 @@ std::optional<Delivery> find_previous_version(const VersionedKey& key) {
 
 std::vector<Version> history(const std::string& socket, const std::string& topic,
                              const std::string& key, std::optional<uint32_t> source) {
-  const VersionedKey stored = open_key(socket, topic, key, source);
+  VersionedKey stored = open_key(socket, topic, key, source);
+  stored.reads_history = true;
   Record record = stored.read_record().record;
   const std::optional<Unopened> current = stored.look_up();
   if (record.trial.is_open() && current && current->value.message.id == record.trial.keep_id())
@@ -180,6 +198,7 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
     if (value.message.id.starts_with(rollout::Trial::kKeepIdPrefix))
       version.status = Version::kKept;
     version.is_available = true;
+    note_origin(version, value);
     if (version.unix_ms == 0) version.unix_ms = value.durable_unix_ns / 1'000'000;
     if (!record.find(Seq(value.seq)) && ++logged > Record::kMaxRevisions) {
       const auto oldest = std::find_if(versions.rbegin(), versions.rend(),
@@ -191,8 +210,13 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
              [&] { return logged >= Record::kMaxRevisions; });
   if (current) {
     if (!versions[current->value.seq].is_available) add(*current);
+    note_origin(versions[current->value.seq], current->value);
     versions[current->value.seq].is_current = true;
   }
+  for (const Revision& each : record.revisions)
+    note_origin_of_copy(versions[each.seq.value], stored, each.copy);
+  if (record.trial.is_open() && record.trial.value)
+    note_origin_of_copy(versions[record.candidate.seq.value], stored, record.trial.value);
   std::vector<Version> list;
   for (auto& [seq, version] : versions) list.push_back(std::move(version));
   return list;

@@ -85,7 +85,9 @@ Delivery to_delivery(const reply::Delivery& frame) {
                     .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
                                                                                : Delivery::kOrdered,
                     .is_for_this_node = (frame.flags.value & reply::Delivery::kNotForThisNode) == 0,
-                    .is_withheld = (frame.flags.value & reply::Delivery::kWithheld) != 0};
+                    .is_withheld = (frame.flags.value & reply::Delivery::kWithheld) != 0,
+                    .uid = frame.origin.value.user(),
+                    .published_unix_ms = frame.origin.value.unix_ms};
   if ((frame.flags.value & reply::Delivery::kDeletion) != 0) delivery.kind = Delivery::kDeleted;
   if (const auto [before, after] = frame.in_transaction.value; frame.in_transaction.is_set())
     delivery.transaction = {delivery.seq - before, delivery.seq + after};

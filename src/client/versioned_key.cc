@@ -66,12 +66,17 @@ VersionedKey::StoredRecord VersionedKey::read_record() const {
   return {Seq(found->value.seq), std::move(*record)};
 }
 
-std::optional<Delivery> VersionedKey::read_copy(Copy copy,
-                                                std::chrono::milliseconds patience) const {
+std::optional<VersionedKey::Unopened> VersionedKey::look_up_copy(Copy copy) const {
   // A higher number would name a reserved key of another kind, which needs no approvals.
   if (!copy || copy.number >= kCopyNumbers) return std::nullopt;
   std::optional<Unopened> found = look_up(copy_key(key, copy.number));
-  if (!found || Seq(found->value.seq) != copy.seq) return std::nullopt;
+  return found && Seq(found->value.seq) == copy.seq ? found : std::nullopt;
+}
+
+std::optional<Delivery> VersionedKey::read_copy(Copy copy,
+                                                std::chrono::milliseconds patience) const {
+  std::optional<Unopened> found = look_up_copy(copy);
+  if (!found) return std::nullopt;
   found->value.message.key = key;
   return open(std::move(*found), patience);
 }

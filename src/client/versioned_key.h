@@ -38,6 +38,7 @@ class VersionedKey {
   // It waits so long for a large value that the node is still fetching.
   Delivery open(Unopened found, std::chrono::milliseconds patience = kPatience) const;
   StoredRecord read_record() const;
+  std::optional<Unopened> look_up_copy(rollout::Copy copy) const;
   std::optional<Delivery> read_copy(rollout::Copy copy,
                                     std::chrono::milliseconds patience = kPatience) const;
 

@@ -1,5 +1,6 @@
 #include "command/json.h"
 
+#include <fmt/chrono.h>
 #include <openssl/evp.h>
 
 #include <nlohmann/json.hpp>
@@ -38,7 +39,18 @@ std::string after_member(const std::vector<std::pair<uint32_t, uint64_t>>& after
   return member.empty() ? member : member + "],";
 }
 
-void print_json(const client::Delivery& delivery) {
+std::string origin_members(std::optional<uint32_t> uid, uint64_t published_unix_ms) {
+  return fmt::format(R"("uid":{},"published_unix_ms":{},)", uid ? std::to_string(*uid) : "null",
+                     published_unix_ms != 0 ? std::to_string(published_unix_ms) : "null");
+}
+
+std::string origin_text(std::optional<uint32_t> uid, uint64_t published_unix_ms) {
+  if (published_unix_ms == 0) return "- uid - ";
+  return fmt::format("{:%FT%T}.{:03}Z uid {} ", fmt::gmtime(time_t(published_unix_ms / 1000)),
+                     published_unix_ms % 1000, uid ? std::to_string(*uid) : "-");
+}
+
+void print_json(const client::Delivery& delivery, bool with_origin) {
   const client::Message& message = delivery.message;
   const std::string gap = delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "";
   std::string targets;
@@ -49,6 +61,8 @@ void print_json(const client::Delivery& delivery) {
       targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
   }
   targets += after_member(message.after);
+  if (with_origin && delivery.published_unix_ms != 0)
+    targets += origin_members(delivery.uid, delivery.published_unix_ms);
   if (const auto& seqs = delivery.transaction)
     targets += fmt::format(R"("transaction":[{},{}],)", seqs->first, seqs->second);
   // `publish --jsonl` refuses this member too, so that no replay puts the value back into force.

@@ -15,8 +15,12 @@ std::string to_base64(std::string_view bytes);
 std::string key_members(std::string_view key);
 // `"after":["0:7"],` or nothing.
 std::string after_member(const std::vector<std::pair<uint32_t, uint64_t>>& after);
+// `"uid":1000,"published_unix_ms":1800000000000,` with null for what is not known.
+std::string origin_members(std::optional<uint32_t> uid, uint64_t published_unix_ms);
+// The same for people: `2027-01-15T08:00:00.000Z uid 1000 `, with a dash for what is not known.
+std::string origin_text(std::optional<uint32_t> uid, uint64_t published_unix_ms);
 
 // As one line on standard output. A large value is written piece by piece.
-void print_json(const client::Delivery& delivery);
+void print_json(const client::Delivery& delivery, bool with_origin = false);
 
 }  // namespace toruscast::cli

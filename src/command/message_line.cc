@@ -19,8 +19,8 @@ using Json = nlohmann::json;
 constexpr std::string_view kMembers[] = {"topic",           "key",  "key_base64", "data",   "id",
                                          "expires_unix_ms", "to",   "put",        "delete", "if",
                                          "approvals",       "after"};
-constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq",    "gap",
-                                                     "kind",   "age_ms", "transaction"};
+constexpr std::string_view kMembersOfDeliveries[] = {
+    "source", "seq", "gap", "kind", "age_ms", "transaction", "uid", "published_unix_ms"};
 
 constexpr std::string_view kTransactionForm =
     R"(write "put": {KEY: BASE64, ...}, "delete": [KEY, ...] and "if": {KEY: SEQ, ...})";

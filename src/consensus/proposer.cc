@@ -64,7 +64,8 @@ void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
 
-tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
+tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
+  if (!context_.settings.is_at_third_level(batch_.header)) message.origin = {};
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
@@ -111,7 +112,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   // Room is judged first, so that a message that has to wait is compressed and hashed only once.
   const bool has_id = !message.publish_id.empty();
   auto operations = *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
-  std::span<const MessageView> messages = *transaction ? operations : std::span(&message, 1);
+  std::span<const MessageView> messages =
+      *transaction ? operations : std::span<const MessageView>(&message, 1);
   auto approved =
       stamper_ ? stamper_->approvals_for(message, messages) : std::vector<MessageView>();
   if (!approved) return tl::unexpected(std::move(approved.error()));

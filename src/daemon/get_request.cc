@@ -279,6 +279,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
   Bytes scratch;
   reply::Delivery delivery{
       .source = wait.source, .seq = value.seq, .message = decompress(value.message, scratch)};
+  delivery.origin.value = value.message.origin;
   delivery.blob.value = BlobRef::decode(value.message.blob).value_or(BlobRef());
   if (delivery.blob.is_set() && !takes_large_value(request))
     return finish(socket, reply::Refused{kNeedsNewerClient});

@@ -206,6 +206,7 @@ Session::Progress Session::skip_input(Time now) {
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
   const WallTime wall_time = std::chrono::system_clock::now();
+  message.origin = Origin::at(wall_time, user());
   if (const Result<> unit = publish::check_expiry_unit(message.expires_unix_ms, wall_time); !unit)
     return turn_down(request, unit.error());
   message.transaction = request.transaction.value;

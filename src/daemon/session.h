@@ -158,6 +158,10 @@ class Session {
   void end_large_publish(const request::Publish& request);
   Progress turn_down(const request::Publish& request, std::string_view reason);
   Progress force_recovery(std::optional<Source> source);
+  // Answers an operator's command, and logs it with who asked if it has had an effect.
+  Progress answer_operation(std::string_view command, const Result<>& outcome);
+  void log_operation(std::string_view command) const;
+  Origin origin() const { return Origin::at(std::chrono::system_clock::now(), user()); }
   ApplierConnection& applier();
   Progress answer_applier(const Result<>& taken);
   void say_goodbye(std::string_view reason, Time now);

@@ -8,7 +8,7 @@ namespace toruscast {
 Session::Progress Session::handle(const request::PushChange& request, Turn turn) {
   reconfig::ManifestService& service = core_.replica().manifests();
   const auto progress = decode_change(request.change).and_then([&](const ManifestChange& change) {
-    return service.pusher().push(change, turn.now);
+    return service.pusher().push(change, turn.now, origin());
   });
   if (!progress) return answer(reply::Refused{progress.error()});
   needs_step_ = true;
@@ -18,9 +18,8 @@ Session::Progress Session::handle(const request::PushChange& request, Turn turn)
 }
 
 Session::Progress Session::handle(const request::ForceFence&, Turn) {
-  const Result<> forced = core_.replica().manifests().fences().force();
   needs_step_ = true;
-  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+  return answer_operation("force-fence", core_.replica().manifests().fences().force());
 }
 
 Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {

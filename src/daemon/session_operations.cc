@@ -1,10 +1,23 @@
 // The handlers of the requests with which an operator inspects a cluster and repairs a node.
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "daemon/session.h"
 #include "daemon/status_json.h"
 
 namespace toruscast {
+
+void Session::log_operation(std::string_view command) const {
+  spdlog::warn("{}: asked by uid {}, pid {}", command, user() ? std::to_string(*user()) : "unknown",
+               rights_.process > 0 ? std::to_string(rights_.process) : "unknown");
+}
+
+Session::Progress Session::answer_operation(std::string_view command, const Result<>& outcome) {
+  if (!outcome) return answer(reply::Refused{outcome.error()});
+  log_operation(command);
+  return answer(reply::Done{});
+}
 
 Session::Progress Session::handle(const request::Status& request, Turn turn) {
   if (request.is_brief.value) {
@@ -22,14 +35,14 @@ Session::Progress Session::handle(const request::CallRoll& request, Turn) {
 
 Session::Progress Session::handle(const request::SkipGaps&, Turn) {
   const bool has_skipped_values = core_.large_values().service().give_up_stalled();
-  if (core_.node().skip_gaps() || has_skipped_values) return answer(reply::Done{});
+  if (core_.node().skip_gaps() || has_skipped_values) return answer_operation("skip-gap", {});
   return answer(
       reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
                      "not waited 10 s for old entries that most neighbours lack too"});
 }
 
 Session::Progress Session::handle(const request::ForgetIds&, Turn) {
-  if (core_.node().forget_ids()) return answer(reply::Done{});
+  if (core_.node().forget_ids()) return answer_operation("forget-ids", {});
   return answer(reply::Refused{
       "nothing to forget: the node is not a controller that waits only for its publish ids"});
 }
@@ -43,13 +56,13 @@ Session::Progress Session::handle(const request::ForceRecoveryOf& request, Turn)
 }
 
 Session::Progress Session::handle(const request::ForceQuorum&, Turn turn) {
-  const Result<> forced = core_.replica().quorum().force(turn.now);
-  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+  return answer_operation("force-quorum", core_.replica().quorum().force(turn.now));
 }
 
 Session::Progress Session::force_recovery(std::optional<Source> source) {
-  const Result<> forced = core_.node().force_recovery(source);
-  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+  return answer_operation(
+      source ? fmt::format("force-recovery --source {}", *source) : "force-recovery",
+      core_.node().force_recovery(source));
 }
 
 }  // namespace toruscast

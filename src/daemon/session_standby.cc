@@ -16,12 +16,17 @@ Session::Progress Session::handle(const request::TakeOver& request, Turn turn) {
         "node {} is not a controller; run this on the topic's standby", core_.settings().self)});
   }
   if (!takeover_) {
-    takeover_ = std::make_unique<standby::TakeoverRequest>(std::string(request.topic),
-                                                           request.accepts_risk, turn.now);
+    takeover_ = std::make_unique<standby::TakeoverRequest>(
+        std::string(request.topic), request.accepts_risk, turn.now, origin());
   }
+  const bool had_claimed = takeover_->has_claimed();
   const auto owner = takeover_->poll(*service, turn.now);
-  if (!owner) return finish(reply::Refused{owner.error()});
   const bool has_claimed = takeover_->has_claimed();
+  if (has_claimed && !had_claimed) {
+    log_operation(fmt::format("take-over {:?}{}", request.topic,
+                              request.accepts_risk ? " --accept-risk" : ""));
+  }
+  if (!owner) return finish(reply::Refused{owner.error()});
   if (*owner)
     return finish(reply::TookOver{(*owner)->source(), !has_claimed, (*owner)->may_lack_keys});
   if (turn.now < takeover_->asked_at() + request.timeout_ms * 1ms) {

@@ -217,13 +217,15 @@ Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source sour
     warning_ = fmt::format("the key `{}` is left out: {}", message.key, approved.error());
     return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
   }
-  if (!request.with_data) message = {.topic = message.topic, .key = message.key};
+  if (!request.with_data)
+    message = {.topic = message.topic, .key = message.key, .origin = message.origin};
   Bytes scratch;
   socket.queue(reply::Delivery{.source = source,
                                .seq = row.seq,
                                .message = decompress(message, scratch),
                                .flags = {reply::Delivery::kState},
-                               .blob = {BlobRef::decode(message.blob).value_or(BlobRef())}});
+                               .blob = {BlobRef::decode(message.blob).value_or(BlobRef())},
+                               .origin = {message.origin}});
   return {};
 }
 

@@ -268,6 +268,7 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
     delivery.flags.value = flags;
     delivery.targets.value = message.targets;
     delivery.after.value = message.after;
+    delivery.origin.value = message.origin;
     delivery.in_transaction.value = {message.change.before, message.change.after};
   }
   // Whatever the stamp says, so that no deletion is ever run as an order.

@@ -10,12 +10,13 @@ namespace toruscast::reconfig {
 
 using enum ChangeProgress::Stage;
 
-Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
+Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now, Origin asker) {
   const ManifestHistory& history = store_.history();
   const bool is_ours = change.cluster == settings_.cluster;
   if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
   const bool is_held_up = history.newest()->awaits_fence() || queued_.last_version();
-  if (is_ours && is_held_up && change.version > history.version() + 1) return queue(change, now);
+  if (is_ours && is_held_up && change.version > history.version() + 1)
+    return queue(change, now, asker);
   if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
     if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
     if (change.version > history.version() + 1) {
@@ -37,7 +38,7 @@ Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
 
   const bool confirms = change.site && change.site->level != history.newest()->site.level &&
                         *supporters >= settings_.sentinel_quorum;
-  if (std::string obstacle = publish(change, confirms, now); !obstacle.empty())
+  if (std::string obstacle = publish(change, confirms, now, asker); !obstacle.empty())
     return ChangeProgress{kValid, std::move(obstacle)};
   return ChangeProgress{kValid, fmt::format("{} sentinels have chosen it, and it takes {}",
                                             *supporters, settings_.sentinel_quorum)};
@@ -60,7 +61,7 @@ Result<> Pusher::check_may_carry(const ManifestChange& change) const {
   return {};
 }
 
-std::string Pusher::publish(const ManifestChange& change, bool confirms, Time now) {
+std::string Pusher::publish(const ManifestChange& change, bool confirms, Time now, Origin asker) {
   const Digest id = change.id();
   const ManifestVersion parent = change.version - 1;
   const bool is_taken = pending_.id != id && now < pending_.asked_at + kPushPatience &&
@@ -68,6 +69,7 @@ std::string Pusher::publish(const ManifestChange& change, bool confirms, Time no
   if (is_taken) return "another draft is being pushed on this controller";
   if (pending_.id != id) pending_ = {id, parent};
   pending_.asked_at = now;
+  pending_.origin = asker;
   const bool begins_to_confirm = !std::exchange(pending_.confirms, confirms) && confirms;
   if (begins_to_confirm || now >= pending_.published_at + kRepublishAfter)
     pending_.data = encode_change(change);
@@ -75,7 +77,7 @@ std::string Pusher::publish(const ManifestChange& change, bool confirms, Time no
 }
 
 // Any other change only waits, until a revocation follows it.
-Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now) {
+Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now, Origin asker) {
   std::string wait = fences_.obstacle();
   if (wait.empty()) wait = "the revocation before it has no fence yet";
   if (!queued_.last_version()) return ChangeProgress{kValid, wait};
@@ -89,7 +91,7 @@ Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now) {
       waiting_.insert_or_assign(change.version, change);
       return ChangeProgress{kValid, wait};
     }
-    const std::string obstacle = publish(**first, /*confirms=*/false, now);
+    const std::string obstacle = publish(**first, /*confirms=*/false, now, asker);
     return ChangeProgress{kValid,
                           obstacle.empty() ? "this controller has yet to deliver it" : obstacle};
   }
@@ -141,7 +143,7 @@ Time Pusher::push_queued(Time now) {
     if (is_next) {
       std::ignore = push(change, now);
     } else if (check_may_carry(change)) {
-      publish(change, /*confirms=*/false, now);
+      publish(change, /*confirms=*/false, now, /*asker=*/{});
     }
   }
   return pushed_queued_at_ + interval;
@@ -201,7 +203,8 @@ Time Pusher::step(Time now) {
     return wake;
   }
   const std::string key = message_key(pending_.parent).append(pending_.confirms ? kConfirmed : "");
-  const auto seq = publish_({.topic = kManifestTopic, .key = key, .data = pending_.data});
+  const auto seq = publish_(
+      {.topic = kManifestTopic, .key = key, .data = pending_.data, .origin = pending_.origin});
   pending_.refusal = seq ? "" : seq.error().reason;
   if (!seq) return wake;
   pending_.data = Bytes();

@@ -33,7 +33,7 @@ class Pusher {
 
   // Call it over and over until the change is in force. An error says why it is refused, and then
   // nothing is published.
-  Result<ChangeProgress> push(const ManifestChange& change, Time now);
+  Result<ChangeProgress> push(const ManifestChange& change, Time now, Origin asker = {});
   // It follows the protocol's step, so the change gets free room before any client's message does.
   // Returns when to call it again.
   Time step(Time now);
@@ -47,12 +47,13 @@ class Pusher {
     Time published_at = Time::min();
     bool confirms = false;  // a rise of the level, which a quorum have chosen
     std::string refusal;    // of the last try
+    Origin origin{};
   };
 
   Result<> check_may_carry(const ManifestChange& change) const;
   // Returns what keeps it from being published, if anything does.
-  std::string publish(const ManifestChange& change, bool confirms, Time now);
-  Result<ChangeProgress> queue(const ManifestChange& change, Time now);
+  std::string publish(const ManifestChange& change, bool confirms, Time now, Origin asker);
+  Result<ChangeProgress> queue(const ManifestChange& change, Time now, Origin asker);
   Result<const ManifestChange*> first_to_queue(const ManifestChange& change) const;
   Time push_queued(Time now);
   Result<ChangeProgress> follow_certified(const ManifestChange& change, Time now) const;

@@ -16,14 +16,15 @@ constexpr size_t kBytesInStep = 256 * KiB;
 }  // namespace
 
 TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
-                     Publish publish, BlobParts blobs)
+                     Publish publish, BlobParts blobs, Origin asker)
     : topic_(std::move(topic)),
       term_slot_(state::slot_of(topic_, kTermKey)),
       own_(own),
       donor_(donor),
       keeper_(keeper),
       publish_(std::move(publish)),
-      blobs_(blobs) {
+      blobs_(blobs),
+      asker_(asker) {
   for (const auto& [seq, slot] : keeper.table(own).changed_after(topic_, Seq(), SIZE_MAX)) {
     // planted: a-takeover-keeps-its-old-keys
     if (slot != term_slot_) stale_.insert(slot);
@@ -133,7 +134,7 @@ Result<bool> TableCopy::delete_next() {
   }
   if (key && !is_approval_key(*key)) {
     const Bytes deletion = Transaction{{{.is_deletion = true, .key = *key}}}.encode();
-    const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+    const auto seq = try_publish({.topic = topic_, .transaction = deletion, .origin = asker_});
     TRY(seq);
     if (!*seq) return false;
   }
@@ -176,7 +177,8 @@ Result<bool> TableCopy::copy_approved_deletion(const StoredMessage& message) {
   if (!approval || approval->record.content != kDeletedContent) return true;
   const Bytes deletion =
       Transaction{{{.is_deletion = true, .key = approval->record.deleted_key}}}.encode();
-  const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+  const auto seq =
+      try_publish({.topic = topic_, .transaction = deletion, .origin = message.origin});
   TRY(seq);
   return seq->has_value();
 }
@@ -205,7 +207,8 @@ Result<bool> TableCopy::publish_next(Time now) {
                                   .key = old.key,
                                   .expires_unix_ms = old.expires_unix_ms,
                                   .data = old.data,
-                                  .blob = old.blob});
+                                  .blob = old.blob,
+                                  .origin = old.origin});
     TRY(seq);
     if (!*seq) return false;
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
@@ -232,7 +235,8 @@ Result<bool> TableCopy::publish_next_record() {
     return found == copied_.end() ? CopiedKey() : found->second.seqs;
   };
   const std::string data = carry_over(record, key, find).encode();
-  const auto seq = try_publish({.topic = topic_, .key = record_key(key), .data = as_bytes(data)});
+  const auto seq = try_publish(
+      {.topic = topic_, .key = record_key(key), .data = as_bytes(data), .origin = asker_});
   TRY(seq);
   if (*seq) records_.erase(records_.begin());
   return seq->has_value();

@@ -18,8 +18,9 @@ using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
 class TableCopy {
  public:
   // Without a donor it only deletes. The keeper has all that `own` has published on the topic.
+  // A value keeps its origin. The deletions and the rollouts' records have that of the `asker`.
   TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
-            Publish publish, BlobParts blobs);
+            Publish publish, BlobParts blobs, Origin asker = {});
 
   enum class Progress { kMoving, kWaiting, kDone };
   // It does about a millisecond's work. An error says what it waits for: it goes on trying.
@@ -68,6 +69,7 @@ class TableCopy {
   state::Keeper& keeper_;
   const Publish publish_;
   const BlobParts blobs_;
+  const Origin asker_;
 
   std::vector<state::Slot> to_delete_;
   std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted

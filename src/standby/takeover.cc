@@ -31,7 +31,8 @@ const std::optional<LoggedRecord>& donor_of(const Ownership& ownership, bool acc
 tl::expected<Seq, Refusal> Takeover::write(TermRecord record, bool accepts_risk) {
   record.accepts_risk = {accepts_risk};
   const Bytes data = record.encode();
-  auto seq = parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data});
+  auto seq =
+      parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data, .origin = asker_});
   if (!seq) return seq;
   parts_.node.mark_awaited();
   return written_ = *seq;
@@ -47,7 +48,7 @@ Result<Ownership> Takeover::current_ownership() {
   return ownership;
 }
 
-tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
+tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk, Origin asker) {
   const Result<Ownership> ownership = current_ownership();
   if (!ownership) return refuse(Refusal::kNotReady, ownership.error());
   const Term newest = ownership->newest;
@@ -62,6 +63,7 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
     return check_room(donor_of(*ownership, accepts_risk));
   });
   if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
+  asker_ = asker;
   if (!has_claimed) return claim_above(*ownership, accepts_risk);
   accepts_risk_ = accepts_risk;
   return newest;
@@ -229,8 +231,10 @@ Time Takeover::step(Time now) {
     obstacle_ = ownership.error();
     return Time::max();
   }
-  if (must_renew(*ownership, now))
+  if (must_renew(*ownership, now)) {
+    asker_ = {};
     return claim_above(*ownership, /*accepts_risk=*/false) ? now : now + kRetryAfter;
+  }
   if (ownership->owner() || !ownership->is_claimed_by(parts_.own)) {
     donor_.reset();
     copy_.reset();
@@ -293,7 +297,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   // Only now does its own table have all that an earlier try has published.
   if (!copy_) {
     copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
-                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs);
+                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs, asker_);
   }
   const Result<TableCopy::Progress> progress =
       copy_->step(parts_.quorum.settled_seq(parts_.own), now);

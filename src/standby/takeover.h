@@ -36,7 +36,7 @@ class Takeover {
   // Returns its term, which is a new one unless its own is already the highest. After a refusal
   // that is not kInvalid, ask again. With `accepts_risk` it takes the newest keys that it can find,
   // even if a later term may have replaced them.
-  tl::expected<Term, Refusal> claim(bool accepts_risk);
+  tl::expected<Term, Refusal> claim(bool accepts_risk, Origin asker = {});
   // Returns when to call it again.
   Time step(Time now);
   // What the last step has waited for.
@@ -72,6 +72,9 @@ class Takeover {
   const std::string topic_;
   Seq written_;  // the last record's seq
   bool accepts_risk_ = false;
+  // The origin of all that it publishes but the copies. It has none if nobody has asked since the
+  // controller started.
+  Origin asker_;
   std::optional<Donor> donor_;  // once it has noted that its rows are being replaced
   std::optional<TableCopy> copy_;
   std::string obstacle_;

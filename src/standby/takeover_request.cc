@@ -25,7 +25,7 @@ Result<std::optional<LoggedRecord>> TakeoverRequest::poll(StandbyService& servic
   if (!ownership) return wait_for(ownership.error());
   const LoggedRecord* owner = ownership->owner();
   if (!term_) {
-    const auto term = takeover->claim(accepts_risk_);
+    const auto term = takeover->claim(accepts_risk_, asker_);
     if (!term && term.error().kind == Refusal::kInvalid) return tl::unexpected(term.error().reason);
     if (!term) return wait_for(term.error().reason);
     term_ = *term;

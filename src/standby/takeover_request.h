@@ -9,8 +9,8 @@ namespace toruscast::standby {
 // for ever.
 class TakeoverRequest {
  public:
-  TakeoverRequest(std::string topic, bool accepts_risk, Time now)
-      : topic_(std::move(topic)), accepts_risk_(accepts_risk), asked_at_(now) {}
+  TakeoverRequest(std::string topic, bool accepts_risk, Time now, Origin asker = {})
+      : topic_(std::move(topic)), accepts_risk_(accepts_risk), asked_at_(now), asker_(asker) {}
 
   // The controller's record, once no takeover can lose the keys that its term began with. Nothing
   // until then: call it again after the next step.
@@ -25,6 +25,7 @@ class TakeoverRequest {
   const std::string topic_;
   const bool accepts_risk_;
   const Time asked_at_;
+  const Origin asker_;
   bool has_challenged_ = false;
   bool was_owner_ = false;
   std::optional<Term> term_;

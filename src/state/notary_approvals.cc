@@ -62,7 +62,7 @@ tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
   written_ = *std::move(written);
   std::vector<MessageView> approvals;
   for (const auto& [key, data] : written_)
-    approvals.push_back({.topic = topic, .key = key, .data = data});
+    approvals.push_back({.topic = topic, .key = key, .data = data, .origin = request.origin});
   if (auto refusal = check_room(approvals, changes)) return tl::unexpected(std::move(*refusal));
   return approvals;
 }

@@ -28,7 +28,7 @@ constexpr std::string_view kNotOurProtocol =
 // languages depend on the types and the fixed fields, so those never change.
 constexpr size_t kLengthBytes = 4;
 
-// A Delivery is at most this much longer than its message's topic, key, id, data and targets.
+// A Delivery is about this much longer than its message's topic, key, id, data and targets.
 constexpr size_t kDeliveryOverheadBytes = 72;
 
 constexpr size_t kKeysInReply = 512;
@@ -300,10 +300,11 @@ struct Delivery {
   Extension<13, uint32_t> decoded_size{};
   Extension<14, bool> is_zstd{};    // otherwise that block is LZ4's
   Extension<15, ByteSpan> after{};  // as in a Publish
+  Extension<16, Origin> origin{};
   auto fields() {
-    return std::tuple_cat(
-        std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-        std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size, is_zstd, after));
+    return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
+                          std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size,
+                                   is_zstd, after, origin));
   }
 };
 struct Status {

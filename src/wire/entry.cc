@@ -25,18 +25,58 @@ constexpr size_t kTargetsRoomBytes = 12 + 4096 / 8;
 // The attributes of a stored message, in the order in which they follow its data. A tag is a bit of
 // the word that holds the data's size, so a message without attributes has the bytes that it had
 // in log format 14. A reader that does not know a tag sees an impossible size, and refuses the
-// entry rather than misread it. So a new tag needs a new level. Bits 17 to 24 are free.
+// entry rather than misread it. So a new tag needs a new level. Bits 17 to 25 are free.
 void for_each_attribute(auto& message, const auto& visit) {
   visit(uint32_t{1} << 31, message.targets);
   visit(uint32_t{1} << 30, message.content_hash);
   visit(uint32_t{1} << 29, message.blob);
   visit(uint32_t{1} << 28, message.change);
   visit(uint32_t{1} << 26, message.after);
-  visit(uint32_t{1} << 25, message.origin);
 }
 constexpr uint32_t kLowestSecondLevelTag = uint32_t{1} << 28;
 // This tag has no attribute after it.
 constexpr uint32_t kZstdTag = uint32_t{1} << 27;
+
+// A message with an origin has this bit in its first byte, which no topic's length has. Its three
+// lengths are then no wider than they need be, and that pays for all but two bytes of the origin.
+// So the largest message still fits into an entry. See journal/who-and-when.md.
+constexpr uint8_t kHasOrigin = 0x80;
+static_assert(kMaxTopicBytes < kHasOrigin && kMaxKeyBytes <= UINT16_MAX &&
+              kMaxPublishIdBytes <= UINT8_MAX);
+
+// All that comes before the expiry.
+void write_names(auto&& out, const StoredMessage& message) {
+  const auto& [uid, unix_ms] = message.origin;
+  if (!message.origin) return out(message.topic, message.key, message.publish_id);
+  out(uint8_t(kHasOrigin | message.topic.size()), Verbatim{as_bytes(message.topic)},
+      uint16_t(message.key.size()), Verbatim{as_bytes(message.key)},
+      uint8_t(message.publish_id.size()), Verbatim{as_bytes(message.publish_id)}, uid,
+      uint32_t(unix_ms), uint16_t(unix_ms >> 32));
+}
+
+bool begins_with_origin(const Reader& in) {
+  return !in.rest().empty() && (in.rest().front() & kHasOrigin) != 0;
+}
+
+template <class Length>
+std::string_view read_name(Reader& in, Length mark = 0) {
+  Length length = 0;
+  in(length);
+  return as_text(in.raw(length - mark));
+}
+
+void read_names(Reader& in, StoredMessage& message) {
+  if (!begins_with_origin(in)) return in(message.topic, message.key, message.publish_id);
+  message.topic = read_name(in, kHasOrigin);
+  message.key = read_name<uint16_t>(in);
+  message.publish_id = read_name<uint8_t>(in);
+  uint32_t low = 0;
+  uint16_t high = 0;
+  in(message.origin.uid, low, high);
+  message.origin.unix_ms = uint64_t{high} << 32 | low;
+  // Without a time it would be a second form of the message that has no origin.
+  if (!message.origin) message.topic = {};
+}
 
 bool is_present(ByteSpan attribute) { return !attribute.empty(); }
 bool is_present(Change attribute) { return attribute != Change(); }
@@ -87,11 +127,9 @@ bool is_well_formed_stretch(ByteSpan stretch) {
           stretch.size() <= kMaxStretchBytes);
 }
 
-// The attributes of level 3 share the room of the key, the data and the targets.
+// What a message waits for shares the room of the key, the data and the targets.
 Result<> check_room_for_attributes(const auto& message, size_t data_bytes) {
-  size_t bytes = 0;
-  for (const ByteSpan attribute : {message.after, message.origin})
-    bytes += attribute.empty() ? 0 : encoded_bytes(attribute);
+  size_t bytes = message.after.empty() ? 0 : encoded_bytes(message.after);
   bytes += message.key.size() + data_bytes + message.targets.size();
   constexpr size_t kMostBytes = kMaxKeyBytes + kMaxDataBytes + kTargetsRoomBytes;
   if (bytes <= kMostBytes) return {};
@@ -172,7 +210,7 @@ bool is_within_limits(const StoredMessage& message) {
 }
 
 bool needs_third_level(const StoredMessage& message) {
-  bool has_new_tag = message.data.is_zstd;
+  bool has_new_tag = message.data.is_zstd || message.origin;
   for_each_attribute(message, [&](uint32_t tag, const auto& attribute) {
     has_new_tag |= tag < kLowestSecondLevelTag && is_present(attribute);
   });
@@ -180,8 +218,8 @@ bool needs_third_level(const StoredMessage& message) {
 }
 
 size_t encoded_size(const StoredMessage& message) {
-  size_t size = encoded_bytes(message.topic, message.key, message.publish_id,
-                              message.expires_unix_ms, message.data.size, message.data.stored);
+  size_t size = encoded_bytes(message.expires_unix_ms, message.data.size, message.data.stored);
+  write_names([&](const auto&... fields) { size += encoded_bytes(fields...); }, message);
   for_each_attribute(message, [&](uint32_t, const auto& attribute) {
     if (is_present(attribute)) size += encoded_bytes(attribute);
   });
@@ -194,8 +232,8 @@ void append_stored(Bytes& body, const StoredMessage& message) {
     if (is_present(attribute)) size_and_tags |= tag;
   });
   Writer out(body);
-  out(message.topic, message.key, message.publish_id, message.expires_unix_ms, size_and_tags,
-      message.data.stored);
+  write_names(out, message);
+  out(message.expires_unix_ms, size_and_tags, message.data.stored);
   for_each_attribute(message, [&](uint32_t, const auto& attribute) {
     if (is_present(attribute)) out(attribute);
   });
@@ -203,8 +241,8 @@ void append_stored(Bytes& body, const StoredMessage& message) {
 
 StoredMessage read_stored(Reader& in) {
   StoredMessage message;
-  in(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data.size,
-     message.data.stored);
+  read_names(in, message);
+  in(message.expires_unix_ms, message.data.size, message.data.stored);
   for_each_attribute(message, [&](uint32_t tag, auto& attribute) {
     if ((message.data.size & tag) == 0) return;
     in(attribute);
@@ -373,9 +411,8 @@ void Entry::note_topic(std::string_view topic, size_t place) {
 }
 
 std::string_view Entry::topic_at(uint32_t place) const {
-  std::string_view topic;
-  Reader{body().subspan(place)}(topic);
-  return topic;
+  Reader in(body().subspan(place));
+  return begins_with_origin(in) ? read_name(in, kHasOrigin) : read_name<uint32_t>(in);
 }
 
 bool Entry::is_within_room(bool is_at_third_level) const {

@@ -14,6 +14,7 @@
 #include "wire/compression.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
+#include "wire/origin.h"
 #include "wire/signing.h"
 #include "wire/term_claims.h"
 
@@ -48,10 +49,10 @@ struct MessageView {
   ByteSpan blob{};   // an encoded BlobRef in place of the data, if that is large; or empty
   Change change{};
   ByteSpan transaction{};  // only in a publish: an encoded Transaction in place of the key and data
-  // These three take level 3. Each is empty, or in an encoding that its own feature defines.
+  // These two take level 3. Each is empty, or in an encoding that its own feature defines.
   ByteSpan after{};      // the messages that must be applied before this one
   ByteSpan approvals{};  // only in a publish: signatures of those who have approved it
-  ByteSpan origin{};     // who published it, and when
+  Origin origin{};       // below level 3, the controller leaves it out
 };
 
 // A message as entries and the state's values hold it.
@@ -67,7 +68,7 @@ struct StoredMessage {
   ByteSpan blob{};
   Change change{};
   ByteSpan after{};
-  ByteSpan origin{};
+  Origin origin{};  // no attribute: a message that has one begins in another form
 };
 
 // The result points into the reader's input, and is well formed only if is_within_limits().
@@ -80,7 +81,7 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch);
 
 Result<> check_limits(const MessageView& message);
 bool is_within_limits(const StoredMessage& message);
-// Whether it has an attribute or a block that level 2 does not know.
+// Whether it has an origin, an attribute or a block that level 2 does not know.
 bool needs_third_level(const StoredMessage& message);
 size_t encoded_size(const StoredMessage& message);
 void append_stored(Bytes& body, const StoredMessage& message);

@@ -66,7 +66,11 @@ std::vector<MessageView> Transaction::messages(const MessageView& request) const
     const Change change{.is_deletion = is_deletion,
                         .before = static_cast<uint8_t>(messages.size()),
                         .after = static_cast<uint8_t>(ordered.size() - messages.size() - 1)};
-    messages.push_back({.topic = request.topic, .key = key, .data = data, .change = change});
+    messages.push_back({.topic = request.topic,
+                        .key = key,
+                        .data = data,
+                        .change = change,
+                        .origin = request.origin});
   }
   messages.back().publish_id = request.publish_id;
   return messages;

@@ -135,6 +135,8 @@ foreach(group AtLevelOne RiseInAStop AtLevelTwo)
   toruscast_python_test(samples/${group} ${group})
 endforeach()
 
+toruscast_python_test(origins)
+
 foreach(group Commands Readers)
   toruscast_python_test(approvals/${group} ${group})
 endforeach()

@@ -13,6 +13,7 @@ import subprocess
 import threading
 import time
 import unittest
+from unittest import mock
 
 import raw_client as raw
 from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, wait_until
@@ -30,7 +31,8 @@ class GoodInput(ClusterTest):
             file.write_bytes(payload)
             self.assertEqual(self.nodes[4].publish(b"", file), {"source": 4, "seq": seq})
 
-        heads = [{"source": 4, "seq": seq, "topic": "launch", "key": "k"} for seq in (1, 2, 3)]
+        heads = [{"source": 4, "seq": seq, "topic": "launch", "key": "k", "uid": os.getuid(),
+                  "published_unix_ms": mock.ANY} for seq in (1, 2, 3)]
         for node in self.nodes:
             got = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", 3))
             self.assertEqual([base64.b64decode(line.pop("data")) for line in got], payloads)
@@ -221,7 +223,7 @@ class BadInput(ClusterTest):
         line = json.loads(node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))
         node.publish_lines([json.dumps(line).encode()])
         again = json.loads(node.command("subscribe", "--after", "0:1", "--count", "1", "--jsonl"))
-        self.assertEqual(again, line | {"seq": 2})
+        self.assertEqual(again, line | {"seq": 2, "published_unix_ms": mock.ANY})
         edited = node.try_command("publish", "--jsonl", input=json.dumps(line | {"key": "other"}).encode())
         self.assertEqual(json.loads(edited.stdout).get("outcome"), "refused")
 

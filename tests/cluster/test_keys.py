@@ -9,6 +9,7 @@ import sys
 import threading
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from faults import begin_again, start, start_rogue, stop, wipe
 from harness import ClusterTest, json_lines, succeed, wait_until
@@ -170,7 +171,7 @@ class Commands(Small):
         self.assertEqual([each["seq"] for each in json_lines(self.node.command(*follow, 2))], [1, 3])
         self.assertEqual(json_lines(self.node.command(*follow, 3, "--deletions"))[1],
                          {"source": 0, "seq": 2, "kind": "deleted", "transaction": [2, 3], "topic": "routes",
-                          "key": "a"})
+                          "key": "a", "uid": os.getuid(), "published_unix_ms": mock.ANY})
         with toruscast.Subscriber(self.node.socket, after={0: 1}) as subscriber:
             self.assertEqual(subscriber.next().key, "b")
         with toruscast.Subscriber(self.node.socket, after={0: 1}, with_deletions=True) as subscriber:

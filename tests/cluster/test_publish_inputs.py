@@ -6,6 +6,7 @@ import subprocess
 import sys
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from harness import ClusterTest, json_lines, message_line
 
@@ -42,7 +43,7 @@ class Inputs(ClusterTest):
         self.assertEqual([answer["seq"] for answer in self.node.publish_lines(first)], [5, 6, 7, 8])
         for before, after in zip(*map(json_lines, map(b"".join, (first, self.subscribed(4, 4, "--deletions"))))):
             moved = {"transaction": [5, 7]} if before["seq"] < 4 else {}
-            self.assertEqual(after, before | moved | {"seq": before["seq"] + 4})
+            self.assertEqual(after, before | moved | {"seq": before["seq"] + 4, "published_unix_ms": mock.ANY})
         without_its_deletion = b"".join(self.subscribed(0, 2))
         self.assert_fails(self.node.try_command("publish", "--jsonl", input=without_its_deletion), "--deletions")
 

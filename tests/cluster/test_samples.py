@@ -40,7 +40,7 @@ class SampleTest(ClusterTest):
             config = read_config(node)
             config["log"]["retain_bytes"] = 0
             write_config(node, config)
-            self.assertEqual(node.dump(), log)
+            self.assertEqual(node.dump(), [{"uid": None, "published_unix_ms": None, **row} for row in log])
 
     def start_all(self):
         start(self.nodes)

@@ -42,8 +42,10 @@ static std::vector<EntryPtr> seal_stretch(Choices& choose) {
   for (auto& [header, body] : drafts) {
     header = next;
     for (size_t left = choose.below(4); left > 0; --left, ++header.count) {
-      append_message(body,
-                     {.topic = "routes", .publish_id = "id", .data = Bytes(choose.below(64))});
+      append_message(body, {.topic = "routes",
+                            .publish_id = "id",
+                            .data = Bytes(choose.below(64)),
+                            .origin = left % 2 == 0 ? Origin{1000, 1'800'000'000'000} : Origin()});
     }
     ++next.index;
     next.first_seq = header.next_seq();

@@ -1,6 +1,8 @@
 """Compares what readers are given with the model. A wrong answer fails at once, and a refusal if it lasts."""
 
 import json
+import os
+import time
 
 import toruscast
 from applier import digest
@@ -8,6 +10,8 @@ from cluster import NotYet, complaint, eventually
 from harness import json_lines
 from jobs import judge_job
 from model import JOBS, KEYS, ORDERS, PROBES, label
+
+BEGAN_UNIX_MS = time.time_ns() // 1_000_000
 
 
 def compare_list(node, topic):
@@ -33,7 +37,8 @@ def compare_get(node, topic, key):
         raise NotYet(complaint(done))
 
 
-def compare_history(model, node, topic, key):
+def compare_history(world, node, topic, key):
+    model = world.model
     done = node.try_command("history", topic.name, key, "--json")
     row = topic.in_force().get(key)
     if done.returncode != 0:
@@ -45,6 +50,8 @@ def compare_history(model, node, topic, key):
     what = f"`history {topic.name} {key}` on {node.folder.name}"
     current = [each["seq"] for each in versions if each["current"]]
     assert current == ([row.seq] if row else []), f"{what} marks {current} as current, and the model has {row}"
+    for each in (each for each in versions if each["current"]):
+        compare_origin(world, row, each["uid"], each["published_unix_ms"], f"{what} has {row}")
     restorable = topic.restorable(key)
     for seq in (each["seq"] for each in versions):
         shown = node.try_command("history", topic.name, key, "--show", seq)
@@ -70,15 +77,24 @@ def compare_state(world, host):
             eventually(compare_get, node, topic, key)
         for key in world.random.sample(KEYS, 2):
             if world.compares_history:
-                eventually(compare_history, world.model, node, topic, key)
+                eventually(compare_history, world, node, topic, key)
 
 
-def compare_delivery(controller, delivery, what):
+def compare_origin(world, message, uid, unix_ms, what):
+    if world.cluster.settings.get("level") == 2:
+        assert (uid, unix_ms) == (None, None), f"{what}, which has an origin at level 2"
+    else:
+        assert uid == os.getuid() and BEGAN_UNIX_MS <= unix_ms <= message.acknowledged_unix_ms, \
+            f"{what} from uid {uid} at {unix_ms}, and it was acknowledged at {message.acknowledged_unix_ms}"
+
+
+def compare_delivery(world, controller, delivery, what):
     data = None if delivery.kind == "deleted" else delivery.data
     key = delivery.key if isinstance(delivery.key, str) else delivery.key.decode()
     what = f"{what} gets {delivery.source}:{delivery.seq} ({delivery.topic} {key} {label(data)})"
     if message := controller.stream.get(delivery.seq):
         assert (delivery.topic, key, data) == (message.topic, message.key, message.data), f"{what}, not {message}"
+        compare_origin(world, message, delivery.uid, delivery.published_unix_ms, what)
     else:
         assert any(delivery.seq in seqs for seqs in controller.takeovers), f"{what}, which nobody has sent"
 
@@ -105,7 +121,7 @@ def compare_subscriber(world, host):
                           if max(each.stream, default=0) > position[each.source]]:
             if not (delivery := subscriber.next(timeout=0.2)):
                 raise NotYet(f"{what} waits for {awaited[0]}")
-            compare_delivery(controllers[delivery.source], delivery, what)
+            compare_delivery(world, controllers[delivery.source], delivery, what)
             advance(delivery.source, delivery.seq, delivery.seq, is_gap=False)
 
     with toruscast.Subscriber(world.cluster.nodes[host].socket, from_start=True, after=position, with_deletions=True,

@@ -26,6 +26,8 @@ class Message:
     is_withheld: bool = False
     # It is an earlier owner's value, which a takeover may have copied under a seq of at most `seq`.
     is_inherited: bool = False
+    # It was published no later than this. A takeover's copy has its original's time.
+    acknowledged_unix_ms: int = 0
 
     def __str__(self):
         return f"{self.source}:{self.seq} ({self.topic} {self.key} {label(self.data)})"
@@ -136,7 +138,7 @@ class Model:
         if sum(mib for step, mib in self.filler.items() if step >= since_step) > LOG_MIB - 2 * SEGMENT_MIB:
             self.caught_up_in_step[host] = self.step
 
-    def acknowledge(self, controller, last_seq, topic, changes):
+    def acknowledge(self, controller, last_seq, topic, changes, unix_ms=0):
         """`changes` has a key and its data for each seq that the request has taken."""
         first_seq = last_seq + 1 - len(changes)
         assert first_seq > controller.last_seq, f"source {controller.source} gives seq {first_seq} a second time"
@@ -144,7 +146,8 @@ class Model:
         if topic in (FILLER, PROBES, JOBS):
             return
         for seq, (key, data) in enumerate(changes, first_seq):
-            message = controller.stream[seq] = Message(controller.source, seq, topic, key, data, self.step)
+            message = controller.stream[seq] = Message(controller.source, seq, topic, key, data, self.step,
+                                                       acknowledged_unix_ms=unix_ms)
             if topic != ORDERS:
                 self.topics[topic].past[key].append(message)
 
@@ -167,7 +170,8 @@ class Model:
                 Message(taker.source, taker.last_seq, topic.name, key, data, self.step, is_inherited=True)
                 for data in (*(each.data for each in topic.restorable(key)), None)]
             if key in in_force:
-                copy = Message(taker.source, seqs[key], topic.name, key, in_force[key].data, self.step)
+                copy = Message(taker.source, seqs[key], topic.name, key, in_force[key].data, self.step,
+                               acknowledged_unix_ms=in_force[key].acknowledged_unix_ms)
                 taker.stream[copy.seq] = topic.past[key][-1] = copy
         topic.owner, topic.has_changed_hands, topic.member_left_at = taker, True, 0
         topic.is_complete &= not taker.has_been_revoked

@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import time
 
 from applier import Applier, digest
 from cluster import HOSTS, Cluster, NotYet, complaint, eventually
@@ -102,7 +103,7 @@ class World:
         return True
 
     def acknowledge(self, controller, seq, topic, changes):
-        self.model.acknowledge(controller, seq, topic, changes)
+        self.model.acknowledge(controller, seq, topic, changes, time.time_ns() // 1_000_000)
         for key, data in changes:
             note_change(self, topic, key, data)
             if data is not None:

@@ -197,9 +197,47 @@ TEST(StoredMessage, TheLargestHasRoomForAnySetOf4096Nodes) {
   StoredMessage stored = uncompressed({topic, key, id, 0, data, all});
   stored.content_hash = 1;
   EXPECT_LE(encoded_size(stored), Entry::kMaxBodyBytes);
+  stored.origin = {UINT32_MAX, Origin::kLatestUnixMs};
+  EXPECT_LE(encoded_size(stored), Entry::kMaxBodyBytes);
   EXPECT_FALSE(check_limits({topic, key, id, 0, data, wider}));
   EXPECT_FALSE(is_within_limits(uncompressed({topic, key, id, 0, data, wider})));
   EXPECT_TRUE(check_limits({topic, key, id, 0, ByteSpan(data).subspan(1), wider}));
+}
+
+TEST(StoredMessage, AnOriginTakesTwoBytesAndLevel3) {
+  const std::string key(kMaxKeyBytes, 'k');
+  StoredMessage message{.topic = "launch", .key = key, .publish_id = "id"};
+  const size_t plain_bytes = encoded_size(message);
+  for (const Origin origin : {Origin{0, 1}, Origin{1'234'567'890, 1'800'000'000'123},
+                              Origin{Origin::kUnknownUser, Origin::kLatestUnixMs}}) {
+    message.origin = origin;
+    Bytes body;
+    append_stored(body, message);
+    EXPECT_EQ(body.size(), plain_bytes + 2);
+    EXPECT_EQ(body.size(), encoded_size(message));
+
+    SampleStream stream;
+    Header header = header_after(Source(0), nullptr, Incarnation(1));
+    header.count = 1;
+    const EntryPtr entry = Entry::seal(header, body, stream.cluster, *stream.signer);
+    const StoredMessage read = *entry->messages().begin();
+    EXPECT_EQ(std::tie(read.topic, read.key, read.publish_id, read.origin),
+              std::tie(message.topic, message.key, message.publish_id, origin));
+    EXPECT_TRUE(entry->has_topic([](std::string_view topic) { return topic == "launch"; }));
+    EXPECT_TRUE(entry->needs_third_level());
+  }
+}
+
+TEST(StoredMessage, AnOriginWithoutATimeIsMalformed) {
+  Bytes body;
+  append_stored(body, {.topic = "t", .origin = {0, 1}});
+  const auto is_well_formed = [&] {
+    Reader in(body);
+    return is_within_limits(read_stored(in)) && in.done();
+  };
+  EXPECT_TRUE(is_well_formed());
+  *std::ranges::find(body, 1) = 0;
+  EXPECT_FALSE(is_well_formed());
 }
 
 TEST(Targets, NameTheirNodesInTheirOwnEpochAlone) {
