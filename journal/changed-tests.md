@@ -425,3 +425,13 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - `node_fuzz` picks its level at random, and the procedures excuse a refusal for `max_state_keys` on a topic with approvals.
 - The alert for catching up lost its label `state`, and those for links their `port`.
 - Where a test compares whole lines of `subscribe --jsonl` or `log dump --jsonl`, it now expects `uid` and `published_unix_ms` too, and in the samples of earlier releases that both are null.
+
+## Races in the tests
+
+[The kinds](races-in-tests.md) are described with their causes. No limit, timing or seed of a fault has changed.
+
+- **A flood waits for its nodes.** Five tests that turn logs over now wait until the nodes have each batch: in `test_conditions`, `test_rollout`, `test_site`, `test_values_before_orders` and `test_waiting_orders`. The one in `test_site` sends its 200 messages in four batches.
+- **A read waits for the node to have the value:** `HalfWay.test_the_controller_dies_and_the_retry…`.
+- **`apply` may say that it waits.** Three tests that compare all of its output now leave those lines out: in `test_routes`, `test_cursor_lineage` and `test_rights`.
+- The proxy of `test_a_late_retry_of_a_plain_id…` hangs up only once the client's `send` has returned.
+- The tables of `test_back_pressure` are random bytes. They were zeros, which no longer fill a log since entries are dense.

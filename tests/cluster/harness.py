@@ -4,6 +4,7 @@ import base64
 import functools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -34,6 +35,12 @@ def succeed(program, *arguments, input=b""):
 
 def json_lines(output):
     return [json.loads(line) for line in output.splitlines()]
+
+
+def without_waits(said):
+    """What `apply` has said, except that it waits, as it may for a moment on any node that is a little late."""
+    return "".join(line for line in said.splitlines(keepends=True)
+                   if not re.match(r"toruscast: (waiting until this node|\S+ waits: )", line))
 
 
 def message_line(data, topic="launch", key="k", **more):
@@ -126,6 +133,12 @@ class Node:
 
     def publish_lines(self, lines, *arguments):
         return json_lines(self.command("publish", "--jsonl", *arguments, input=b"".join(lines)))
+
+    def publish_in_step(self, lines, nodes):
+        """Returns once these nodes have the lines. An acknowledgement alone lets a late node fall past retention."""
+        last = self.publish_lines(lines)[-1]
+        for node in nodes:
+            node.wait_delivered(last["source"], last["seq"])
 
     def dump(self):
         return json_lines(succeed("toruscast", "log", "dump", "--data", self.data, "--jsonl"))

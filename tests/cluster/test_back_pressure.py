@@ -1,5 +1,6 @@
 """A controller of real daemons is held back by nodes that it has no link to."""
 
+import os
 import signal
 import sys
 import unittest
@@ -12,7 +13,7 @@ from manifests import change_manifest, controller_setting, setting
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
 
-TABLE = bytes(60_000)
+TABLE = os.urandom(60_000)  # Only what does not compress fills the logs.
 
 
 class BackPressure(ClusterTest):

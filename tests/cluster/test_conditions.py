@@ -102,7 +102,7 @@ class Conditions(ClusterTest):
         self.assertEqual(self.second.publish(b"new", topic="locks")["seq"], old)
 
         def logs_have_turned_over():
-            self.first.publish_lines(message_line(os.urandom(60_000)) for _ in range(100))
+            self.first.publish_in_step((message_line(os.urandom(60_000)) for _ in range(100)), self.nodes)
             return all(line["source"] != 0 or line["seq"] > old for node in self.nodes for line in node.dump())
 
         wait_until(logs_have_turned_over, "no log has the first owner's values")

@@ -9,7 +9,7 @@ import struct
 import unittest
 from pathlib import Path
 
-from harness import wait_until
+from harness import wait_until, without_waits
 from test_moved_cursor import MovedCursorTest
 from test_orders import order
 
@@ -127,7 +127,7 @@ class OnePath(LineageTest):
             self.send(order(turn))
             for name in ("one", "two"):
                 done = self.apply("--count", "1", "--name", name)
-                self.assertEqual((done.returncode, done.stderr), (0, b""))
+                self.assertEqual((done.returncode, without_waits(done.stderr.decode())), (0, ""))
                 self.change_container()
         self.assertEqual(self.handed(), ["before", "waiting", "waiting", *"001122"])
 

@@ -262,6 +262,7 @@ class HalfWay(ValueCluster):
         self.controller.wait_ready()
         self.assert_nothing_is_left()
         self.assertEqual(json.loads(self.begin().communicate()[0])["seq"], 3)
+        self.far.wait_delivered(0, 3)
         self.assert_gets(self.far, self.data)
 
     def test_the_controller_dies_before_its_offer_is_in_its_log(self):

@@ -125,9 +125,18 @@ class EitherClient:
 
     def test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message(self):
         second = raw.frame(raw.ACKNOWLEDGED, struct.pack("<IQ", 0, 2))
-        publisher = self.publisher(Proxy(self, lambda frame: None if frame == second else frame).server_address)
+        send_has_returned = threading.Event()
+
+        def hang_up_at_the_second_answer(frame):
+            if frame != second:
+                return frame
+            send_has_returned.wait()  # A send that sees the hang-up would try again at once.
+            return None
+
+        publisher = self.publisher(Proxy(self, hang_up_at_the_second_answer).server_address)
         publisher.call("publish launch k job-1")
         publisher.call("send launch k job-2")
+        send_has_returned.set()
         self.nodes[0].wait_delivered(0, 2)
         publish_other_ids(self.nodes[0])
         publisher.call("send launch k job-3")

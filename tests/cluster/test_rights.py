@@ -18,7 +18,7 @@ from pathlib import Path
 
 import raw_client as raw
 from faults import configure, read_config
-from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, wait_until, without_waits
 
 # These users and groups need no accounts. SOCKET_GROUP stands for the package's group toruscast.
 User = collections.namedtuple("User", "uid gid groups")
@@ -124,7 +124,7 @@ class Rights(ClusterTest):
         self.assertIn(b'apply = ["launch"]', unheard.stderr)
         self.assertIn(b"no apply is running", self.ask(READER, "applied", 1).stdout)
         self.assertIn(b"operate = true", self.ask(SCHEDULER, "forget-apply", "any").stderr)
-        self.assertEqual(apply_as(SCHEDULER).stderr, b"")
+        self.assertEqual(without_waits(apply_as(SCHEDULER).stderr.decode()), "")
         self.assertEqual(self.ask(READER, "applied", 1).returncode, 0)
 
     def test_sighup_applies_the_grants_and_names_what_needs_a_restart(self):

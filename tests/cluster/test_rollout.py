@@ -467,7 +467,7 @@ class History(RolloutTest):
         self.roll_out(value("third"))
 
         def is_trimmed():
-            self.nodes[0].publish_lines([message_line(os.urandom(16000))] * 8)
+            self.nodes[0].publish_in_step([message_line(os.urandom(16000))] * 8, self.nodes)
             return all(line["topic"] != "routes" for node in self.nodes for line in node.dump())
         wait_until(is_trimmed, "retention has taken all of it")
         self.nodes[0].stop()

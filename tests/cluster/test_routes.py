@@ -14,7 +14,7 @@ from unittest import mock
 
 from faults import (FaultTest, begin_again, configure, links_up, start, start_rogue, stop,
                     wait_status, wipe)
-from harness import BIN, PATIENCE_S, ClusterTest, FolderTest, is_running, message_line, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, FolderTest, is_running, message_line, wait_until, without_waits
 from manifests import controller_setting
 
 INSTALL_ROUTES = Path(__file__).parents[2] / "examples/routes/install-routes"
@@ -71,8 +71,9 @@ class Routes(FaultTest):
             wanted += f"installed table 0:{seq}\n"
             for node, installer in installers.items():
                 output = node.folder / "installed"
-                wait_until(lambda: len(output.read_text()) >= len(wanted) or installer.poll(), "it has run")
-                self.assertEqual(output.read_text(), wanted)
+                wait_until(lambda: len(without_waits(output.read_text())) >= len(wanted) or installer.poll(),
+                           "it has run")
+                self.assertEqual(without_waits(output.read_text()), wanted)
                 self.assertEqual(self.routes(installer), table)
         self.assertGreater(outvoted(), 0, "the liars sent no forgery")
 

@@ -432,7 +432,8 @@ class UnderTraffic(SiteTest):
         for node in self.nodes:
             node.start()
         self.controller.wait_ready()
-        self.controller.publish_lines(message_line(os.urandom(60000)) for _ in range(200))
+        for _ in range(4):
+            self.controller.publish_in_step((message_line(os.urandom(60000)) for _ in range(50)), self.nodes)
         _, receipt = self.end_epoch()
         self.assertGreater(self.nodes[1].dump()[0]["seq"], 1)
 

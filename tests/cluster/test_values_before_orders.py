@@ -106,7 +106,7 @@ class ValuesBeforeOrders(ValuesTest):
         start(others)
         self.nodes[0].wait_ready()
         while any(node.dump()[0]["seq"] < 10 for node in others):
-            self.nodes[0].publish(os.urandom(60_000), "--to", "1")
+            self.nodes[0].publish_in_step([message_line(os.urandom(60_000), to="1")], others)
         self.node.start()
         self.send(order("after the gap"))
         self.assert_fails(self.apply(), "--accept-gaps")

@@ -28,6 +28,7 @@ class WaitingTest(OrdersTest):
         begin_again(self, log={"retain_bytes": 10 << 20, "segment_bytes": 2 << 20})
 
     def trim(self, seq):
+        self.node.wait_delivered(0, seq)
         while min(row["seq"] for row in self.node.dump() if row["source"] == 0) <= seq:
             self.send(*(message_line(os.urandom(60_000), to="7") for _ in range(35)))
 
@@ -149,11 +150,10 @@ class Waits(WaitingTest):
 
 class Changes(WaitingTest):
     def test_a_trimmed_table_still_counts_and_one_in_a_gap_does_not(self):
-        begin_again(self, log={"retain_bytes": 10 << 20, "segment_bytes": 2 << 20})
+        self.begin_with_a_short_log()
         replaced, table = self.table(key="other"), self.slow_table()
         self.table(key="other")
-        while self.node.dump()[0]["seq"] <= 3:
-            self.send(*(message_line(os.urandom(60_000), to="7") for _ in range(35)))
+        self.trim(3)
         self.start_installer()
         self.start_apply("--accept-gaps")
         self.launch("job", table)
