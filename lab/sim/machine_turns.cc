@@ -119,11 +119,12 @@ void Machine::step() {
 
 // Returns when to try again.
 Time Machine::begin_seal() {
+  process_->seal_pacer.note_waiting(process_->node().unsealed_messages(), clock_.now());
   const Time due = process_->seal_pacer.next(process_->node().is_seal_hurried());
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();
-  const Duration spacing = process_->replica->pacer().seal_spacing(job->size());
+  const auto spacing = process_->replica->pacer().seal_spacing(job->size());
   process_->seal_pacer.note_seal(spacing, clock_.now());
   process_->seal = std::move(job);
   schedule<&Machine::finish_seal>(clock_.now() +

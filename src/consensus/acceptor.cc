@@ -190,8 +190,11 @@ Time Acceptor::step() {
   send_fetched();
   const bool voted = cast_votes();
   const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
-  if (leader_ && (!leader_->unsynced.empty() || log_.durably_committed() != log_.committed()))
-    context_.urgency.disk = true;
+  // Where turns are long, the votes leave at once. The note that an entry is committed then waits
+  // for the next usual commit, since the sentinels' acks take longer still.
+  if (voted && context_.has_long_turns) context_.urgency.to_write.set();
+  const bool owes_note = !context_.has_long_turns && log_.durably_committed() != log_.committed();
+  if (leader_ && (!leader_->unsynced.empty() || owes_note)) context_.urgency.disk = true;
   return voted ? context_.now : wake;
 }
 

@@ -41,6 +41,11 @@ class Proposer {
   // It stays hurried until a seal has taken the open batch.
   void hurry_seal() { is_hurried_ |= batch_.header.count > 0; }
   bool is_hurried() const { return is_hurried_; }
+  size_t unsealed_messages() const {
+    size_t count = batch_.header.count;
+    for (const Draft& draft : drafts_) count += draft.header.count;
+    return count;
+  }
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);

@@ -131,22 +131,26 @@ bool ClientServer::take_publishes(Time now) {
   return admit_publishes(now);
 }
 
+Time ClientServer::next_look(Time now) const {
+  return now < has_busy_publishers_until_ ? now + kBusyPublishersGap : Time::max();
+}
+
 // The publishes only join the controller's open batch. No link is read or written, so such a look
 // costs a small part of what a turn does.
-bool ClientServer::sleep_until(Time end) {
-  bool has_taken = false;
-  Time now = std::chrono::steady_clock::now();
-  while (now < has_busy_publishers_until_ && now + kBusyPublishersGap < end) {
-    std::this_thread::sleep_for(kBusyPublishersGap);
-    now = std::chrono::steady_clock::now();
-    for (const auto& session : sessions_) {
-      if (session->profile().kind == ClientProfile::Kind::kPublisher)
-        session->socket().expect_input();
-    }
-    has_taken |= take_publishes(now);
+bool ClientServer::look_for_publishes(Time now) {
+  for (const auto& session : sessions_) {
+    if (session->profile().kind == ClientProfile::Kind::kPublisher)
+      session->socket().expect_input();
   }
-  std::this_thread::sleep_until(end);
-  return has_taken;
+  return take_publishes(now);
+}
+
+// Where turns are long, a publish would only wait for a seal. Just that of a client which awaits no
+// other answer is sealed at once, and so is worth a wake-up.
+void ClientServer::choose_urgency(Session& session) {
+  if (!session.has_published()) return;
+  session.socket().set_urgent(core_.replica().pacer().long_interval() == 0s ||
+                              !session.has_unanswered());
 }
 
 void ClientServer::feed_after_large_commit() {
@@ -172,6 +176,7 @@ Time ClientServer::serve(Time now) {
   bool has_finished = false;
   for (Session* session : awake_) {
     counting_memory(*session, [&] { wake = std::min(wake, session->end_turn(now)); });
+    choose_urgency(*session);
     is_memory_wanted |= session->lacks_memory();
     has_finished |= session->finished();
   }
@@ -290,6 +295,7 @@ bool ClientServer::admit_publishes(Time now) {
       obstacle = progress;
     if (progress != Session::Progress::kTaken) continue;
     ++taken;
+    choose_urgency(session);
     line_up(place);
   }
   if (waiting.empty() && !obstacle) publishers_.note_idle();

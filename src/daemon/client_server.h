@@ -24,9 +24,10 @@ class ClientServer {
 
   // Hands the controller the publishes that it has room for. False if there were none.
   bool take_publishes(Time now);
-  // For the rest of a turn that nothing may interrupt. A publisher's socket may hold less than a
-  // long turn brings, so meanwhile this goes on taking publishes. False if there were none.
-  bool sleep_until(Time end);
+  // A publisher's socket may hold less than a long turn brings. So a rest that would end after this
+  // time stops for look_for_publishes(), which returns false if there were none.
+  Time next_look(Time now) const;
+  bool look_for_publishes(Time now);
   // Subscribers are usually fed at the end of a turn, after the links. A turn that follows a large
   // commit is long, and pushes that commit out of the log's cache, so they get it before the turn.
   void feed_after_large_commit();
@@ -51,6 +52,7 @@ class ClientServer {
   void pause_accepting(Listener& listener, Time until);
   void take_last_reports(Time now);
   void find_awake_sessions();
+  void choose_urgency(Session& session);
   bool admit_publishes(Time now);
   bool take_other_requests(Time now);
   void feed_subscribers(Time now);

@@ -68,8 +68,8 @@ class ClientSocket {
   bool has_news() const { return has_news_; }
   // For a read without a word from the loop.
   void expect_input() { has_news_ = readable_ = true; }
-  // From now on its input wakes the loop from a rest.
-  void make_urgent() { loop_.set_urgent(fd_.get(), true); }
+  // Whether its input wakes the loop from a rest.
+  void set_urgent(bool urgent) { loop_.set_urgent(fd_.get(), urgent); }
 
   // Asks the kernel whether the client has hung up. What it has sent can then still be read.
   bool check_for_hang_up();

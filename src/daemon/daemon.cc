@@ -4,7 +4,9 @@
 #include <sys/epoll.h>
 
 #include <csignal>
+#include <thread>
 
+#include "broadcast/bulk_receiver.h"
 #include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
@@ -117,11 +119,20 @@ class Daemon {
   // Until its next turn a busy node minds only what is urgent, and frames wait in the sockets.
   // Returns how many events have broken the rest.
   size_t rest() {
-    const Duration left = pacer_.next() - steady_clock::now();
-    if (left <= 0s) return 0;
-    if (pacer_.allow_interruption()) return loop_.poll_urgent(left);
-    if (clients_.sleep_until(pacer_.next())) wake_ = Time::min();
-    return 0;
+    Time now = steady_clock::now();
+    if (now >= pacer_.next()) return 0;
+    const bool may_be_broken = pacer_.allow_interruption();
+    while (true) {
+      const Time end = std::min(pacer_.next(), clients_.next_look(now));
+      if (!may_be_broken) {
+        std::this_thread::sleep_until(end);
+      } else if (const size_t events = loop_.poll_urgent(end - now); events > 0) {
+        return events;
+      }
+      if (end == pacer_.next()) return 0;
+      if (clients_.look_for_publishes(steady_clock::now())) wake_ = Time::min();
+      if (now = steady_clock::now(); now >= pacer_.next()) return 0;
+    }
   }
 
   // Between two turns, a proposal takes its next step. No other link is written.
@@ -133,6 +144,7 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     core_.replica().begin_turn(now, std::chrono::system_clock::now());
+    core_.mesh().ring_for_certificates(pacer_.long_interval() >= BulkReceiver::kLongTurn);
     return advance(now, pacer_.ports_to_write());
   }
 

@@ -4,6 +4,7 @@ namespace toruscast {
 
 Time Sealer::step(Node& node, const Pacer& turns, Time now) {
   if (worker_ && worker_->done()) node.finish_seal(*collect());
+  pacer_.note_waiting(node.unsealed_messages(), now);
   if (const Time due = pacer_.next(node.is_seal_hurried()); now < due) return due;
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();

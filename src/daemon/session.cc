@@ -293,7 +293,6 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
           *seq, now, [] { return std::chrono::system_clock::now().time_since_epoch() / 1ns; });
     note_admitted(*seq, message, now);
     has_published_ = true;
-    socket_.make_urgent();
     hold_until_ = Time::max();
     refuse_at_ = Time::max();
     return Progress::kTaken;

@@ -69,6 +69,8 @@ class Session {
   // It needs nothing until its socket or the log has news.
   bool is_asleep() const;
   bool finished() const;
+  bool has_published() const { return has_published_; }
+  bool has_unanswered() const { return !unanswered_.empty(); }
   // Its next request is too large to be read until other clients hold less.
   bool lacks_memory() const { return lacks_memory_; }
   // Its part of the memory that all clients share.

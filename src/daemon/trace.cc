@@ -47,6 +47,7 @@ class TracedMesh final : public Mesh, private LinkListener {
   }
   bool has_room(Port port) const override { return mesh_->has_room(port); }
   void set_urgent(PortSet ports) override { mesh_->set_urgent(ports); }
+  void ring_for_certificates(bool rings) override { mesh_->ring_for_certificates(rings); }
   void earn_for_entry(size_t entry_bytes) override { mesh_->earn_for_entry(entry_bytes); }
   void reset(Port port) override { mesh_->reset(port); }
   Result<> adopt(const MeshOptions& options, PortSet cut_off) override {

@@ -44,7 +44,7 @@ struct Connection {
   int socket = -1;                   // the channel's, for as long as that is open
   std::optional<Doorbell> doorbell;  // if either end is a controller
   bool hears_rings = false;
-  bool has_queued_proposal = false;
+  bool owes_ring = false;
   bool was_rung = false;  // since it was last written
   bool is_outgoing = false;
   std::optional<Port> knock;  // whose limit an incoming connection was let in on
@@ -99,7 +99,9 @@ class TlsMesh final : public Mesh {
     Connection* connection = links_[port.value].current;
     if (!connection) return;
     connection->channel->queue(frame);
-    connection->has_queued_proposal |= std::holds_alternative<Accept>(frame);
+    connection->owes_ring |=
+        std::holds_alternative<Accept>(frame) ||
+        (rings_for_certificates_ && std::holds_alternative<Certificate>(frame));
   }
 
   bool has_room(Port port) const override {
@@ -169,6 +171,8 @@ class TlsMesh final : public Mesh {
         up->channel->set_urgent(ports[port] || up->was_rung);
     }
   }
+
+  void ring_for_certificates(bool rings) override { rings_for_certificates_ = rings; }
 
   void earn_for_entry(size_t entry_bytes) override {
     for (Link& link : links_) link.account.earn_for_entry(entry_bytes);
@@ -445,7 +449,7 @@ class TlsMesh final : public Mesh {
     const bool was_full = !channel.has_room();
     const Time next = channel.flush(now_);
     connection.was_rung = false;
-    if (std::exchange(connection.has_queued_proposal, false) && channel.is_open()) ring(connection);
+    if (std::exchange(connection.owes_ring, false) && channel.is_open()) ring(connection);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }
@@ -495,6 +499,7 @@ class TlsMesh final : public Mesh {
   TlsContext tls_;
   LinkListener* listener_ = nullptr;
   bool listener_has_news_ = false;  // from within this step
+  bool rings_for_certificates_ = false;
   SendPool send_pool_;
   WorkAccount strangers_account_;
   std::vector<Link> links_;            // by port

@@ -57,6 +57,8 @@ class Mesh : public Links {
   virtual Time step(Time now, PortSet ports = PortSet().set()) = 0;
   // Marks these links as urgent in the loop, and no others.
   virtual void set_urgent(PortSet ports) = 0;
+  // A proposal always wakes the other end. This says whether its certificate does too.
+  virtual void ring_for_certificates(bool rings) = 0;
   // This node has decided an entry, so every neighbour may cause more work.
   virtual void earn_for_entry(size_t entry_bytes) = 0;
   // Hangs up at the next step(). The link comes up again by itself.

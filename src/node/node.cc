@@ -479,6 +479,10 @@ void Node::hurry_seal() { parts_->proposer->hurry_seal(); }
 
 bool Node::is_seal_hurried() const { return parts_->proposer && parts_->proposer->is_hurried(); }
 
+size_t Node::unsealed_messages() const {
+  return parts_->proposer ? parts_->proposer->unsealed_messages() : 0;
+}
+
 bool Node::offer_blobs(const BlobOffers& offers) { return parts_->proposer->offer_blobs(offers); }
 
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }

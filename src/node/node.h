@@ -59,6 +59,8 @@ class Node final : public LinkListener {
   // next seal is then hurried: see SealPacer.
   void hurry_seal();
   bool is_seal_hurried() const;
+  // How many admitted messages wait for a seal to begin.
+  size_t unsealed_messages() const;
   // On a controller: adds an entry that replaces its offers. False if it cannot just now.
   bool offer_blobs(const BlobOffers& offers);
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.

@@ -40,7 +40,8 @@ constexpr Duration kLongestCommitDelay = 40ms;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
-constexpr Duration kStarvedSealSpacing = 100ms;
+// The waiting messages take off about half of this at a controller with 30 of them a second.
+constexpr Duration kStarvedSealSpacing = 200ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
 
@@ -110,11 +111,11 @@ void Pacer::set_neighbours_interval(Port port, Duration interval) {
 // Each entry costs every node some work, whatever its size. So where turns are long, a message may
 // wait for others half as long as those turns delay it on its way. A node with the longest turns
 // needs its cores more than short waits, on any torus. Full entries gain nothing by waiting.
-Duration Pacer::seal_spacing(size_t entries) const {
-  if (!has_many_entries_) return std::min(kQuietSealSpacing, interval_);
+SealPacer::Spacing Pacer::seal_spacing(size_t entries) const {
+  if (!has_many_entries_) return {std::min(kQuietSealSpacing, interval_)};
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
-  const Duration gathering = interval_ >= kStarvedInterval ? kStarvedSealSpacing : delay / 2;
-  return kBusySealSpacing + std::max(gathering, delay / 2) / static_cast<int64_t>(entries);
+  const Duration gathering = interval_ >= kStarvedInterval ? kStarvedSealSpacing : delay;
+  return {kBusySealSpacing, std::max(gathering, delay) / static_cast<int64_t>(entries)};
 }
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
@@ -131,9 +132,11 @@ bool Pacer::wakes_for_commit() const {
   return diameter_ < kDeepDiameter || long_interval() < kStarvedInterval;
 }
 
-// An interruption costs about as much as a turn, so a node that is short of cores allows none.
+// An interruption costs about as much as a turn, so a node that is short of cores allows none. But
+// few nodes of a deep torus are controllers or their neighbours, and all the others wait for those.
 bool Pacer::allow_interruption() {
-  return !is_short_of_cores() && interruptions_++ < kMostInterruptions;
+  const bool is_worth_it = diameter_ >= kDeepDiameter && interval_for_cores() <= kStarvedInterval;
+  return (is_worth_it || !is_short_of_cores()) && interruptions_++ < kMostInterruptions;
 }
 
 // It goes by the mean length of one wait, which is about the same for all nodes of a machine. The

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "ports/links.h"
+#include "replica/seal_pacer.h"
 #include "torus/shape.h"
 
 namespace toruscast {
@@ -47,7 +48,7 @@ class Pacer {
   PortSet ports_to_write() const { return ~held_; }
   Duration interval() const { return interval_; }
   // How long a controller gathers messages, after a seal of so many entries.
-  Duration seal_spacing(size_t entries) const;
+  SealPacer::Spacing seal_spacing(size_t entries) const;
   // A commit that no controller waits for may begin from then on.
   Time next_commit() const { return next_commit_; }
   void note_commit();

@@ -133,6 +133,16 @@ TEST(Pacer, RestsLongerOnAMachineThatIsShortOfCores) {
   EXPECT_EQ(busy_interval(make_pacer(), 900us, 18ms), 20ms);
 }
 
+TEST(Pacer, LetsAProposalBreakALongRestOnlyOnADeepTorus) {
+  Pacer deep = make_pacer();
+  ASSERT_EQ(busy_interval(deep, 600us, 1500us), 10ms);
+  EXPECT_TRUE(deep.allow_interruption());
+
+  Pacer shallow(*Shape::parse("4x4x4"), NodeId(0), {});
+  ASSERT_EQ(busy_interval(shallow, 600us, 1500us), 10ms);
+  EXPECT_FALSE(shallow.allow_interruption());
+}
+
 TEST(Pacer, ComesBackFromLongRestsOnceThereAreCoresAgain) {
   Pacer pacer = make_pacer();
   ASSERT_EQ(busy_interval(pacer, 600us, 18ms), 20ms);
@@ -178,12 +188,12 @@ TEST(Pacer, DoublesTheSitesPaceWhenTheyDoNot) {
 TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
-  EXPECT_EQ(pacer.seal_spacing(1), 2ms);
+  EXPECT_EQ(pacer.seal_spacing(1).gathering, 0s);
   pacer.set_slow_links(true);
-  EXPECT_EQ(pacer.seal_spacing(1), 9500us);
+  EXPECT_EQ(pacer.seal_spacing(1).gathering, 15ms);
   busy_interval(pacer, 100us, 1ms);
-  EXPECT_EQ(pacer.seal_spacing(1), 102ms);
-  EXPECT_EQ(pacer.seal_spacing(16), 8250us);
+  EXPECT_EQ(pacer.seal_spacing(1).gathering, 200ms);
+  EXPECT_EQ(pacer.seal_spacing(16).gathering, 12500us);
 }
 
 int commits_in_100_turns(Pacer pacer) {
