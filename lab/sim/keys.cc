@@ -24,12 +24,13 @@ class ToyKey final : public Signer, public Verifier {
   bool verify(ByteSpan statement, ByteSpan signature) const override {
     return std::ranges::equal(sign(statement), signature);
   }
-  Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
-    return sign(make(commitment_of({})));
-  }
   Bytes commitment_of(ByteSpan) const override { return sign({}); }
 
  private:
+  Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
+    return sign(make(commitment_of({})));
+  }
+
   uint64_t secret_;
 };
 

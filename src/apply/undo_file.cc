@@ -60,18 +60,15 @@ Result<Undo> load(const fs::path& file) try {
 }
 
 Result<> save_value(const client::ValueFile& value, const fs::path& file) {
-  const fs::path draft = file.string() + ".next";
-  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!fd) return fail("cannot write {}: {}", draft.string(), std::strerror(errno));
-  try {
-    value.write_to(fd.get());
-  } catch (const client::Error& error) {
-    fs::remove(draft);  // the cursor needs the room
-    return fail("{}: {}", draft.string(), error.what());
-  }
-  TRY(sync_path(draft));
-  fs::rename(draft, file);
-  return sync_path(file.parent_path());
+  const auto write = [&](int fd) -> Result<> {
+    try {
+      value.write_to(fd);
+    } catch (const client::Error& error) {
+      return fail("{}: {}", file.string(), error.what());
+    }
+    return {};
+  };
+  return replace_durably(file, write, 0600);
 }
 
 void remove_values_but(const fs::path& kept, const fs::path& file) {

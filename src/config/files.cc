@@ -17,6 +17,30 @@ auto failed_to(std::string_view verb, const std::filesystem::path& file) {
   return fail("cannot {} {}: {}", verb, file.string(), why);
 }
 
+ContentWriter text_writer(const std::filesystem::path& file, std::string_view text) {
+  return [&file, text](int fd) -> Result<> {
+    for (std::string_view rest = text; !rest.empty();) {
+      const ssize_t written = ::write(fd, rest.data(), rest.size());
+      if (written < 0) return failed_to("write", file);
+      rest.remove_prefix(written);
+    }
+    return {};
+  };
+}
+
+// A draft that fails is removed, since the disk may be full.
+Result<> replace_from_draft(const std::filesystem::path& file, const char* suffix, unsigned mode,
+                            const ContentWriter& write) {
+  const std::string draft = file.string() + suffix;
+  ::unlink(draft.c_str());  // One that a crash has left may have another mode.
+  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!fd) return failed_to("write", file);
+  Result<> outcome = write(fd.get());
+  if (outcome && ::rename(draft.c_str(), file.c_str()) != 0) outcome = failed_to("write", file);
+  if (!outcome) ::unlink(draft.c_str());
+  return outcome;
+}
+
 }  // namespace
 
 Result<std::string> read_small_file(const std::filesystem::path& file, size_t max_bytes) {
@@ -64,24 +88,20 @@ Result<std::string> read_secret_key(const std::filesystem::path& file) {
 }
 
 Result<> write_small_file(const std::filesystem::path& file, std::string_view text, unsigned mode) {
-  const std::string draft = file.string() + ".new";
-  ::unlink(draft.c_str());  // one that a crash left may have another mode
-  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!fd) return failed_to("write", file);
-  while (!text.empty()) {
-    const ssize_t written = ::write(fd.get(), text.data(), text.size());
-    if (written < 0) return failed_to("write", file);
-    text.remove_prefix(written);
-  }
-  if (::rename(draft.c_str(), file.c_str()) != 0) return failed_to("write", file);
-  return {};
+  return replace_from_draft(file, ".new", mode, text_writer(file, text));
 }
 
 Result<> replace_durably(const std::filesystem::path& file, std::string_view text, unsigned mode) {
-  const std::string draft = file.string() + ".next";
-  TRY(write_small_file(draft, text, mode));
-  TRY(sync_path(draft));
-  if (::rename(draft.c_str(), file.c_str()) != 0) return failed_to("write", file);
+  return replace_durably(file, text_writer(file, text), mode);
+}
+
+Result<> replace_durably(const std::filesystem::path& file, const ContentWriter& write,
+                         unsigned mode) {
+  TRY(replace_from_draft(file, ".next", mode, [&](int fd) -> Result<> {
+    TRY(write(fd));
+    if (::fsync(fd) != 0) return failed_to("sync", file);
+    return {};
+  }));
   return sync_path(file.has_parent_path() ? file.parent_path() : ".");
 }
 

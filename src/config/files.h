@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -33,6 +34,10 @@ Result<> write_small_file(const std::filesystem::path& file, std::string_view te
 // The same, but it is on the disk when this returns, and a power cut leaves the old text or the
 // new.
 Result<> replace_durably(const std::filesystem::path& file, std::string_view text, unsigned mode);
+// The same for content that `write` puts into an empty file.
+using ContentWriter = std::function<Result<>(int fd)>;
+Result<> replace_durably(const std::filesystem::path& file, const ContentWriter& write,
+                         unsigned mode);
 
 // Like write_small_file() for each, but they are hard links to a few copies. The manifest of 4,096
 // hosts would otherwise take 700 MB.

@@ -1,7 +1,7 @@
 #include "log/id_snapshots.h"
 
 #include "base/limits.h"
-#include "log/block_buffer.h"
+#include "log/replace_file.h"
 #include "wire/codec.h"
 
 namespace toruscast {
@@ -85,19 +85,8 @@ Result<> IdSnapshots::Piece::write(Disk& disk) const {
   Bytes bytes;
   bytes.reserve(piece_bytes(content));
   Writer{bytes}(sha256(content), ByteSpan(content));
-  bytes.resize(piece_bytes(content));
-  BlockBuffer buffer;
-  const std::span<uint8_t> blocks = buffer.take(bytes.size());
-  copy_bytes(bytes, blocks.data());
-
   const std::string temporary = file + ".new";
-  if (offset == 0) std::ignore = disk.remove(temporary);  // a crash may have left one
-  const Result<> written =
-      (offset == 0 ? disk.create(temporary) : disk.open(temporary)).and_then([&](const auto& out) {
-        return out->write(offset, blocks).and_then([&] { return out->sync(); });
-      });
-  if (!written) std::ignore = disk.remove(temporary);  // the disk may be full
-  TRY(written);
+  TRY(write_draft(disk, temporary, offset, bytes));
   if (!ends_file) return {};
   TRY(disk.rename(temporary, file));
   return disk.sync_directory();

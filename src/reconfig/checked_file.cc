@@ -1,6 +1,6 @@
 #include "reconfig/checked_file.h"
 
-#include "log/block_buffer.h"
+#include "log/replace_file.h"
 #include "wire/codec.h"
 #include "wire/hash.h"
 
@@ -16,17 +16,8 @@ constexpr char kDraftName[] = "draft-of-manifest";
 Result<> write_checked_file(Disk& disk, const std::string& name, ByteSpan content) {
   Bytes bytes;
   Writer{bytes}(kFormat, sha256(content), content);
-  bytes.resize((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
-  BlockBuffer buffer;
-  const std::span<uint8_t> aligned = buffer.take(bytes.size());
-  std::ranges::copy(bytes, aligned.begin());
-
-  std::ignore = disk.remove(kDraftName);  // A crash may have left one.
-  const auto file = disk.create(kDraftName);
-  TRY(file);
-  TRY((*file)->write(0, aligned));
-  TRY((*file)->sync());
-  return disk.rename(kDraftName, name);
+  TRY(replace_file(disk, kDraftName, name, bytes));
+  return {};
 }
 
 std::optional<Bytes> read_checked_file(Disk& disk, const std::string& name, uint64_t max_bytes) {

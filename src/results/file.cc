@@ -1,14 +1,12 @@
 #include "results/file.h"
 
+#include "log/replace_file.h"
+
 namespace toruscast::results {
 namespace {
 
 constexpr uint64_t kMaxReadBytes = 256 * MiB;
 constexpr uint32_t kFormat = 1;
-
-struct alignas(kBlockBytes) Block {
-  std::array<uint8_t, kBlockBytes> bytes{};
-};
 
 size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes; }
 
@@ -25,14 +23,11 @@ Digest checksum(const Digest& owner, ByteSpan records) {
 }
 
 // A batch is the format's number, the checksum, the records, and zeros to the end of the block.
-Result<> write_batch(File& file, uint64_t offset, const Digest& owner, ByteSpan records) {
-  std::vector<Block> blocks(batch_bytes(records) / kBlockBytes);
-  auto* aligned = reinterpret_cast<uint8_t*>(blocks.data());
-  const FixedBuffer<40> header(kFormat, checksum(owner, records),
-                               static_cast<uint32_t>(records.size()));
-  copy_bytes(records, copy_bytes(header.bytes(), aligned));
-  TRY(file.write(offset, {aligned, blocks.size() * kBlockBytes}));
-  return file.sync();
+Bytes encode_batch(const Digest& owner, ByteSpan records) {
+  Bytes bytes;
+  bytes.reserve(batch_bytes(records));
+  Writer{bytes}(kFormat, checksum(owner, records), records);
+  return bytes;
 }
 
 }  // namespace
@@ -42,16 +37,16 @@ struct ResultFile::Chore final : Commit {
       : disk(disk), name(std::move(name)), owner(owner) {}
 
   Result<> run() override {
-    if (!(file ? write_batch(*file, offset, owner, records) : replace_file())) file.reset();
+    end_offset = offset + batch_bytes(records);
+    const Bytes batch = encode_batch(owner, std::exchange(records, {}));
+    if (!(file ? write_synced(*file, offset, batch) : replace_with(batch))) file.reset();
     return {};
   }
 
-  Result<> replace_file() {
-    const std::string draft = "draft-of-" + name;
-    (void)disk.remove(draft);  // a crash may have left one
-    TRY(disk.create(draft).map([this](auto made) { file = std::move(made); }));
-    TRY(write_batch(*file, 0, owner, records));
-    TRY(disk.rename(draft, name));
+  Result<> replace_with(ByteSpan batch) {
+    TRY(replace_file(disk, "draft-of-" + name, name, batch).map([this](auto made) {
+      file = std::move(made);
+    }));
     return disk.sync_directory();
   }
 
@@ -60,7 +55,8 @@ struct ResultFile::Chore final : Commit {
   const Digest owner;
   std::shared_ptr<File> file;  // null before it runs for a snapshot, and afterwards for a failure
   uint64_t offset = 0;
-  Bytes records;
+  uint64_t end_offset = 0;
+  Bytes records;  // until it runs
   uint64_t version = 0;
 };
 
@@ -116,7 +112,7 @@ void ResultFile::finish_chore(std::unique_ptr<Commit> chore) {
   is_busy_ = false;
   file_ = finished.file;
   if (!file_) return;
-  file_bytes_ = finished.offset + batch_bytes(finished.records);
+  file_bytes_ = finished.end_offset;
   if (finished.offset == 0) snapshot_bytes_ = file_bytes_;
   saved_version_ = finished.version;
 }

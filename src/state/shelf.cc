@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/parse_number.h"
+#include "log/replace_file.h"
 #include "wire/codec.h"
 
 namespace toruscast::state {
@@ -18,10 +19,6 @@ constexpr std::string_view kLimitPrefix = "max-state-keys-";
 // At most one chore begins in a turn. So the files of a large table take a small part of many
 // turns, and the log's own chores do not wait behind hundreds of syncs.
 constexpr size_t kFilesPerChore = 16;
-
-struct alignas(kBlockBytes) FileBlock {
-  std::array<uint8_t, kBlockBytes> bytes{};
-};
 
 std::string name_of(const Shelf::Label& label) {
   return fmt::format("{}{}-{}", kPrefix, label.first, to_hex(label.second));
@@ -65,16 +62,8 @@ Result<> write_limit(Disk& disk, size_t limit) {
 Result<> write_file(Disk& disk, const std::string& name, ByteSpan value) {
   Bytes content;
   Writer{content}(value);
-  std::vector<FileBlock> blocks((content.size() + kBlockBytes - 1) / kBlockBytes);
-  auto* aligned = reinterpret_cast<uint8_t*>(blocks.data());
-  copy_bytes(content, aligned);
-
-  (void)disk.remove(kDraftName);  // a crash may have left one
-  const auto file = disk.create(kDraftName);
-  TRY(file);
-  TRY((*file)->write(0, {aligned, blocks.size() * kBlockBytes}));
-  TRY((*file)->sync());
-  return disk.rename(kDraftName, name);
+  TRY(replace_file(disk, kDraftName, name, content));
+  return {};
 }
 
 // Empty if it is damaged.

@@ -54,6 +54,9 @@ class Ed25519Signer final : public Signer {
     return signature;
   }
 
+  ByteSpan public_key() const { return public_key_; }
+
+ private:
   // The steps of RFC 8032, section 5.1.6, but the secret nonce is derived from the seed and not
   // from the statement. libsodium's own signing cannot give out R before it has the statement.
   Bytes sign_committed(ByteSpan seed, const MakeStatement& make) const override {
@@ -70,9 +73,6 @@ class Ed25519Signer final : public Signer {
     return signature;
   }
 
-  ByteSpan public_key() const { return public_key_; }
-
- private:
   std::array<uint8_t, crypto_sign_PUBLICKEYBYTES> public_key_;
   std::array<uint8_t, crypto_sign_SECRETKEYBYTES> secret_key_;
   Scalar secret_scalar_;

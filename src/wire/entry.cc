@@ -104,21 +104,6 @@ Digest entry_digest(const Digest& content, const Digest& previous, const Digest&
 }
 
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
-// The signature covers the countersignature, which most nodes do not check, so that nobody can
-// replace that. The countersignature is of the same statement with the signature's commitment in
-// its own place.
-Bytes statement(const ClusterId& cluster, ByteSpan signed_digests, ByteSpan countersignature = {}) {
-  constexpr std::string_view kLabel = "toruscast stretch 2";
-  Bytes bytes;
-  bytes.reserve(kLabel.size() + cluster.size() + sizeof(uint32_t) + countersignature.size() +
-                signed_digests.size());
-  Writer out(bytes);
-  out.raw(as_bytes(kLabel));
-  out(cluster, countersignature);
-  out.raw(signed_digests);
-  return bytes;
-}
-
 // A stretch of one may not be spelt out, or its entry would have a second form.
 bool is_well_formed_stretch(ByteSpan stretch) {
   // planted: a-stretch-of-one-may-be-spelt-out
@@ -308,12 +293,7 @@ std::vector<EntryPtr> Entry::seal_stretch(std::vector<Draft> drafts, const Clust
     if (header.manifest > kFirstManifest) header.marks |= Header::kNamesManifest;
     Writer{digests}(content_hash(header));
   }
-  Bytes countersignature;
-  const Bytes signature =
-      signer.sign_committed(statement(cluster, digests), [&](ByteSpan commitment) {
-        countersignature = signer.countersign(statement(cluster, digests, commitment));
-        return statement(cluster, digests, countersignature);
-      });
+  const auto [countersignature, signature] = signer.seal(cluster, digests);
   const ByteSpan stretch = drafts.size() > 1 ? ByteSpan(digests) : ByteSpan();
 
   std::vector<EntryPtr> entries;
@@ -479,14 +459,15 @@ bool Entry::is_named_by_seal() const {
 
 bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
   return is_named_by_seal() &&
-         verifier.verify(statement(cluster, signed_digests(), countersignature_), signature_);
+         verifier.verify(seal_statement(cluster, signed_digests(), countersignature_), signature_);
 }
 
 // Entries that were sealed for log format 14 are countersigned without a commitment.
 bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& signing_key,
                              const Verifier& node_key) const {
   const auto covers = [&](ByteSpan commitment) {
-    return node_key.verify(statement(cluster, signed_digests(), commitment), countersignature_);
+    return node_key.verify(seal_statement(cluster, signed_digests(), commitment),
+                           countersignature_);
   };
   return signed_by(cluster, signing_key) &&
          (covers(signing_key.commitment_of(signature_)) || covers({}));

@@ -73,12 +73,13 @@ class RsaSigner final : public Signer {
     signature.resize(size);
     return signature;
   }
-  Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
-    return sign(make(commitment_));
-  }
   bool is_slow() const override { return true; }
 
  private:
+  Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
+    return sign(make(commitment_));
+  }
+
   Operation operation_;
   const Bytes commitment_;
   mutable std::mutex mutex_;

@@ -21,30 +21,59 @@ Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view
       what);
 }
 
+}  // namespace
+
+Bytes seal_statement(const Digest& cluster, ByteSpan signed_digests, ByteSpan middle) {
+  constexpr std::string_view kLabel = "toruscast stretch 2";
+  Bytes bytes;
+  bytes.reserve(kLabel.size() + cluster.size() + sizeof(uint32_t) + middle.size() +
+                signed_digests.size());
+  Writer out(bytes);
+  out.raw(as_bytes(kLabel));
+  out(cluster, middle);
+  out.raw(signed_digests);
+  return bytes;
+}
+
+Signer::Seal Signer::seal(const Digest& cluster, ByteSpan signed_digests) const {
+  Seal seal;
+  seal.signature =
+      sign_committed(seal_statement(cluster, signed_digests), [&](ByteSpan commitment) {
+        seal.countersignature = countersign(seal_statement(cluster, signed_digests, commitment));
+        return seal_statement(cluster, signed_digests, seal.countersignature);
+      });
+  return seal;
+}
+
+// The signed statement holds the countersignature. So the seed must tell the node key too, and that
+// key must have only one signature for each statement.
 class Countersigner final : public Signer {
  public:
   Countersigner(std::shared_ptr<const Signer> signing_key, std::shared_ptr<const Signer> node_key)
-      : signing_key_(std::move(signing_key)),
-        node_key_(std::move(node_key)),
-        node_key_tag_(node_key_->sign(as_bytes("toruscast node key tag"))) {}
+      : signing_key_(std::move(signing_key)), node_key_(std::move(node_key)), node_key_tag_(tag()) {
+    INVARIANT(tag() == node_key_tag_);
+  }
 
   Bytes sign(ByteSpan statement) const override { return signing_key_->sign(statement); }
-  // The statement holds a countersignature, so its seed must tell the node key too.
+  Bytes countersign(ByteSpan statement) const override {
+    Bytes signature = node_key_->sign(statement);
+    INVARIANT(!signature.empty());
+    return signature;
+  }
+  bool is_slow() const override { return signing_key_->is_slow(); }
+
+ private:
+  Bytes tag() const { return node_key_->sign(as_bytes("toruscast node key tag")); }
   Bytes sign_committed(ByteSpan seed, const MakeStatement& make) const override {
     Bytes tagged;
     Writer{tagged}(ByteSpan(node_key_tag_), seed);
     return signing_key_->sign_committed(tagged, make);
   }
-  Bytes countersign(ByteSpan statement) const override { return node_key_->sign(statement); }
-  bool is_slow() const override { return signing_key_->is_slow(); }
 
- private:
   const std::shared_ptr<const Signer> signing_key_;
   const std::shared_ptr<const Signer> node_key_;
   const Bytes node_key_tag_;
 };
-
-}  // namespace
 
 std::shared_ptr<const Signer> with_node_key(std::shared_ptr<const Signer> signing_key,
                                             std::shared_ptr<const Signer> node_key) {

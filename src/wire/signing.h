@@ -17,20 +17,37 @@ namespace toruscast {
 // signature, which covers it, so it covers the commitment. See journal/bugs/entry-signed-again.md.
 class Signer {
  public:
-  using MakeStatement = std::function<Bytes(ByteSpan commitment)>;
+  struct Seal {
+    Bytes countersignature;
+    Bytes signature;
+  };
 
   virtual ~Signer() = default;
   virtual Bytes sign(ByteSpan statement) const = 0;
-  // Signs a statement that depends on the signature's own commitment. The seed must determine that
-  // statement: two different ones under one seed would reveal an Ed25519 key.
-  virtual Bytes sign_committed(ByteSpan /*seed*/, const MakeStatement& make) const {
-    return sign(make({}));
-  }
+  // Both signatures of a stretch with these digests.
+  Seal seal(const Digest& cluster, ByteSpan signed_digests) const;
   // A second signature, by the controller's node key. It is empty if this signer lacks that key.
   virtual Bytes countersign(ByteSpan /*statement*/) const { return {}; }
   // Whether a signature takes milliseconds, and not microseconds.
   virtual bool is_slow() const { return false; }
+
+ protected:
+  using MakeStatement = std::function<Bytes(ByteSpan commitment)>;
+
+ private:
+  friend class Countersigner;
+  // Signs a statement that depends on the signature's own commitment. Two different ones under one
+  // seed would reveal an Ed25519 key. So no caller may choose either: seal() derives both from the
+  // same arguments. An override must be private too.
+  virtual Bytes sign_committed(ByteSpan /*seed*/, const MakeStatement& make) const {
+    return sign(make({}));
+  }
 };
+
+// What a stretch's signatures cover. The signature has the countersignature in the middle, so that
+// nobody can replace that, though most nodes do not check it. The countersignature has the
+// signature's commitment there.
+Bytes seal_statement(const Digest& cluster, ByteSpan signed_digests, ByteSpan middle = {});
 
 // What the controller itself seals with. Its countersignature tells its entries from those of a
 // thief who has only the signing key.
@@ -43,7 +60,7 @@ class Verifier {
  public:
   virtual ~Verifier() = default;
   virtual bool verify(ByteSpan statement, ByteSpan signature) const = 0;
-  // What sign_committed() gave out, if this key made that signature.
+  // The signature's commitment, if this key has made it.
   virtual Bytes commitment_of(ByteSpan /*signature*/) const { return {}; }
 };
 

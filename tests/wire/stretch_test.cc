@@ -171,6 +171,21 @@ TEST_P(Countersignature, NeverMakesTwoStatementsShareANonce) {
   EXPECT_NE(nonce(seal(node_key)), nonce(seal(Key(Algorithm::kEd25519))));
 }
 
+// Nobody else can give one seed two statements.
+template <class Key>
+constexpr bool kLetsCallersChooseTheSeed = requires(const Key& key) {
+  key.sign_committed({}, {});
+};
+static_assert(!kLetsCallersChooseTheSeed<Signer>);
+
+TEST_P(Countersignature, IsNotMadeWithAKeyThatHasSeveralSignatures) {
+  struct Randomised final : Signer {
+    Bytes sign(ByteSpan) const override { return {++calls}; }
+    mutable uint8_t calls = 0;
+  };
+  EXPECT_DEATH(with_node_key(key.signer, std::make_shared<Randomised>()), "node_key_tag_");
+}
+
 TEST_P(Countersignature, OfLogFormat14IsStillGood) {
   struct WithoutCommitment final : Signer {
     Bytes sign(ByteSpan statement) const override { return keys->sign(statement); }

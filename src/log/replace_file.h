@@ -1,0 +1,22 @@
+// The one way to replace a file in the data folder: write a draft, sync it, and rename it. A crash
+// leaves the old file or the new one. config/files.h does the same for files outside that folder.
+#pragma once
+
+#include "log/disk.h"
+
+namespace toruscast {
+
+// Writes the bytes, and zeros to the end of their last block, and syncs the file.
+Result<> write_synced(File& file, uint64_t offset, ByteSpan bytes);
+
+// Writes one piece of a draft. The piece at offset 0 begins it anew. A draft that fails is removed,
+// since the disk may be full.
+Result<std::shared_ptr<File>> write_draft(Disk& disk, const std::string& draft, uint64_t offset,
+                                          ByteSpan bytes);
+
+// Returns the new file. Its name is durable only after the next sync_directory(), so that several
+// files can share one.
+Result<std::shared_ptr<File>> replace_file(Disk& disk, const std::string& draft,
+                                           const std::string& name, ByteSpan bytes);
+
+}  // namespace toruscast
