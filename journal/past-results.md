@@ -6,7 +6,7 @@ Times are in ms, from when a message was due until it is on the last healthy nod
 writes the same logs with no network. A figure is the median of three alternating runs, with the worst
 in brackets; ∞ is a run that left messages undelivered. Every log was checked, and none was wrong.
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
-`bench/plot FILE` prints them as tables. There were two kinds of machine, and they tell different stories.
+`bench/plot FILE` prints them as tables. Those two scripts, and nine scenarios that no later figure used, were last in de73b5b. There were two kinds of machine, and they tell different stories.
 
 ## The main job, at f5d27617
 
