@@ -21,14 +21,30 @@ Orders for over 256 nodes take that way too. A stream of them would otherwise br
 
 On a simulated 16x16x16 torus, `ResultStream.KeepsUpWithThePeakOnAFullTorusWithOneSweepASecond` has all results of 3,000 jobs a second on four nodes each, 20 ms after the last, with no query. That shows the protocol, and not its CPU.
 
-`bench/scheduler results` offers 3,000 jobs a second for 5 s to 27 real daemons. It ran on ten shared cores of a machine at a load of about 125, where the publisher itself fell behind. Every result was complete. **So 3,000 a second from end to end has yet to be shown on real daemons.** These are a second, in two runs:
+## On real daemons
 
-| client | acknowledged | results | the same results again, without publishing |
-|---|--:|--:|--:|
-| the command, which uses the C++ library | 2,162 and 2,900 | 1,992 and 2,705 | 9,380 |
-| Python | 1,806 and 1,894 | 1,748 and 1,750 | 4,836 |
-| asyncio | 2,586 and 2,807 | 2,281 and 2,283 | 2,276 |
+`bench/scheduler results` offers 3,000 jobs a second for 5 s to 27 daemons, with a Python program on each. All figures are from twelve shared cores of a machine at a load of 100 to 400.
+The first runs gave 1,200 to 2,700 results a second. Every result was complete, and the publisher itself had fallen behind.
 
-The last column is from the second run. An earlier run, which did not time the acknowledgements, gave 1,192 to 1,422 results a second, and one on two cores 564 to 857. The benchmark enters the event loop anew for each result of asyncio.
+| guess | test | outcome |
+|---|---|---|
+| The results cost the daemons too much. | A profile, and runs with no programs and with no follower. | Wrong. No function of the results had over 0.5% of the samples. The 26 nodes took 17.2 s of CPU with no programs, 18.3 s with them, and 17.4 to 19.1 s with a follower too. |
+| Each report wakes a program and its daemon. | Python's reporter gathered reports for 10 ms on every second node of one run. | Wrong. The daemons took 9.59 and 9.55 s, and the programs 4.51 and 4.44 s. It was not kept. |
+| The benchmark's publisher is starved. | It slept before each job, even when it was behind, and so gave its core away. | Right. Without that sleep, 1,500 to 1,750 acknowledged jobs a second became 2,960, in the next run. This is no gain of the product. |
+| Answers are lost. | The p99 was about 1 s even at 1,000 jobs a second, which is the time between two sweeps. | Right, as below. |
+
+A target can finish a job before the controller's own log has that order, since the controller's disk is no quicker than the target's. The controller could not check such an answer, and dropped it. The next sweep then asked for it again.
+A stream now keeps up to 256 KiB of those, and checks them when it gets their orders. A liar can fill that room, which only brings the old delay back. The other option was a sweep at once, which would cost every node up to ten signatures a second.
+
+Old and new ran alternately, twice each, with two rounds of the command in each run:
+
+| | acknowledged, a second | results, a second | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| old, while the machine kept up | 2,985 and 2,982 | 2,699 and 2,690 | 65 and 96 | 1,185 and 1,027 |
+| new, while it kept up | 2,977 and 2,975 | 2,987 and 2,974 | 68 and 73 | 154 and 189 |
+| old, while it did not | 2,418 and 2,334 | 2,282 and 1,983 | 1,058 and 617 | 1,574 and 1,510 |
+| new, while it did not | 2,618 and 2,714 | 2,612 and 2,690 | 255 and 943 | 844 and 1,271 |
+
+The times are from when a job was due to be published, and a rate counts the wait for the last job. The same results came again, without publishing, at 4,248 to 19,709 a second.
 
 While a client follows, every node checks one signature a second for that controller, even if there are no orders.

@@ -69,7 +69,8 @@ void ResultsFollower::add_orders(const request::FollowResults& request, Core& co
       stream_->add({cursor_.source, seq, std::string(message.topic), results::hash_key(message.key),
                     /*is_state=*/false, entry.id()},
                    std::move(*nodes), seq <= old_until_, now);
-      if (seq <= old_until_) wake_at_ = now;  // for the step that sweeps
+      // The sweeper's next step sends a sweep for it, or takes the answers that it has kept.
+      if (seq <= old_until_ || stream_->has_early_answers_due()) wake_at_ = now;
     }
     cursor_.next = std::max(cursor_.next, each);
   }

@@ -6,6 +6,9 @@ namespace {
 // These include the containers' own nodes.
 constexpr size_t kOpenOrderBytes = 448;
 constexpr size_t kGroupBytes = 128;
+constexpr size_t kEarlyAnswerBytes = 96;
+// That is about 2,000 answers, or a sixth of a second at the peak.
+constexpr size_t kMostEarlyBytes = 256 * KiB;
 
 constexpr size_t kInquiriesAtOnce = 8;
 // An inquiry lasts for this long, and for as many queries as it takes to get past two faults.
@@ -44,6 +47,19 @@ std::optional<ResultStream::Complete> ResultStream::take() {
 
 std::optional<Seq> ResultStream::first_untaken() const {
   return open_.empty() ? std::nullopt : std::optional(open_.begin()->first);
+}
+
+void ResultStream::keep_early(Seq seq, uint64_t sweep, ByteSpan answer) {
+  if (!has_room()) return;
+  early_.emplace(seq, Early{sweep, {answer.begin(), answer.end()}});
+  early_bytes_ += kEarlyAnswerBytes + answer.size();
+  // The highest go, so that lies about a distant future cannot stay in the way.
+  while (early_bytes_ > kMostEarlyBytes) take_early(std::prev(early_.end()));
+}
+
+ResultStream::Early ResultStream::take_early(std::multimap<Seq, Early>::iterator which) {
+  early_bytes_ -= kEarlyAnswerBytes + which->second.answer.size();
+  return std::move(early_.extract(which).mapped());
 }
 
 ResultStream::Open* ResultStream::find(Seq seq, NodeId node) {

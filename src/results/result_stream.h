@@ -22,12 +22,16 @@ class ResultStream {
   // An order is given up after `patience`, unless it is running on all targets that it waits for.
   explicit ResultStream(Duration patience) : patience_(patience) {}
 
-  bool has_room() const { return bytes_ < kMostBytes; }
+  bool has_room() const { return bytes_ + early_bytes_ < kMostBytes; }
   // `targets` are sorted. An order that `is_old` may have results that were sent before this call.
   void add(Order order, std::vector<NodeId> targets, bool is_old, Time now);
   std::optional<Complete> take();
   // The lowest seq that has been added and not yet taken.
   std::optional<Seq> first_untaken() const;
+  // Whether an answer that came before its order was added can now be judged.
+  bool has_early_answers_due() const {
+    return !early_.empty() && early_.begin()->first <= last_added_;
+  }
 
  private:
   friend class Sweeper;
@@ -48,6 +52,16 @@ class ResultStream {
     Time since;
   };
 
+  // An answer to that sweep, as it came.
+  struct Early {
+    uint64_t sweep = 0;
+    Bytes answer;
+  };
+
+  // A target can finish an order before the controller's own log has it. Its answer cannot be
+  // checked yet, so it may be a lie, and what finds no room is left to the next sweep.
+  void keep_early(Seq seq, uint64_t sweep, ByteSpan answer);
+  Early take_early(std::multimap<Seq, Early>::iterator which);
   // Null unless that node's result of that order is missing.
   Open* find(Seq seq, NodeId node);
   // The result is that of all these nodes, which were missing.
@@ -60,6 +74,8 @@ class ResultStream {
 
   const Duration patience_;
   std::map<Seq, Open> open_;  // until they are taken
+  std::multimap<Seq, Early> early_;
+  size_t early_bytes_ = 0;
   std::deque<Seq> complete_;
   std::set<std::pair<Time, Seq>> checks_;
   std::deque<Seq> to_ask_;

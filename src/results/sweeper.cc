@@ -21,27 +21,35 @@ void Sweeper::forget_abandoned() {
 }
 
 bool Sweeper::receive(const SweptAnswers& frame) {
-  const auto sweep = standing_.find(frame.number);
-  for (Reader in(frame.answers); !in.rest().empty() && sweep != standing_.end();) {
+  for (Reader in(frame.answers); !in.rest().empty() && standing_.contains(frame.number);) {
+    const ByteSpan from = in.rest();
     const std::optional<SweptAnswer> swept = read_swept_answer(in);
     if (!swept) return false;
-    const auto& [seq, answer] = *swept;
-    if (answer.node == settings_.self || !is_final(answer.outcome)) continue;
+    if (swept->answer.node == settings_.self || !is_final(swept->answer.outcome)) continue;
     for (const auto& stream : streams_) {
-      ResultStream::Open* open = stream->find(seq, answer.node);
-      if (!open) continue;
-      // A node that the config does not list has a key of zeros, which everybody knows.
-      const MacKey& key = collector_.key_of(answer.node);
-      const auto is_about = [&](const Digest& entry) {
-        return swept->answer.is_authentic(key, swept_subject(sweep->second, swept->seq, entry));
-      };
-      if (key == MacKey() || !(is_about(open->order.entry.digest) || is_about(Digest()))) continue;
-      stream->silent_until_.erase(answer.node);
-      stream->note(*open, {answer.outcome, answer.exit_code, std::string(answer.error)},
-                   {answer.node});
+      if (swept->seq > stream->last_added_) {
+        stream->keep_early(swept->seq, frame.number, from.first(from.size() - in.rest().size()));
+      } else {
+        take_answer(*stream, frame.number, *swept);
+      }
     }
   }
   return true;
+}
+
+void Sweeper::take_answer(ResultStream& stream, uint64_t number, const SweptAnswer& swept) {
+  const auto& [seq, answer] = swept;
+  const auto sweep = standing_.find(number);
+  ResultStream::Open* open = stream.find(seq, answer.node);
+  if (!open || sweep == standing_.end()) return;
+  // A node that the config does not list has a key of zeros, which everybody knows.
+  const MacKey& key = collector_.key_of(answer.node);
+  const auto is_about = [&](const Digest& entry) {
+    return swept.answer.is_authentic(key, swept_subject(sweep->second, swept.seq, entry));
+  };
+  if (key == MacKey() || !(is_about(open->order.entry.digest) || is_about(Digest()))) return;
+  stream.silent_until_.erase(answer.node);
+  stream.note(*open, {answer.outcome, answer.exit_code, std::string(answer.error)}, {answer.node});
 }
 
 void Sweeper::look_at_self(Seq seq) {
@@ -103,6 +111,11 @@ Time Sweeper::step(Time now) {
   Time wake = Time::max();
   bool is_wanted = false;
   for (const auto& stream : streams_) {
+    while (stream->has_early_answers_due()) {
+      const ResultStream::Early early = stream->take_early(stream->early_.begin());
+      Reader in(early.answer);
+      take_answer(*stream, early.sweep, *read_swept_answer(in));
+    }
     wake = std::min(wake, stream->step(now, ask));
     is_wanted |= stream->wants_sweep_;
   }

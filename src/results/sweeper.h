@@ -26,6 +26,7 @@ class Sweeper {
 
  private:
   void forget_abandoned();
+  void take_answer(ResultStream& stream, uint64_t number, const SweptAnswer& swept);
   void send_sweep(Time now);
   void look_at_self(Seq seq);
 

@@ -66,6 +66,24 @@ TEST(ResultStream, KeepsUpWithThePeakOnAFullTorusWithOneSweepASecond) {
   EXPECT_LE(followed.torus.sweep_frames, 3 * 6 * 4096);
 }
 
+TEST(ResultStream, AnAnswerThatComesBeforeItsOrderNeedsNoFurtherSweep) {
+  Followed followed("3x3");
+  // These are for orders that never come, and are more than the stream keeps.
+  for (uint64_t seq = 0; seq < 4000; ++seq) {
+    followed.torus[1 + seq % 8].finish(Seq(1'000'000 + seq), kDone);
+    if (seq % 400 == 0) followed.run(10ms);
+  }
+  followed.run(100ms);
+  followed.torus[4].finish(Seq(1), kNoRoom);
+  followed.torus[5].entry = Digest{1};
+  followed.torus[5].finish(Seq(2), kDone);
+  followed.run(10ms);
+  followed.truth[followed.launch({NodeId(4)})] = {{kNoRoom, {NodeId(4)}}};
+  followed.launch({NodeId(5)});
+  followed.run(10ms);
+  EXPECT_EQ(followed.lines, followed.truth);
+}
+
 TEST(ResultStream, LiarsAndDeadNodesOnlyDelayResults) {
   Followed followed("6x6x6");
   for (const uint32_t liar : {1, 6}) followed.torus[liar].lie = lab::falsify_results;
