@@ -131,7 +131,7 @@ Result<> Core::open_trace() {
 
 Result<> Core::find_blobs() {
   const Result<BlobFiles::Inventory> found =
-      blob_workers_.scan(LargeValues::free_bytes_for_start(config_.log));
+      blob_workers_.scan(DiskBudget::free_bytes_for_start(config_.log));
   TRY(found);
   for (const blobs::FoundBlob& blob : found->complete) large_values().store().restore(blob);
   for (const blobs::BlobId& id : found->unfinished) large_values().store().restore_unfinished(id);

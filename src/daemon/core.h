@@ -56,6 +56,7 @@ class Core {
   rollcall::Clerk& clerk() const { return replica_.clerk(); }
   state::Keeper& keeper() const { return replica_.keeper(); }
   LargeValues& large_values() const { return replica_.large_values(); }
+  const read::Parts& reads() const { return replica_.reads(); }
   BlobWorkers& blob_workers() { return blob_workers_; }
   TargetResolver& targets() { return targets_; }
   SharedBuffer& shared_buffer() { return shared_buffer_; }

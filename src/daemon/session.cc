@@ -1,11 +1,7 @@
 #include "daemon/session.h"
 #include "consensus/dedup_cache.h"
-#include "daemon/prerequisite_request.h"
-#include "publish/approval_check.h"
-#include "publish/expiry_unit.h"
 #include "publish/first_try.h"
 #include "wire/content_hash.h"
-#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 namespace {
@@ -165,7 +161,8 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     if (const auto* begin = std::get_if<request::BeginApplying>(&*request))
       applier().note_refusal(*begin);
     // The right may have been taken away since an earlier try.
-    answer_unadmitted(allowed.error(), publish && may_be_retry(*publish));
+    answer_unadmitted(allowed.error(),
+                      publish && core_.replica().publish_gate().may_be_retry(*publish));
   } else {
     constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
     const Turn turn{.now = publish ? now : core_.time_for_answer(),
@@ -204,51 +201,29 @@ Session::Progress Session::skip_input(Time now) {
 }
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
-  MessageView message = request.message;
+  const publish::PublishGate gate = core_.replica().publish_gate();
   const WallTime wall_time = std::chrono::system_clock::now();
+  MessageView message = publish::PublishGate::message_of(request);
   message.origin = Origin::at(wall_time, user());
-  if (const Result<> unit = publish::check_expiry_unit(message.expires_unix_ms, wall_time); !unit)
-    return turn_down(request, unit.error());
-  message.transaction = request.transaction.value;
-  message.approvals = request.approvals.value;
-  if (const Result<> dated = publish::check_approval_dates(message.approvals, wall_time); !dated)
-    return turn_down(request, dated.error());
-  standby::StandbyService* standby = core_.replica().standby();
-  const auto& [names_source, source] = request.if_source.value;
-  const auto if_source = names_source ? std::optional(source) : std::nullopt;
   const bool is_first_look = publish_asked_at_ == Time::max();
   if (is_first_look) publish_asked_at_ = core_.time_for_answer();
-  std::optional<Refusal> not_owner =
-      standby ? standby->check_publish(message, if_source, publish_asked_at_) : std::nullopt;
-  // Only a step sends the challenge that a condition waits for.
-  needs_step_ |= is_first_look && not_owner && not_owner->kind == Refusal::kNotReady;
-  // The conditions of a retry were judged at its first try, whatever other keepers have done since.
-  if (not_owner && !if_source && !standby->takeover(message.topic)) {
-    if (const auto id = core_.node().pin_id(message); id && id->first_try) not_owner.reset();
-  }
-  if (not_owner && not_owner->kind == Refusal::kInvalid)
-    return turn_down(request, not_owner->reason);
-  message.after = request.after.value;
-  // A controller that is recovering may lack any message, and holds the publish further down.
-  if (!message.after.empty() && core_.node().own_source()) {
-    const auto named = check_prerequisites(message.after, core_);
-    const bool may_come = !named && named.error().kind == Refusal::kNotReady;
-    if (may_come && core_.node().is_recovering() && !not_owner) not_owner = named.error();
-    waits_for_entry_ = may_come && !not_owner && !is_out_of_patience(turn.now) &&
+  const auto [obstacle, needs_step, awaits_prerequisite] =
+      gate.screen(request, message, publish_asked_at_, wall_time);
+  needs_step_ |= is_first_look && needs_step;
+  if (!message.after.empty()) {
+    waits_for_entry_ = awaits_prerequisite && !is_out_of_patience(turn.now) &&
                        turn.now < publish_asked_at_ + kPrerequisitePatience;
     if (waits_for_entry_) return Progress::kWaiting;
-    if (!named && !not_owner) return turn_down(request, named.error().reason);
   }
-  if (request.value_bytes.is_set() && !not_owner) {
+  if (obstacle && obstacle->kind == Refusal::kInvalid) return turn_down(request, obstacle->reason);
+  if (request.value_bytes.is_set() && !obstacle) {
     const Result<ByteSpan> blob = spread_value(request, turn);
     if (!blob) return turn_down(request, blob.error());
     if (blob->empty()) return Progress::kWaiting;
     message.blob = *blob;
   }
   if (request.only_checks_approvals.value) {
-    const publish::PublishTracker* tracker = core_.replica().publishes();
-    const Result<> approved =
-        not_owner || !tracker ? Result<>() : check_approvals_ahead(message, tracker->parts());
+    const Result<> approved = obstacle ? Result<>() : gate.check_approvals(message);
     if (!approved) return turn_down(request, approved.error());
     return can_answer() ? answer(reply::Acknowledged{}) : Progress::kWaiting;
   }
@@ -258,13 +233,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.targets = *targets;
   }
   const Time now = turn.now;
-  // The end of an epoch means the same under every version of the manifest.
-  tl::expected<void, Refusal> is_current;
-  if (message.topic != kEndOfEpochTopic)
-    is_current = core_.node().check_version_is_current(core_.time_for_answer());
-  auto seq = is_current.and_then([&] { return check_age_of_id(request); }).and_then([&] {
-    return not_owner ? tl::unexpected(*not_owner) : core_.node().publish(message);
-  });
+  auto seq = gate.admit(request, message, obstacle, core_.time_for_answer());
   waits_for_entry_ = false;
   if (!seq && seq.error().kind == Refusal::kUnchecked) {
     const Seq first = seq.error().first_seq;
@@ -301,8 +270,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // A condition may need statements from after it was sent, so each has a wait of its own.
-  if (not_owner && !message.transaction.empty() && !standby->takeover(message.topic) &&
-      !core_.node().is_recovering())
+  if (obstacle && gate.awaits_conditions(message))
     hold_until_ = publish_asked_at_ + kRecoveryPatience;
   // Otherwise one wait serves a whole pipeline, not one for each of its messages.
   if (kind == Refusal::kNotReady && hold_until_ == Time::max())
@@ -322,22 +290,10 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   return Progress::kTaken;
 }
 
-// If the controller cannot judge ids just now, it admits no message that has one.
-tl::expected<void, Refusal> Session::check_age_of_id(const request::Publish& request) {
-  const auto& [is_given, after] = request.first_tried_after.value;
-  const auto id = is_given ? core_.node().pin_id(request.message) : nullptr;
-  if (!id || id->first_try) return {};
-  return check_ids_reach_back(after, id->complete_after);
-}
-
-bool Session::may_be_retry(const request::Publish& request) {
-  return core_.node().may_be_retry(request.message) || !check_age_of_id(request);
-}
-
 // An earlier try may have got further, as before a host left the config or a disk filled up.
 Session::Progress Session::turn_down(const request::Publish& request, std::string_view reason) {
   if (!can_answer()) return Progress::kWaiting;
-  answer_unadmitted(reason, may_be_retry(request));
+  answer_unadmitted(reason, core_.replica().publish_gate().may_be_retry(request));
   return Progress::kTaken;
 }
 

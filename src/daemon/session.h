@@ -3,13 +3,13 @@
 #include "daemon/applier_connection.h"
 #include "daemon/eviction.h"
 #include "daemon/fair_queue.h"
-#include "daemon/get_request.h"
 #include "daemon/results_request.h"
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
-#include "daemon/snapshot_request.h"
 #include "daemon/subscription.h"
 #include "daemon/value_request.h"
+#include "read/get_request.h"
+#include "read/snapshot_request.h"
 #include "standby/takeover_request.h"
 
 namespace toruscast {
@@ -153,8 +153,6 @@ class Session {
   Progress answer(const Reply& reply);
   Progress subscribe(const request::Subscribe& request, bool follows);
   Progress ask_state(const Request& request, Turn turn);
-  tl::expected<void, Refusal> check_age_of_id(const request::Publish& request);
-  bool may_be_retry(const request::Publish& request);
   Result<> check_large_publish(const request::Publish& request) const;
   Result<ByteSpan> spread_value(const request::Publish& request, Turn turn);
   void end_large_publish(const request::Publish& request);
@@ -195,8 +193,8 @@ class Session {
   Time publish_asked_at_ = Time::max();  // when the publish at the front was first looked at
   std::optional<Subscription> subscription_;
   RollRequests roll_;
-  GetRequests get_;
-  std::unique_ptr<SnapshotRequest> snapshot_;
+  read::GetRequests get_;
+  std::unique_ptr<read::SnapshotRequest> snapshot_;
   // Few clients need these.
   std::unique_ptr<ResultsRequest> results_;
   std::unique_ptr<ApplierConnection> applier_;

@@ -19,7 +19,7 @@ Session::Progress Session::handle(const request::PushChange& request, Turn turn)
 
 Session::Progress Session::handle(const request::ForceFence&, Turn) {
   needs_step_ = true;
-  return answer_operation("force-fence", core_.replica().manifests().fences().force());
+  return answer_operation("force-fence", core_.replica().force_fence());
 }
 
 Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {

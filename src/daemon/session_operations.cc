@@ -34,15 +34,14 @@ Session::Progress Session::handle(const request::CallRoll& request, Turn) {
 }
 
 Session::Progress Session::handle(const request::SkipGaps&, Turn) {
-  const bool has_skipped_values = core_.large_values().service().give_up_stalled();
-  if (core_.node().skip_gaps() || has_skipped_values) return answer_operation("skip-gap", {});
+  if (core_.replica().skip_gaps()) return answer_operation("skip-gap", {});
   return answer(
       reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
                      "not waited 10 s for old entries that most neighbours lack too"});
 }
 
 Session::Progress Session::handle(const request::ForgetIds&, Turn) {
-  if (core_.node().forget_ids()) return answer_operation("forget-ids", {});
+  if (core_.replica().forget_ids()) return answer_operation("forget-ids", {});
   return answer(reply::Refused{
       "nothing to forget: the node is not a controller that waits only for its publish ids"});
 }
@@ -56,13 +55,13 @@ Session::Progress Session::handle(const request::ForceRecoveryOf& request, Turn)
 }
 
 Session::Progress Session::handle(const request::ForceQuorum&, Turn turn) {
-  return answer_operation("force-quorum", core_.replica().quorum().force(turn.now));
+  return answer_operation("force-quorum", core_.replica().force_quorum(turn.now));
 }
 
 Session::Progress Session::force_recovery(std::optional<Source> source) {
   return answer_operation(
       source ? fmt::format("force-recovery --source {}", *source) : "force-recovery",
-      core_.node().force_recovery(source));
+      core_.replica().force_recovery(source));
 }
 
 }  // namespace toruscast

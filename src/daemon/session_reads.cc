@@ -7,6 +7,20 @@ namespace {
 
 constexpr size_t kMaxSubscribedTopics = 256;
 
+class SocketReplies final : public read::ReplySink {
+ public:
+  SocketReplies(ClientSocket& socket, Time now) : socket_(socket), now_(now) {}
+  bool make_room() override {
+    if (!socket_.has_room()) socket_.flush(now_);
+    return socket_.has_room();
+  }
+  void queue(const Reply& reply) override { socket_.queue(reply); }
+
+ private:
+  ClientSocket& socket_;
+  const Time now_;
+};
+
 }  // namespace
 
 Session::Progress Session::handle(const request::Subscribe& request, Turn) {
@@ -59,15 +73,17 @@ Session::Progress Session::handle(const request::ListKeys& request, Turn turn) {
 }
 
 Session::Progress Session::handle(const request::ReadKeys& request, Turn turn) {
-  if (!snapshot_) snapshot_ = std::make_unique<SnapshotRequest>(turn.now);
-  const bool is_answered = snapshot_->answer(request, core_, socket_, turn.now);
+  if (!snapshot_) snapshot_ = std::make_unique<read::SnapshotRequest>(turn.now);
+  SocketReplies replies(socket_, turn.now);
+  const bool is_answered = snapshot_->answer(request, core_.reads(), replies, turn.now);
   waits_for_entry_ = !is_answered && snapshot_->waits_for_disk();
   if (is_answered) snapshot_.reset();
   return is_answered ? Progress::kTaken : Progress::kWaiting;
 }
 
 Session::Progress Session::ask_state(const Request& request, Turn turn) {
-  const bool is_answered = get_.answer(request, turn.room_bytes, core_, socket_, turn.now);
+  SocketReplies replies(socket_, turn.now);
+  const bool is_answered = get_.answer(request, turn.room_bytes, core_.reads(), replies, turn.now);
   waits_for_entry_ = get_.needs_step();
   return is_answered ? Progress::kTaken : Progress::kWaiting;
 }

@@ -1,6 +1,6 @@
 // The handlers of the requests that report an order's results, and ask for them.
-#include "daemon/prerequisite_request.h"
 #include "daemon/session.h"
+#include "read/wait_status.h"
 
 namespace toruscast {
 
@@ -80,7 +80,7 @@ Session::Progress Session::handle(const request::FollowResults& request, Turn tu
 
 Session::Progress Session::handle(const request::AskPrerequisite& request, Turn turn) {
   const std::optional<results::WaitStatus> found =
-      find_wait_status({request.source, request.seq}, core_, turn.now);
+      find_wait_status({request.source, request.seq}, core_.reads(), turn.now);
   waits_for_entry_ = !found;
   return found ? answer(reply::Prerequisite{found->verdict, found->reason}) : Progress::kWaiting;
 }

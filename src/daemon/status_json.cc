@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "daemon/disguised_state.h"
 #include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
-#include "daemon/topic_owner.h"
+#include "read/disguised_state.h"
+#include "read/topic_owner.h"
 #include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
@@ -132,7 +132,7 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
   for (const auto& [topic, since] : table.topics()) {
     const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
     if (slots.empty() || !state::keeps_topic(controller, table, topic)) continue;
-    if (is_deposed(controller.source, topic, core)) continue;
+    if (is_deposed(controller.source, topic, core.reads())) continue;
     std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
     const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
                                            ? keeper.read(controller.source, slots.front())
@@ -149,7 +149,8 @@ void add_unapproved(Json& kept, const Core& core, const Controller& controller) 
   const state::Table& table = core.keeper().table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
     const state::ApprovalGate gate(topic, core.settings(), core.keeper());
-    if (!gate.is_closed() || !gate.check_is_sure() || is_deposed(controller.source, topic, core))
+    if (!gate.is_closed() || !gate.check_is_sure() ||
+        is_deposed(controller.source, topic, core.reads()))
       continue;
     for (const auto& [seq, slot] : table.changed_after(topic, Seq(), kDefaultStateKeys)) {
       const std::optional<std::string>& key = table.rows().at(slot).key;
@@ -221,10 +222,10 @@ Json describe_state(const Core& core) {
     add_withheld(kept.back(), core, *controller);
     add_unapproved(kept.back(), core, *controller);
     for (const auto& [topic, since] : table.topics()) {
-      if (has_restarted_topic(*controller, topic, core))
+      if (has_restarted_topic(*controller, topic, core.reads()))
         kept.back()["lost_topics"].push_back(topic);
     }
-    for (const auto& [topic, reason] : disguised_topics(*controller, core)) {
+    for (const auto& [topic, reason] : disguised_topics(*controller, core.reads())) {
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
       // An honest stamp lacks only the topics that the controller was given later.
       if (controller->right_under(table.manifest(), topic) == TopicRight::kState)
@@ -237,7 +238,7 @@ Json describe_state(const Core& core) {
 Json describe_owners(const Core& core) {
   Json owners = Json::array();
   for (const auto& [topic, group] : core.settings().standby_groups) {
-    const TopicOwner owner = describe_owner(topic, core);
+    const TopicOwner owner = describe_owner(topic, core.reads());
     owners.push_back({{"topic", topic},
                       {"source", owner.obstacle.empty() ? Json(owner.source.value) : Json()},
                       {"obstacle", owner.obstacle}});

@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "daemon/disguised_state.h"
-#include "daemon/value_request.h"
-#include "state/approval_gate.h"
-#include "state/lookup.h"
-#include "state/revocation.h"
+#include "read/message_judge.h"
 #include "wire/reserved_keys.h"
-#include "wire/stamp.h"
 #include "wire/targets.h"
 
 namespace toruscast {
@@ -45,32 +40,6 @@ std::set<Source> all_sources(const Core& core) {
   for (const Controller& controller : core.settings().controllers)
     sources.insert(controller.source);
   return sources;
-}
-
-bool is_withheld(const Controller* controller, const Entry& entry, Seq seq) {
-  return controller &&
-         (controller->is_being_revoked() || state::is_distrusted(*controller, entry.index(), seq));
-}
-
-bool needs_approvals(std::string_view topic, const Core& core) {
-  return core.settings().approved_topics.find(topic, core.settings().manifest) != nullptr;
-}
-
-// A rollout's record is only a prompt, and no other reserved key reaches a subscriber.
-Result<> check_approved(const Entry& entry, Seq seq, const StoredMessage& message,
-                        const Core& core) {
-  if (!needs_approvals(message.topic, core) || is_reserved_key(message.key)) return {};
-  return state::ApprovalGate(message.topic, core.settings(), core.keeper())
-      .check_logged(entry, seq, message);
-}
-
-int state_flags(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
-  const Controller* controller = core.settings().controller(entry.source());
-  const bool is_in_force =
-      controller && state::is_in_force(*controller, core.keeper().table(entry.source()), topic,
-                                       entry.index(), seq);
-  return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce) |
-         (is_withheld(controller, entry, seq) ? reply::Delivery::kWithheld : 0);
 }
 
 }  // namespace
@@ -170,23 +139,14 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
 
   size_t work = 0;
   bool waits_for_value = false;
-  std::optional<state::Topics> kept;  // decoded only for a subscriber that is told the kind
-  const auto is_state = [&](std::string_view topic) {
-    if (!kept) kept = state::decode_stamp(entry.stamp()).topics;
-    return kept->contains(topic) || is_disguised_state(entry, seq, topic, core) ||
-           needs_approvals(topic, core);
-  };
+  using Verdict = read::MessageJudge::Verdict;
+  read::MessageJudge judge(entry, core.reads());
+  const auto is_state = [&](std::string_view topic) { return judge.is_state(seq, topic); };
   const auto is_hidden = [&](const StoredMessage& message) {
     if (message.change.is_deletion && !has(kDeletions)) return true;
     if (only_ && !only_->takes(message.key) && is_state(message.topic)) return true;
     return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
            is_state(message.topic);
-  };
-  const Controller* controller = core.settings().controller(source);
-  const auto must_withhold = [&](std::string_view topic) {
-    return !takes_withheld_ && is_withheld(controller, entry, seq) &&
-           (is_state(topic) ||
-            controller->right_under(entry.header().manifest, topic) == TopicRight::kState);
   };
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
@@ -195,22 +155,19 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
       position.next = seq;
       const Addressee whom =
           addressee(message.targets, core.settings().epoch, core.settings().self);
-      const Result<> approved = check_approved(entry, seq, message, core);
-      if (!approved && !takes_withheld_) {
-        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false, approved.error());
-      } else if (must_withhold(message.topic)) {
-        // Only the fence tells whether the value is good.
-        waits_for_value = controller->is_being_revoked();
+      const Verdict verdict = judge.judge(seq, message);
+      if (verdict.kind != Verdict::kTrusted && !takes_withheld_) {
+        waits_for_value = verdict.kind == Verdict::kAwaitsFence;
         if (waits_for_value) break;
-        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false,
-                 state::explain_withholding(*controller, "this message"));
+        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false, verdict.reason);
       } else if (whom == Addressee::kThisNode || has(kAllTargets)) {
         const int flags =
-            (has(kAttributes) && is_state(message.topic)
-                 ? state_flags(entry, seq, message.topic, core)
-                 : 0) |
+            (has(kAttributes) && is_state(message.topic) ? judge.state_flags(seq, message.topic)
+                                                         : 0) |
             (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0) |
-            (approved ? 0 : reply::Delivery::kOutOfForce | reply::Delivery::kWithheld);
+            (verdict.kind != Verdict::kUnapproved
+                 ? 0
+                 : reply::Delivery::kOutOfForce | reply::Delivery::kWithheld);
         waits_for_value = !queue_delivery(position, entry, message, flags, core, batch);
         if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {
@@ -240,8 +197,9 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   }
   const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
   if (blob) {
+    using read::ValueAvailability;
     const auto [kind, reason] =
-        has(kLargeValues) ? ValueAvailability::of(entry, position.next, *blob, core)
+        has(kLargeValues) ? core.reads().values->find_value(entry, position.next, *blob)
                           : ValueAvailability{ValueAvailability::kMissing, kNeedsNewerClient};
     if (kind == ValueAvailability::kMissing)
       pass_gap(position, position.next + 1, core, batch, /*is_of_earlier_epoch=*/false, reason);

@@ -8,23 +8,8 @@ namespace {
 using blobs::Blob;
 
 constexpr Duration kProgressInterval = 100ms;
-constexpr std::string_view kNotKept = "this node no longer keeps the value";
 
 }  // namespace
-
-ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobRef& ref,
-                                        const Core& core) {
-  const blobs::BlobId id{entry.source(), ref};
-  blobs::BlobStore& store = core.large_values().store();
-  const Blob* blob = store.find(id);
-  if ((!blob || !blob->is_named()) && !store.is_gone(id.source, seq)) {
-    core.large_values().note_message(id, entry.index(), seq, std::nullopt);
-    blob = store.find(id);
-  }
-  if (!blob || !blob->is_named()) return {kMissing, kNotKept};
-  if (!blob->refusal.empty()) return {kMissing, blob->refusal};
-  return {blob->phase == Blob::kStored ? kHere : kComing};
-}
 
 ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes,
                          const publish::Parts& parts, Time now)
@@ -79,7 +64,7 @@ bool ValueOpening::answer(const request::OpenValue& request, Core& core, ClientS
 
   const Blob* blob = store.find(id);
   // An offered blob has not been delivered, and may never be.
-  if (!blob || !blob->is_named()) return refuse(kNotKept);
+  if (!blob || !blob->is_named()) return refuse(LargeValues::kNotKept);
   if (!blob->refusal.empty()) return refuse(blob->refusal);
   if (blob->phase == Blob::kStored) {
     opened_ = core.blob_workers().open_verified(id, user_);

@@ -6,16 +6,6 @@
 
 namespace toruscast {
 
-// Whether a reader can have the large value of a message that this node has logged.
-struct ValueAvailability {
-  enum Kind { kHere, kComing, kMissing };
-  Kind kind;
-  std::string_view reason;  // why it is missing, until the next step
-
-  // A value that the node has lost track of in a restart is fetched from now on.
-  static ValueAvailability of(const Entry& entry, Seq seq, const BlobRef& ref, const Core& core);
-};
-
 // A publish whose value follows it on the socket. The request itself stays unread meanwhile.
 class ValueUpload {
  public:

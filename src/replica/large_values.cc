@@ -1,27 +1,6 @@
 #include "replica/large_values.h"
 
-#include "log/retention.h"
-
 namespace toruscast {
-namespace {
-
-// See "A disk that is too small" in docs/reference/log-format.md.
-blobs::BlobHost::LogRoom needs_of_log(const LogLimits& limits) {
-  constexpr uint64_t kLeastSegments = 5;  // with a spare
-  const uint64_t segment = Retention(limits).segment_bytes();
-  return {.least_bytes = limits.retain_bytes > 0 ? kLeastSegments * segment : UINT64_MAX,
-          .margin_bytes = std::max<uint64_t>(segment, 4 * kLogBacklogBytes)};
-}
-
-uint64_t bytes_of_segments(Disk& disk) {
-  uint64_t bytes = 0;
-  const Listing listing = list_files(disk).value_or(Listing());
-  for (const auto& [number, name] : listing.segments)
-    bytes += disk.open(name).and_then([](const auto& file) { return file->size(); }).value_or(0);
-  return bytes;
-}
-
-}  // namespace
 
 void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
                                std::optional<blobs::Blob::Key> key) {
@@ -109,28 +88,27 @@ void LargeValues::note_value(Source source, const state::Value& value) {
   note_message({source, *ref}, value.index, value.seq, key);
 }
 
-uint64_t LargeValues::free_bytes_for_start(const LogLimits& limits) {
-  return needs_of_log(limits).margin_bytes / 2;
+read::ValueAvailability LargeValues::find_value(const Entry& entry, Seq seq, const BlobRef& ref) {
+  using enum read::ValueAvailability::Kind;
+  const blobs::BlobId id{entry.source(), ref};
+  const blobs::Blob* blob = store_.find(id);
+  if ((!blob || !blob->is_named()) && !store_.is_gone(id.source, seq)) {
+    note_message(id, entry.index(), seq, std::nullopt);
+    blob = store_.find(id);
+  }
+  if (!blob || !blob->is_named()) return {kMissing, kNotKept};
+  if (!blob->refusal.empty()) return {kMissing, blob->refusal};
+  return {blob->phase == blobs::Blob::kStored ? kHere : kComing};
 }
 
-// As in the Allocator, what the log can trim counts as room, and half of its margin is enough.
 void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
-  const LogRoom needs = needs_of_log(limits);
-  const auto free_bytes = [&] { return log_disk.free_bytes().value_or(needs.margin_bytes); };
-  if (store_.blobs().empty() || free_bytes() >= needs.margin_bytes / 2) return;
-  const uint64_t log_bytes = bytes_of_segments(log_disk);
+  if (store_.blobs().empty()) return;
   const auto last_seq = [this](Source source) {
     return shown_.contains(source) ? shown_.at(source).last.last_seq() : Seq();
   };
-  for (bool has_deleted = true; has_deleted;) {
-    const uint64_t spare = free_bytes() + log_bytes - std::min(log_bytes, needs.least_bytes);
-    has_deleted = spare < needs.margin_bytes / 2 && store_.make_room_for_start(last_seq, spare);
-  }
-}
-
-void LargeValues::note_log(Log& log, const LogLimits& limits) {
-  log_ = &log;
-  log_needs_ = needs_of_log(limits);
+  DiskBudget::make_room_for_start(log_disk, limits, [&](uint64_t spare_bytes) {
+    return store_.make_room_for_start(last_seq, spare_bytes);
+  });
 }
 
 void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
@@ -148,6 +126,7 @@ void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
     newest_offers_.try_emplace(id.source, Newest{last.index, last.incarnation, last.index});
   }
   service_.emplace(settings_, store_, disk_, static_cast<BlobHost&>(*this), node.links());
+  budget_.set_allocator(service_->allocator());
   adopt(node);
 }
 
@@ -297,15 +276,6 @@ Seq LargeValues::newest_seq(Source source, const Digest& slot) const {
 bool LargeValues::has_whole_table(Source source, Seq seq) const {
   const state::Table& table = keeper_.table(source);
   return table.at() > Index() && table.is_proven() && log_->delivered(source) >= seq;
-}
-
-// A young log has yet to grow to its least size, and the room for that must stay free too.
-blobs::BlobHost::LogRoom LargeValues::log_room() const {
-  LogRoom room = log_needs_;
-  room.bytes = log_->disk_bytes();
-  if (room.least_bytes != UINT64_MAX)
-    room.margin_bytes += room.least_bytes - std::min(room.least_bytes, room.bytes);
-  return room;
 }
 
 }  // namespace toruscast

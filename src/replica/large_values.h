@@ -5,31 +5,36 @@
 #include "blobs/outbox.h"
 #include "broadcast/quorum.h"
 #include "node/node.h"
+#include "read/parts.h"
+#include "replica/disk_budget.h"
 #include "state/keeper.h"
 
 namespace toruscast {
 
-class LargeValues final : private blobs::BlobHost {
+class LargeValues final : public read::ValueSupply, private blobs::BlobHost {
  public:
+  static constexpr std::string_view kNotKept = "this node no longer keeps the value";
+
   // All of these must outlive it.
   LargeValues(const Settings& settings, blobs::BlobLimits limits, blobs::BlobDisk& disk,
-              const state::Keeper& keeper)
-      : settings_(settings), disk_(disk), keeper_(keeper), store_(limits, disk, *this) {
+              const state::Keeper& keeper, DiskBudget& budget)
+      : settings_(settings),
+        disk_(disk),
+        keeper_(keeper),
+        budget_(budget),
+        store_(limits, disk, *this) {
     follow_limit();
   }
 
   // Each entry that is logged, after the state has seen it, also while the log is being opened.
   void note_entry(const Entry& entry);
   // Each value of the state that is in a file, or on its way to one.
-  void note_value(Source source, const state::Value& value);
-  void note_message(const blobs::BlobId& id, Index index, Seq seq,
-                    std::optional<blobs::Blob::Key> key);
-  // A log with these limits needs so much of the disk to be free when it starts.
-  static uint64_t free_bytes_for_start(const LogLimits& limits);
+  void note_value(Source source, const state::Value& value) override;
+  read::ValueAvailability find_value(const Entry& entry, Seq seq, const BlobRef& ref) override;
   // Between the log's recovery and its first write: values that are not state give way until the
   // log has room to start.
   void make_room_for_start(Disk& log_disk, const LogLimits& limits);
-  void note_log(Log& log, const LogLimits& limits);
+  void note_log(Log& log) { log_ = &log; }
   void start(Node& node, const Quorum& quorum, Time now);
   // The node has adopted a new version. If it has stepped down as a controller, no publish of a
   // large value may be left.
@@ -47,8 +52,6 @@ class LargeValues final : private blobs::BlobHost {
   std::optional<Seq> first_fetching(Source source) const;
   // A node that is fetching blobs which it has missed is catching up.
   void add_to(Status& status, Time now) const;
-  // What the log is to take for the disk's free bytes, if it is to make room.
-  std::optional<uint64_t> take_shrink_request() { return std::exchange(shrink_to_free_, {}); }
 
   blobs::BlobStore& store() { return store_; }
   blobs::BlobService& service() { return *service_; }
@@ -70,6 +73,8 @@ class LargeValues final : private blobs::BlobHost {
   };
 
   void follow_limit();
+  void note_message(const blobs::BlobId& id, Index index, Seq seq,
+                    std::optional<blobs::Blob::Key> key);
   void note_shown(const Header& header);
   void end_offers_before_gaps(Time now);
   bool has_whole_message(Source source, Seq seq);
@@ -81,23 +86,22 @@ class LargeValues final : private blobs::BlobHost {
   bool has_whole_table(Source source, Seq seq) const override;
   bool is_staged(const blobs::BlobId& id) const override;
   bool hears_quorum(Time now) const override;
-  LogRoom log_room() const override;
-  void shrink_log(uint64_t free_bytes) override { shrink_to_free_ = free_bytes; }
-  void cap_log(uint64_t bytes) override { log_->set_cap(bytes); }
+  LogRoom log_room() const override { return budget_.log_room(); }
+  void shrink_log(uint64_t free_bytes) override { budget_.shrink_log(free_bytes); }
+  void cap_log(uint64_t bytes) override { budget_.cap_log(bytes); }
 
   const Settings& settings_;
   blobs::BlobDisk& disk_;
   const state::Keeper& keeper_;
+  DiskBudget& budget_;
   Log* log_ = nullptr;
   const Quorum* quorum_ = nullptr;
-  LogRoom log_needs_;
   blobs::BlobStore store_;
   std::optional<blobs::BlobService> service_;
   std::optional<blobs::Outbox> outbox_;
   std::optional<Source> own_source_;        // whose outbox that is
   std::map<Source, Newest> newest_offers_;  // the entry whose offers are in force
   std::map<Source, Shown> shown_;
-  std::optional<uint64_t> shrink_to_free_;
 };
 
 }  // namespace toruscast

@@ -51,8 +51,8 @@ Replica::Replica(Settings& settings, Disk& disk, ReplicaOptions options)
       pacer_(settings.shape, settings.self, options_.pace),
       keeper_(std::make_unique<state::Keeper>(disk, most_state_keys(settings))) {
   if (!options_.blob_disk) return;
-  large_values_ =
-      std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk, *keeper_);
+  large_values_ = std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk,
+                                                *keeper_, disk_budget_);
   keeper_->shelf().set_observer(std::bind_front(&LargeValues::note_value, large_values_.get()));
 }
 
@@ -120,7 +120,8 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
-  if (large_values_) large_values_->note_log(*log_, limits);
+  disk_budget_.set_log(*log_, limits);
+  if (large_values_) large_values_->note_log(*log_);
   give_up_retired_holes();
   auto of_results = results::ResultFile::for_results();
   if (options_.manifests)
@@ -206,6 +207,8 @@ void Replica::start(Store& store, Links& links, Time now) {
                                                options_.manifests);
   router_->add(cursors_->service(), Router::Order::kBeforeProtocol);
   owners_ = std::make_unique<standby::Owners>(settings_, *keeper_, store, *quorum_);
+  reads_.emplace(read::Parts{settings_, *log_, *node_, *keeper_, *quorum_, *owners_, version_marks_,
+                             result_store_, manifests_.get(), large_values_.get()});
   equip_controller();
 }
 
@@ -340,7 +343,7 @@ Time Replica::step(Time now) {
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (publishes_) publishes_->step(now);
-  if (chore_ == Chore::kNone && !log_->is_making_room()) {
+  if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
     for (const results::ResultFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));
   }
@@ -378,8 +381,13 @@ void Replica::note_suspension(Duration length) {
   if (large_values_ && large_values_->outbox()) large_values_->outbox()->note_suspension(length);
 }
 
-bool Replica::is_own_state_topic(std::string_view topic) const {
-  return notary_ && notary_->keeps(topic);
+publish::PublishGate Replica::publish_gate() const {
+  return {settings_, *node_, *log_, standby_.get(), publishes_.get()};
+}
+
+bool Replica::skip_gaps() {
+  const bool has_skipped_values = large_values_ && large_values_->service().give_up_stalled();
+  return node_->skip_gaps() || has_skipped_values;
 }
 
 void Replica::finish_commit(std::unique_ptr<Commit> commit, Time now) {
@@ -390,19 +398,14 @@ void Replica::finish_commit(std::unique_ptr<Commit> commit, Time now) {
 std::unique_ptr<Commit> Replica::begin_chore(Time now, WallTime wall_time) {
   if (chore_ != Chore::kNone) return nullptr;
   chore_began_ = now;
-  if (const auto free = large_values_ ? large_values_->take_shrink_request() : std::nullopt)
-    free_after_state_ = free;
-  if (const auto free = std::exchange(free_after_state_, {}))
-    log_->note_other_files(*free, wall_time);
-  const bool may_save_state =
-      !log_->is_making_room() &&
-      !(large_values_ && large_values_->service().allocator().is_making_room());
+  disk_budget_.update_log(wall_time);
+  const bool may_save_state = disk_budget_.may_save_state();
   std::unique_ptr<Commit> chore = manifests_ ? manifests_->begin_chore(now) : nullptr;
   if (chore) {
     chore_ = Chore::kManifest;
   } else if ((chore = log_->begin_chore(wall_time))) {
     chore_ = Chore::kLog;
-  } else if (!log_->is_making_room() && (chore = begin_small_file(now))) {
+  } else if (disk_budget_.may_write_small_files() && (chore = begin_small_file(now))) {
     chore_ = Chore::kResults;
   } else if (may_save_state && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
@@ -434,9 +437,8 @@ void Replica::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   const Chore kind = std::exchange(chore_, Chore::kNone);
   if (kind == Chore::kManifest) manifests_->finish_chore(std::move(chore), now);
   if (kind == Chore::kResults) small_files()[small_file_]->finish_chore(std::move(chore));
-  if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
-  if (kind == Chore::kState && large_values_)
-    large_values_->service().allocator().note_other_files(free_after_state_.value_or(UINT64_MAX));
+  if (kind == Chore::kState)
+    disk_budget_.note_state_files(keeper_->shelf().finish_chore(std::move(chore)));
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));
   clerk_->set_history_bytes(log_->least_history_bytes());

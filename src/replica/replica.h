@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/router.h"
-#include "publish/publish_tracker.h"
+#include "publish/publish_gate.h"
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_service.h"
 #include "replica/cursor_witnesses.h"
@@ -11,7 +11,6 @@
 #include "replica/lost_disk_mark.h"
 #include "replica/pacer.h"
 #include "replica/settle_window.h"
-#include "replica/version_marks.h"
 #include "results/file.h"
 #include "results/logged_results.h"
 #include "results/service.h"
@@ -57,8 +56,6 @@ class Replica {
 
   // So much time has passed that the clock has not counted, because the machine was suspended.
   void note_suspension(Duration length);
-  // Whether this node's own controller keeps the topic as state, or is about to.
-  bool is_own_state_topic(std::string_view topic) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
   // The manifest's, the log's, a small file's, the state's or a probe of an idle disk,
@@ -69,6 +66,20 @@ class Replica {
   // The node's status, and what it lacks besides the streams that it knows of.
   Status status(Time now) const;
 
+  // For clients. What the gate admits is answered by publishes(), which is null unless this node is
+  // a controller. The rules in src/read answer readers from reads().
+  publish::PublishGate publish_gate() const;
+  publish::PublishTracker* publishes() const { return publishes_.get(); }
+  const read::Parts& reads() const { return *reads_; }
+
+  // For the operator. The first two return false if there was nothing to do.
+  bool skip_gaps();
+  bool forget_ids() { return node_->forget_ids(); }
+  Result<> force_recovery(std::optional<Source> source) { return node_->force_recovery(source); }
+  Result<> force_quorum(Time now) { return quorum_->force(now); }
+  Result<> force_fence() { return manifests_->fences().force(); }
+
+  // The parts themselves, for the loop that drives them, for the status and for tests.
   Log& log() const { return *log_; }
   Node& node() const { return *node_; }
   quorum::QuorumService& quorum() const { return *quorum_; }
@@ -77,8 +88,7 @@ class Replica {
   state::Keeper& keeper() const { return *keeper_; }
   LargeValues& large_values() const { return *large_values_; }
   standby::Owners& owners() const { return *owners_; }
-  // These two are null unless this node is a controller.
-  publish::PublishTracker* publishes() const { return publishes_.get(); }
+  // Null unless this node is a controller.
   standby::StandbyService* standby() const { return standby_.get(); }
   results::ResultStore& result_store() { return result_store_; }
   const results::ResultStore& result_store() const { return result_store_; }
@@ -106,6 +116,7 @@ class Replica {
   Disk& disk_;
   const ReplicaOptions options_;
   Pacer pacer_;
+  DiskBudget disk_budget_;
 
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
@@ -134,6 +145,7 @@ class Replica {
   std::unique_ptr<results::LoggedResults> logged_results_;
   std::unique_ptr<results::ResultService> result_service_;
   std::unique_ptr<CursorWitnesses> cursors_;
+  std::optional<read::Parts> reads_;
 
   enum class Chore {
     kNone,
@@ -145,9 +157,8 @@ class Replica {
     kProbe
   } chore_ = Chore::kNone;
   Time chore_began_;
-  size_t small_file_ = 0;                     // whose chore is kResults
-  std::optional<uint64_t> free_after_state_;  // until the log has been told
-  Time disk_answered_;                        // when a commit or a probe last finished
+  size_t small_file_ = 0;  // whose chore is kResults
+  Time disk_answered_;     // when a commit or a probe last finished
   uint64_t damage_events_ = 0;
 };
 

@@ -1,14 +1,14 @@
 // Answers a ListKeys that names keys or prefixes.
 #pragma once
 
-#include "daemon/core.h"
+#include "read/parts.h"
 #include "wire/client_frames.h"
 
-namespace toruscast {
+namespace toruscast::read {
 
 // `page` is what the answer would be without the filter. Nothing while the disk is reading the
 // value that has its first key.
 std::optional<reply::Keys> filter_keys(const request::ListKeys& request, reply::Keys page,
-                                       Core& core);
+                                       const Parts& parts);
 
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -1,17 +1,18 @@
-#include "daemon/filtered_keys.h"
+#include "read/filtered_keys.h"
 
 #include "state/revocation.h"
 
-namespace toruscast {
+namespace toruscast::read {
 namespace {
 
 // Only a long key has to be read from its value's file. So many take about a millisecond.
 constexpr size_t kValuesInListing = 64;
 
 // Its cost depends on the keys that are named, and not on the table.
-std::vector<std::pair<Seq, Digest>> list_named(const request::ListKeys& request, const Core& core) {
-  const state::Table& table = core.keeper().table(request.source);
-  const Controller& controller = *core.settings().controller(request.source);
+std::vector<std::pair<Seq, Digest>> list_named(const request::ListKeys& request,
+                                               const Parts& parts) {
+  const state::Table& table = parts.keeper.table(request.source);
+  const Controller& controller = *parts.settings.controller(request.source);
   std::set<std::pair<Seq, Digest>> found;
   for (const std::string& key : request.only.value.keys) {
     for (const std::string& name : {key, record_key(key)}) {
@@ -29,14 +30,14 @@ std::vector<std::pair<Seq, Digest>> list_named(const request::ListKeys& request,
 }  // namespace
 
 std::optional<reply::Keys> filter_keys(const request::ListKeys& request, reply::Keys page,
-                                       Core& core) {
-  state::Keeper& keeper = core.keeper();
+                                       const Parts& parts) {
+  state::Keeper& keeper = parts.keeper;
   const state::Table& table = keeper.table(request.source);
   const KeyFilter& filter = request.only.value;
   const auto all = std::exchange(page.keys, {});
   auto& [has_more, scanned] = page.scanned.value;
   if (filter.prefixes.empty()) {
-    if (!all.empty()) page.keys = list_named(request, core);
+    if (!all.empty()) page.keys = list_named(request, parts);
     scanned = table.last_seq();
     return page;
   }
@@ -65,4 +66,4 @@ std::optional<reply::Keys> filter_keys(const request::ListKeys& request, reply::
   return page;
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::read

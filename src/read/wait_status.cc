@@ -1,14 +1,14 @@
-#include "daemon/prerequisite_request.h"
+#include "read/wait_status.h"
 
-#include "daemon/disguised_state.h"
-#include "daemon/topic_owner.h"
+#include "read/disguised_state.h"
+#include "read/topic_owner.h"
 #include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
 
-namespace toruscast {
+namespace toruscast::read {
 namespace {
 
 using results::WaitStatus;
@@ -47,14 +47,14 @@ KnownMessage known_value(std::string_view topic, std::string_view key, Index ind
           change};
 }
 
-KnownMessage known_from_entry(const Entry& entry, Seq seq, const Core& core) {
+KnownMessage known_from_entry(const Entry& entry, Seq seq, const Parts& parts) {
   const auto place = static_cast<ptrdiff_t>(seq - entry.header().first_seq);
   const StoredMessage message = *std::ranges::next(entry.messages().begin(), place);
   if (message.change.is_deletion ||
       state::decode_stamp(entry.stamp()).topics.contains(message.topic) ||
-      is_disguised_state(entry, seq, message.topic, core))
+      is_disguised_state(entry, seq, message.topic, parts))
     return known_value(message.topic, message.key, entry.index(), message.change);
-  const Addressee whom = addressee(message.targets, core.settings().epoch, core.settings().self);
+  const Addressee whom = addressee(message.targets, parts.settings.epoch, parts.settings.self);
   return {whom == Addressee::kThisNode ? KnownMessage::kOrder : KnownMessage::kOrderForOthers,
           std::string(message.topic), results::hash_key(message.key), std::string(message.key)};
 }
@@ -79,32 +79,32 @@ KnownMessage known_from_state(MessageName name, bool needs_transaction, state::K
   return known_value(deletion->second.topic, deletion->second.key, deletion->second.index);
 }
 
-KnownMessage find_known(MessageName name, bool needs_transaction, Core& core, Time now) {
+KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& parts, Time now) {
   const auto [source, seq] = name;
   const Cursor cursor{source, seq};
-  const NextEntry next = core.log().try_read_next({&cursor, 1});
+  const NextEntry next = parts.log.try_read_next({&cursor, 1});
   if (next.waits_for_disk) return {KnownMessage::kBeingRead};
   if (next.entry && next.entry->header().first_seq <= seq)
-    return known_from_entry(*next.entry, seq, core);
-  KnownMessage known = known_from_state(name, needs_transaction, core.keeper());
+    return known_from_entry(*next.entry, seq, parts);
+  KnownMessage known = known_from_state(name, needs_transaction, parts.keeper);
   if (known.kind != KnownMessage::kLost) return known;
 
-  const state::Table& table = core.keeper().table(source);
-  const results::ResultStore& store = core.replica().result_store();
+  const state::Table& table = parts.keeper.table(source);
+  const results::ResultStore& store = parts.results;
   if (const auto result = store.find_message(source, seq)) {
     if (!table.topics().contains(result->topic))
       return {KnownMessage::kOrder, result->topic, result->key};
     // A prefix can be held only against the key itself, which the value that replaced it has too.
-    known = known_from_state({source, store.last_with_key_of(*result)}, false, core.keeper());
+    known = known_from_state({source, store.last_with_key_of(*result)}, false, parts.keeper);
     if (known.kind == KnownMessage::kBeingRead) return known;
     return {KnownMessage::kValue, result->topic, result->key,
             known.key == result->key ? known.key_text : std::nullopt};
   }
   if (store.may_be_in_hand(source, seq, now)) return {KnownMessage::kInHand};
   // The log waits at a hole that it is filling, and so does the table after a gap.
-  const bool may_come = (!next.entry && !core.log().lacks_all_from(cursor)) ||
-                        core.keeper().is_filling_gap(source) ||
-                        core.keeper().is_unproven_since_start(source);
+  const bool may_come = (!next.entry && !parts.log.lacks_all_from(cursor)) ||
+                        parts.keeper.is_filling_gap(source) ||
+                        parts.keeper.is_unproven_since_start(source);
   return {may_come ? KnownMessage::kBeingFetched : KnownMessage::kLost};
 }
 
@@ -117,7 +117,8 @@ struct Earlier {
 };
 
 // Nothing while a value is being read or fetched.
-std::optional<Earlier> find_earlier(MessageName name, const KnownMessage& last, Core& core) {
+std::optional<Earlier> find_earlier(MessageName name, const KnownMessage& last,
+                                    const Parts& parts) {
   if (last.change) return Earlier{last.change->after == 0 ? last.change->before : size_t{0}};
   if (last.kind != KnownMessage::kValue) return Earlier{};
   // The nearest value before it that is still its key's newest tells where its transaction ends.
@@ -126,11 +127,11 @@ std::optional<Earlier> find_earlier(MessageName name, const KnownMessage& last, 
   const Seq out_of_reach = seq - std::min<uint64_t>(seq.value, kReach + 1);
   Seq nearest = out_of_reach;
   for (const auto& [each, slot] :
-       core.keeper().table(source).changed_after(last.topic, out_of_reach, kReach)) {
+       parts.keeper.table(source).changed_after(last.topic, out_of_reach, kReach)) {
     if (each < seq) nearest = each;
   }
   if (nearest == out_of_reach) return Earlier{seq - nearest - 1, /*is_certain=*/false};
-  const KnownMessage member = known_from_state({source, nearest}, true, core.keeper());
+  const KnownMessage member = known_from_state({source, nearest}, true, parts.keeper);
   if (!member.change) return std::nullopt;
   const auto [before, after] =
       std::pair<size_t, size_t>(member.change->before, member.change->after);
@@ -140,11 +141,11 @@ std::optional<Earlier> find_earlier(MessageName name, const KnownMessage& last, 
 
 // Fills in what the table says of the key's newest message, which is what `apply` hands over.
 void describe_newest(const KnownMessage& message, const TopicOwner& term,
-                     results::AwaitedValue& value, const Core& core) {
-  const Controller* keeper = core.settings().controller(value.keeper);
-  const state::Table& table = core.keeper().table(value.keeper);
+                     results::AwaitedValue& value, const Parts& parts) {
+  const Controller* keeper = parts.settings.controller(value.keeper);
+  const state::Table& table = parts.keeper.table(value.keeper);
   if (!keeper || !table.is_proven() || keeper->is_being_revoked()) return;
-  const state::ApprovalGate gate(value.topic, core.settings(), core.keeper());
+  const state::ApprovalGate gate(value.topic, parts.settings, parts.keeper);
   if (!gate.check_is_sure()) return;
   value.newest = Seq();
   if (!message.slot) {
@@ -166,67 +167,67 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
   value.is_gone = true;
   if (!gate.check_absence(*message.slot))
     value.withheld = "its key has gone, and no deletion has been approved";
-  standby::Owners& owners = core.replica().owners();
+  standby::Owners& owners = parts.owners;
   if (!owners.has_group(value.topic)) return;
   const Result<standby::LoggedRecord> owner = owners.owner(value.topic);
   // A former owner's value is older than all that the present one has written.
   const Seq held = value.keeper == value.source ? value.seq : Seq(1);
-  if (owner && standby::is_left_out(
-                   *owner, standby::lineage_of(*owner, value.topic, core.settings(), owners),
-                   *message.slot, deletion ? deletion->seq : Seq(), held))
+  if (owner &&
+      standby::is_left_out(*owner, standby::lineage_of(*owner, value.topic, parts.settings, owners),
+                           *message.slot, deletion ? deletion->seq : Seq(), held))
     value.withheld = "a take-over has left its key out";
 }
 
 // Why the source's own value no longer counts, if that is so.
 std::optional<std::string> why_void(MessageName name, const KnownMessage& message,
-                                    const Core& core) {
-  const Controller* controller = core.settings().controller(name.first);
+                                    const Parts& parts) {
+  const Controller* controller = parts.settings.controller(name.first);
   // Without its index, a message counts as being from before every fence.
   const Index index = std::max(message.index, Index(1));
   if (controller && state::is_distrusted(*controller, index, name.second))
     return "it is void, since its controller has been revoked";
-  const state::Table& table = core.keeper().table(name.first);
+  const state::Table& table = parts.keeper.table(name.first);
   if (!controller || !state::keeps_topic(*controller, table, message.topic) ||
       (message.slot && index < table.topics().find(message.topic)->second))
     return "it is void, since it has been dropped with its topic";
   return std::nullopt;
 }
 
-WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, Core& core) {
+WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, const Parts& parts) {
   const auto [source, seq] = name;
-  const Controller* controller = core.settings().controller(source);
+  const Controller* controller = parts.settings.controller(source);
   if (controller && controller->is_being_revoked())
     return {WaitStatus::kWaiting, "its controller is being revoked"};
 
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
   value.key_text = message.key_text;
   value.unknown_from = message.unknown_from;
-  const TopicOwner owner = core.replica().owners().has_group(message.topic)
-                               ? describe_owner(message.topic, core)
+  const TopicOwner owner = parts.owners.has_group(message.topic)
+                               ? describe_owner(message.topic, parts)
                                : TopicOwner{.source = source};
   if (owner.obstacle.empty() && owner.source != source) {
     value.keeper = owner.source;
     value.keepers_first = owner.copied_after + 1;
   }
-  if (owner.obstacle.empty()) describe_newest(message, owner, value, core);
+  if (owner.obstacle.empty()) describe_newest(message, owner, value, parts);
   // A new owner vouches for what it has copied, whatever has become of the old one since.
   const bool is_copied = value.keeper != source && message.slot && !value.is_gone &&
                          std::ranges::any_of(owner.inherits_after, [&](const MessageName& after) {
                            return after.first == name.first && after.second < name.second;
                          });
-  if (const auto reason = why_void(name, message, core); reason && !is_copied)
+  if (const auto reason = why_void(name, message, parts); reason && !is_copied)
     return {WaitStatus::kFailed, *reason};
-  return core.replica().result_store().wait_status_of(value);
+  return parts.results.wait_status_of(value);
 }
 
-WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& core) {
+WaitStatus wait_status_of(MessageName name, const KnownMessage& message, const Parts& parts) {
   switch (message.kind) {
     case KnownMessage::kValue:
-      return wait_status_of_value(name, message, core);
+      return wait_status_of_value(name, message, parts);
     case KnownMessage::kOrder: {
       results::Order order{name.first, name.second, message.topic, message.key};
       if (message.key_text) order.keys = {*message.key_text};
-      return core.replica().result_store().wait_status_of(order);
+      return parts.results.wait_status_of(order);
     }
     case KnownMessage::kOrderForOthers:
       return {WaitStatus::kFailed, "it is an order for other nodes"};
@@ -243,57 +244,31 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, Core& c
 
 }  // namespace
 
-std::optional<WaitStatus> find_wait_status(MessageName name, Core& core, Time now) {
+std::optional<WaitStatus> find_wait_status(MessageName name, const Parts& parts, Time now) {
   const auto [source, seq] = name;
   if (seq == Seq()) return WaitStatus{WaitStatus::kFailed, "no message has the seq 0"};
-  if (core.log().delivered(source) < seq)
+  if (parts.log.delivered(source) < seq)
     return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
-  const KnownMessage last = find_known(name, /*needs_transaction=*/true, core, now);
-  const std::optional<Earlier> earlier = find_earlier(name, last, core);
+  const KnownMessage last = find_known(name, /*needs_transaction=*/true, parts, now);
+  const std::optional<Earlier> earlier = find_earlier(name, last, parts);
   if (!earlier) return WaitStatus{WaitStatus::kWaiting, "this node is fetching it"};
   std::optional<WaitStatus> worst;
   const size_t members = earlier->is_certain ? earlier->count : 0;
   for (size_t back = 0; back <= members; ++back) {
     const MessageName each{source, seq - back};
-    const KnownMessage message = back == 0 ? last : find_known(each, false, core, now);
+    const KnownMessage message = back == 0 ? last : find_known(each, false, parts, now);
     if (message.kind == KnownMessage::kBeingRead) return std::nullopt;
     if (message.kind == KnownMessage::kReserved && members > 0) continue;
-    WaitStatus status = wait_status_of(each, message, core);
+    WaitStatus status = wait_status_of(each, message, parts);
     if (!worst || status.verdict > worst->verdict) worst = std::move(status);
   }
   if (members < earlier->count) {
     const KnownMessage unknown{
         .kind = KnownMessage::kValue, .topic = last.topic, .unknown_from = seq - earlier->count};
-    WaitStatus status = wait_status_of({source, seq - 1}, unknown, core);
+    WaitStatus status = wait_status_of({source, seq - 1}, unknown, parts);
     if (status.verdict > worst->verdict) worst = std::move(status);
   }
-  return worst ? worst : wait_status_of(name, last, core);
+  return worst ? worst : wait_status_of(name, last, parts);
 }
 
-tl::expected<void, Refusal> check_prerequisites(ByteSpan encoded, const Core& core) {
-  const auto refuse = [](Refusal::Kind kind, std::string reason) {
-    return tl::unexpected(Refusal{kind, std::move(reason)});
-  };
-  if (core.settings().level < kThirdLevel) {
-    return refuse(Refusal::kInvalid,
-                  "an order can wait for a message only from level 3 on; raise the site's level");
-  }
-  const auto names = decode_prerequisites(encoded);
-  if (!names) return refuse(Refusal::kInvalid, std::string(kMalformedPrerequisites));
-  for (const auto& [source, seq] : *names) {
-    const Seq last = core.log().delivered(source);
-    if (seq <= last) continue;
-    if (!core.settings().controller(source) && last == Seq()) {
-      return refuse(Refusal::kInvalid, fmt::format("the order is to wait for {0}:{1}, but {0} is "
-                                                   "not a controller's source",
-                                                   source, seq));
-    }
-    return refuse(Refusal::kNotReady,
-                  fmt::format("the order is to wait for {}:{}, but the last message that this "
-                              "controller has of that source is seq {}",
-                              source, seq, last));
-  }
-  return {};
-}
-
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -1,23 +1,23 @@
-#include "daemon/disguised_state.h"
+#include "read/disguised_state.h"
 
-#include "daemon/topic_owner.h"
+#include "read/topic_owner.h"
 #include "state/revocation.h"
 
-namespace toruscast {
+namespace toruscast::read {
 
-bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
-  const Controller* controller = core.settings().controller(entry.source());
+bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Parts& parts) {
+  const Controller* controller = parts.settings.controller(entry.source());
   return controller && state::is_distrusted(*controller, entry.index(), seq) &&
          controller->right_under(entry.header().manifest, topic) == TopicRight::kState;
 }
 
 std::map<std::string, std::string, std::less<>> disguised_topics(const Controller& controller,
-                                                                 const Core& core) {
-  const state::Table& table = core.keeper().table(controller.source);
+                                                                 const Parts& parts) {
+  const state::Table& table = parts.keeper.table(controller.source);
   std::map<std::string, std::string, std::less<>> reasons;
   if (controller.fence() == Index() || table.at() != controller.fence()) return reasons;
   for (const std::string& topic : controller.state_topics) {
-    if (table.topics().contains(topic) || is_deposed(controller.source, topic, core)) continue;
+    if (table.topics().contains(topic) || is_deposed(controller.source, topic, parts)) continue;
     reasons[topic] = fmt::format(
         "source {} was revoked, and its last stamp does not keep {}, so this node withholds its "
         "messages on that topic. Publish the keys again on a clean controller",
@@ -26,11 +26,12 @@ std::map<std::string, std::string, std::less<>> disguised_topics(const Controlle
   return reasons;
 }
 
-bool has_restarted_topic(const Controller& controller, std::string_view topic, const Core& core) {
-  const Index since = core.keeper().table(controller.source).topics().find(topic)->second;
-  if (since <= Index(1) || since > controller.fence() || is_deposed(controller.source, topic, core))
+bool has_restarted_topic(const Controller& controller, std::string_view topic, const Parts& parts) {
+  const Index since = parts.keeper.table(controller.source).topics().find(topic)->second;
+  if (since <= Index(1) || since > controller.fence() ||
+      is_deposed(controller.source, topic, parts))
     return false;
-  Store& log = core.replica().log();
+  Store& log = parts.log;
   const EntryPtr before = log.is_at_hand(controller.source, since - 1)
                               ? log.read(controller.source, since - 1)
                               : nullptr;
@@ -45,4 +46,4 @@ bool has_restarted_topic(const Controller& controller, std::string_view topic, c
          !controller.has_dropped_state(topic, version);
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -1,12 +1,11 @@
 // A client's request for many keys as of one moment. See docs/guide/transactions.md.
 #pragma once
 
-#include "daemon/client_socket.h"
-#include "daemon/core.h"
+#include "read/parts.h"
 #include "state/changes.h"
 #include "state/lookup.h"
 
-namespace toruscast {
+namespace toruscast::read {
 
 // It sends the rows in the order of their seqs, over as many turns as that takes. A row that
 // changes meanwhile moves to the end, and is sent again. So once a turn has reached the end of
@@ -17,7 +16,7 @@ class SnapshotRequest {
   explicit SnapshotRequest(Time now) : asked_at_(now), moved_at_(now) {}
 
   // False while there is more to send, or it has to wait: offer the request again in each turn.
-  bool answer(const request::ReadKeys& request, Core& core, ClientSocket& socket, Time now);
+  bool answer(const request::ReadKeys& request, const Parts& parts, ReplySink& replies, Time now);
   // Whether the next turn should come at once, or soon since the disk wakes none.
   bool has_more() const { return needs_step_ && !waits_for_disk_; }
   bool waits_for_disk() const { return waits_for_disk_; }
@@ -34,17 +33,18 @@ class SnapshotRequest {
   };
 
   // Each of these returns whether its phase is over.
-  Result<bool> confirm(state::Question question, Core& core, Time now);
-  Result<bool> send(const request::ReadKeys& request, Core& core, ClientSocket& socket, Time now);
-  bool is_settled(std::string_view topic, Core& core, Time now) const;
-  bool has_same_owner(std::string_view topic, Core& core) const;
+  Result<bool> confirm(state::Question question, const Parts& parts, Time now);
+  Result<bool> send(const request::ReadKeys& request, const Parts& parts, ReplySink& replies,
+                    Time now);
+  bool is_settled(std::string_view topic, const Parts& parts, Time now) const;
+  bool has_same_owner(std::string_view topic, const Parts& parts) const;
 
-  Result<bool> send_page(const request::ReadKeys& request, Scan& scan, Core& core,
-                         ClientSocket& socket, Time now);
+  Result<bool> send_page(const request::ReadKeys& request, Scan& scan, const Parts& parts,
+                         ReplySink& replies, Time now);
   Result<> send_row(const request::ReadKeys& request, Source source, const state::Slot& slot,
-                    Core& core, ClientSocket& socket);
-  Result<> check_none_is_missing(const request::ReadKeys& request, const Core& core);
-  bool is_in_force_anywhere(const state::Slot& slot, const Core& core) const;
+                    const Parts& parts, ReplySink& replies);
+  Result<> check_none_is_missing(const request::ReadKeys& request, const Parts& parts);
+  bool is_in_force_anywhere(const state::Slot& slot, const Parts& parts) const;
 
   const Time asked_at_;
   std::optional<Time> moved_at_;  // when it last got further; nothing while it waits for the client
@@ -57,4 +57,4 @@ class SnapshotRequest {
   std::string warning_;
 };
 
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -2,12 +2,11 @@
 
 #include <memory>
 
-#include "daemon/client_socket.h"
-#include "daemon/core.h"
+#include "read/parts.h"
 #include "state/changes.h"
 #include "state/lookup.h"
 
-namespace toruscast {
+namespace toruscast::read {
 
 // How long a request waits for the sentinels before it is refused.
 constexpr Duration kGetPatience = 3s;
@@ -15,7 +14,7 @@ constexpr Duration kGetPatience = 3s;
 // Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
 bool has_just_grown_stale(const Status& status);
 // Whether the entry is settled, and on this node's disk.
-bool is_settled_here(Source source, Index index, Core& core);
+bool is_settled_here(Source source, Index index, const Parts& parts);
 // The result points into `deletion`.
 reply::Delivery to_delivery(Source source, const state::Tombstone& deletion);
 
@@ -24,7 +23,7 @@ class GetRequests {
  public:
   // False while the answer is not yet fresh enough, settled and on disk: offer the request again in
   // each turn. Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
-  bool answer(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
+  bool answer(const Request& request, size_t room_bytes, const Parts& parts, ReplySink& replies,
               Time now);
   // Whether the last call has made a challenge, which goes out only with the next step.
   bool needs_step() const { return wait_ && wait_->needs_step; }
@@ -47,19 +46,21 @@ class GetRequests {
   };
 
   // False while it waits for a takeover to end.
-  Result<bool> find_owner(const Request& request, Core& core, Time now);
-  bool list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now);
-  bool get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket, Time now);
-  bool deny(const Request& request, Core& core, ClientSocket& socket, Time now);
-  bool renew(Duration max_age, Core& core, ClientSocket& socket, Time now);
-  bool refuse(std::string_view reason, const Status& status, Core& core, ClientSocket& socket,
+  Result<bool> find_owner(const Request& request, const Parts& parts, Time now);
+  bool list_keys(const request::ListKeys& request, const Parts& parts, ReplySink& replies,
+                 Time now);
+  bool get(const Request& request, size_t room_bytes, const Parts& parts, ReplySink& replies,
+           Time now);
+  bool deny(const Request& request, const Parts& parts, ReplySink& replies, Time now);
+  bool renew(Duration max_age, const Parts& parts, ReplySink& replies, Time now);
+  bool refuse(std::string_view reason, const Status& status, const Parts& parts, ReplySink& replies,
               Time now);
-  bool is_awaited(Core& core, Time now) const;
+  bool is_awaited(const Parts& parts, Time now) const;
   state::Question question_of(const Request& request) const;
   // How long ago the node was certain of the topic's owner.
-  Duration age_of_owner(Core& core, Time now) const;
+  Duration age_of_owner(const Parts& parts, Time now) const;
 
   std::unique_ptr<Wait> wait_;  // of the request in hand
 };
 
-}  // namespace toruscast
+}  // namespace toruscast::read

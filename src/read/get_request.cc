@@ -1,11 +1,11 @@
-#include "daemon/get_request.h"
+#include "read/get_request.h"
 
-#include "daemon/filtered_keys.h"
+#include "read/filtered_keys.h"
 #include "standby/lineage.h"
 #include "state/approval_gate.h"
 #include "wire/reserved_keys.h"
 
-namespace toruscast {
+namespace toruscast::read {
 namespace {
 
 // No value is given that may have been replaced longer ago than this. A healthy node's age stays
@@ -52,17 +52,16 @@ bool takes_large_value(const Request& request) {
 }
 
 Result<state::Changes> list_rows(const request::ListKeys& request, const Status& status,
-                                 Core& core) {
-  TRY(state::find_whole_topic(to_question(request), status, core.settings(), core.keeper()));
-  return core.keeper()
-      .table(request.source)
+                                 const Parts& parts) {
+  TRY(state::find_whole_topic(to_question(request), status, parts.settings, parts.keeper));
+  return parts.keeper.table(request.source)
       .changed_after(request.topic, request.after, kKeysInReply);
 }
 
 // An owner that has taken its keys over since its revocation has lost none to that attacker.
 bool has_copied_since_fence(const Controller& controller, const standby::LoggedRecord& owner,
-                            Core& core) {
-  const auto& marks = core.replica().version_marks();
+                            const Parts& parts) {
+  const auto& marks = parts.version_marks;
   return std::ranges::all_of(controller.keys, [&](const ControllerKey& key) {
     return !key.starts_after ||
            marks.last_seq_before(controller.source, key.first_version).value_or(Seq(UINT64_MAX)) <=
@@ -70,8 +69,8 @@ bool has_copied_since_fence(const Controller& controller, const standby::LoggedR
   });
 }
 
-bool finish(ClientSocket& socket, const Reply& reply) {
-  socket.queue(reply);
+bool finish(ReplySink& replies, const Reply& reply) {
+  replies.queue(reply);
   return true;
 }
 
@@ -83,9 +82,9 @@ bool has_just_grown_stale(const Status& status) {
   });
 }
 
-bool is_settled_here(Source source, Index index, Core& core) {
-  return index == Index() || (index < core.log().durable_next(source) &&
-                              index <= core.replica().quorum().settled(source));
+bool is_settled_here(Source source, Index index, const Parts& parts) {
+  return index == Index() ||
+         (index < parts.log.durable_next(source) && index <= parts.quorum.settled(source));
 }
 
 reply::Delivery to_delivery(Source source, const state::Tombstone& deletion) {
@@ -95,22 +94,22 @@ reply::Delivery to_delivery(Source source, const state::Tombstone& deletion) {
           .flags = {reply::Delivery::kState | reply::Delivery::kDeletion}};
 }
 
-bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
-                         ClientSocket& socket, Time now) {
+bool GetRequests::answer(const Request& request, size_t room_bytes, const Parts& parts,
+                         ReplySink& replies, Time now) {
   if (!wait_) wait_ = std::make_unique<Wait>(Wait{.asked_at = now});
   wait_->needs_step = false;
   const auto* list = std::get_if<request::ListKeys>(&request);
-  const Result<bool> has_owner = find_owner(request, core, now);
+  const Result<bool> has_owner = find_owner(request, parts, now);
   if (has_owner && !*has_owner) return false;
-  const bool is_answered = !has_owner ? finish(socket, reply::Refused{has_owner.error()})
-                           : list     ? list_keys(*list, core, socket, now)
-                                      : get(request, room_bytes, core, socket, now);
+  const bool is_answered = !has_owner ? finish(replies, reply::Refused{has_owner.error()})
+                           : list     ? list_keys(*list, parts, replies, now)
+                                      : get(request, room_bytes, parts, replies, now);
   if (is_answered) wait_.reset();
   return is_answered;
 }
 
-Result<bool> GetRequests::find_owner(const Request& request, Core& core, Time now) {
-  standby::Owners& owners = core.replica().owners();
+Result<bool> GetRequests::find_owner(const Request& request, const Parts& parts, Time now) {
+  standby::Owners& owners = parts.owners;
   const std::string_view topic = topic_of(request);
   std::optional<standby::LoggedRecord> owner;
   if (owners.has_group(topic)) {
@@ -135,144 +134,143 @@ state::Question GetRequests::question_of(const Request& request) const {
   return question;
 }
 
-Duration GetRequests::age_of_owner(Core& core, Time now) const {
-  return wait_->owner ? core.replica().owners().age(wait_->topic, now) : Duration();
+Duration GetRequests::age_of_owner(const Parts& parts, Time now) const {
+  return wait_->owner ? parts.owners.age(wait_->topic, now) : Duration();
 }
 
 // For an answer that is too old. Returns true if it has refused the request instead.
 // A node that lacks entries gains nothing by newer statements, so it asks only for the old ones.
-bool GetRequests::renew(Duration max_age, Core& core, ClientSocket& socket, Time now) {
+bool GetRequests::renew(Duration max_age, const Parts& parts, ReplySink& replies, Time now) {
   if (now >= wait_->asked_at + kGetPatience) {
-    return finish(socket, reply::Refused{"too few sentinels have confirmed in time that this node "
-                                         "has the newest messages; see its status"});
+    return finish(replies, reply::Refused{"too few sentinels have confirmed in time that this node "
+                                          "has the newest messages; see its status"});
   }
   if (max_age >= wait_->challenged_for.value_or(Duration::max())) return false;
   wait_->challenged_for = max_age;
   wait_->needs_step = true;
-  core.replica().quorum().challenge_older_than(now - max_age);
+  parts.quorum.challenge_older_than(now - max_age);
   return false;
 }
 
 // Returns false if it tries a challenge first.
-bool GetRequests::refuse(std::string_view reason, const Status& status, Core& core,
-                         ClientSocket& socket, Time now) {
+bool GetRequests::refuse(std::string_view reason, const Status& status, const Parts& parts,
+                         ReplySink& replies, Time now) {
   if (now < wait_->asked_at + kGetPatience && has_just_grown_stale(status))
-    return renew(kMaxValueAge, core, socket, now);
-  return finish(socket, reply::Refused{reason});
+    return renew(kMaxValueAge, parts, replies, now);
+  return finish(replies, reply::Refused{reason});
 }
 
-bool GetRequests::list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket,
-                            Time now) {
-  const Status status = core.node().status(now);
+bool GetRequests::list_keys(const request::ListKeys& request, const Parts& parts,
+                            ReplySink& replies, Time now) {
+  const Status status = parts.node.status(now);
   auto keys = request.wants_all_rows.value
-                  ? list_rows(request, status, core)
+                  ? list_rows(request, status, parts)
                   : state::list_keys({request.topic, request.source, request.after, kKeysInReply},
-                                     status, core.settings(), core.keeper());
-  if (!keys) return refuse(keys.error(), status, core, socket, now);
-  if (std::max(status.of(request.source).age, age_of_owner(core, now)) > kMaxValueAge)
-    return renew(kMaxValueAge, core, socket, now);
-  if (!request.wants_deletions.value) return finish(socket, reply::Keys{std::move(*keys)});
-  const state::Table& table = core.keeper().table(request.source);
+                                     status, parts.settings, parts.keeper);
+  if (!keys) return refuse(keys.error(), status, parts, replies, now);
+  if (std::max(status.of(request.source).age, age_of_owner(parts, now)) > kMaxValueAge)
+    return renew(kMaxValueAge, parts, replies, now);
+  if (!request.wants_deletions.value) return finish(replies, reply::Keys{std::move(*keys)});
+  const state::Table& table = parts.keeper.table(request.source);
   std::optional<reply::Keys> page = reply::Keys{
       with_deletions(std::move(*keys), table, request.topic, request.after, kKeysInReply),
       {table.tombstones().forgotten_seq()}};
   if (request.only.value.bytes() > KeyFilter::kMostBytes)
-    return finish(socket, reply::Refused{KeyFilter::kTooLarge});
-  if (request.only.is_set()) page = filter_keys(request, std::move(*page), core);
+    return finish(replies, reply::Refused{KeyFilter::kTooLarge});
+  if (request.only.is_set()) page = filter_keys(request, std::move(*page), parts);
   wait_->needs_step = !page;
-  return page && finish(socket, *page);
+  return page && finish(replies, *page);
 }
 
-bool GetRequests::is_awaited(Core& core, Time now) const {
+bool GetRequests::is_awaited(const Parts& parts, Time now) const {
   const Wait& wait = *wait_;
-  return !is_settled_here(wait.source, wait.index, core) ||
-         (wait.owner &&
-          !core.replica().owners().is_final(wait.topic, *wait.owner, wait.index, now));
+  return !is_settled_here(wait.source, wait.index, parts) ||
+         (wait.owner && !parts.owners.is_final(wait.topic, *wait.owner, wait.index, now));
 }
 
 // A deletion is no more to be seen before it has settled than a value is.
-bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket, Time now) {
+bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& replies, Time now) {
   const state::Question question = question_of(request);
-  for (const auto& [source, table] : core.keeper().tables()) {
+  for (const auto& [source, table] : parts.keeper.tables()) {
     if (question.source.value_or(source) != source || !table.topics().contains(question.topic) ||
-        std::ranges::count(core.settings().controllers, source, &Controller::source) == 0)
+        std::ranges::count(parts.settings.controllers, source, &Controller::source) == 0)
       continue;
     wait_->source = source;
     wait_->index = state::absent_since(table, question.slot);
     wait_->index = std::max(wait_->index, wait_->owner ? wait_->owner->index : Index());
-    if (is_awaited(core, now)) return false;
+    if (is_awaited(parts, now)) return false;
   }
   const auto* get = std::get_if<request::GetSlot>(&request);
-  if (get && core.settings().controller(get->source) &&
-      is_reserved_slot(core.keeper().table(get->source), get->slot))
-    return finish(socket, reply::Done{.is_reserved = {true}});
+  if (get && parts.settings.controller(get->source) &&
+      is_reserved_slot(parts.keeper.table(get->source), get->slot))
+    return finish(replies, reply::Done{.is_reserved = {true}});
   if (!get || !get->wants_deletion.is_set() ||
-      !state::ApprovalGate(get->topic, core.settings(), core.keeper())
+      !state::ApprovalGate(get->topic, parts.settings, parts.keeper)
            .is_deletion_approved(get->slot))
-    return finish(socket, reply::Done{});
-  const Controller& controller = *core.settings().controller(get->source);
+    return finish(replies, reply::Done{});
+  const Controller& controller = *parts.settings.controller(get->source);
   const HeldValue held = get->wants_deletion.value.second;
   const auto find_deletion = [&](Index outlasted) {
-    return state::find_deletion(controller, core.keeper().table(get->source), get->topic, get->slot,
+    return state::find_deletion(controller, parts.keeper.table(get->source), get->topic, get->slot,
                                 held, outlasted, get->outlasted_fence.value.first);
   };
   const auto [takes_doubt, outlasted] = get->outlasted_fence.value;
   const bool was_copied =
-      wait_->owner && held.seq == Seq() && has_copied_since_fence(controller, *wait_->owner, core);
+      wait_->owner && held.seq == Seq() && has_copied_since_fence(controller, *wait_->owner, parts);
   const auto deletion = find_deletion(was_copied ? controller.fence() : outlasted);
   const auto doubt = [&](const state::Tombstone& gone) {
     reply::Delivery withheld = to_delivery(get->source, gone);
     withheld.flags.value |= reply::Delivery::kWithheld;
-    return finish(socket, withheld);
+    return finish(replies, withheld);
   };
   if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt)
     return doubt(*doubted);
-  if (!deletion) return finish(socket, reply::Done{});
+  if (!deletion) return finish(replies, reply::Done{});
   if (wait_->owner) {
     const standby::Lineage lineage =
-        standby::lineage_of(*wait_->owner, get->topic, core.settings(), core.replica().owners());
+        standby::lineage_of(*wait_->owner, get->topic, parts.settings, parts.owners);
     // A takeover also deletes the keys that it could not copy, and no program must undo those. But
     // the owner may since have deleted one at a seq that this node has forgotten.
     if (standby::is_left_out(*wait_->owner, lineage, get->slot, deletion->seq, held.seq)) {
-      const Seq forgotten = core.keeper().table(get->source).tombstones().forgotten_seq();
+      const Seq forgotten = parts.keeper.table(get->source).tombstones().forgotten_seq();
       return takes_doubt && forgotten > lineage.copied_until ? doubt(*deletion)
-                                                             : finish(socket, reply::Done{});
+                                                             : finish(replies, reply::Done{});
     }
   }
-  return finish(socket, to_delivery(get->source, *deletion));
+  return finish(replies, to_delivery(get->source, *deletion));
 }
 
-bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
-                      Time now) {
+bool GetRequests::get(const Request& request, size_t room_bytes, const Parts& parts,
+                      ReplySink& replies, Time now) {
   Wait& wait = *wait_;
-  if (wait.index > Index() && is_awaited(core, now)) {
-    if (!core.node().disk_lags(now) && now < wait.asked_at + kGetPatience) return false;
-    return finish(socket,
+  if (wait.index > Index() && is_awaited(parts, now)) {
+    if (!parts.node.disk_lags(now) && now < wait.asked_at + kGetPatience) return false;
+    return finish(replies,
                   reply::Refused{"that key's newest message is not yet on the disks of this "
                                  "node and of a quorum of the sentinels; see its status"});
   }
   if (wait.value.empty()) {
     const state::Question question = question_of(request);
-    const Status status = core.node().status(now);
-    auto found = look_up(question, status, core.settings(), core.keeper());
-    if (!found) return refuse(found.error(), status, core, socket, now);
+    const Status status = parts.node.status(now);
+    auto found = look_up(question, status, parts.settings, parts.keeper);
+    if (!found) return refuse(found.error(), status, parts, replies, now);
     // A key is denied only on statements that were made after the question. So no denial follows
     // an acknowledgement, however closely.
     const bool is_denial = !*found && question.wants_certain_absence;
     const Duration age =
-        std::max(state::age_of_answer(question, status, core.settings()), age_of_owner(core, now));
+        std::max(state::age_of_answer(question, status, parts.settings), age_of_owner(parts, now));
     if (age > (is_denial ? now - wait.asked_at : kMaxValueAge))
-      return renew(is_denial ? 0s : kMaxValueAge, core, socket, now);
-    if (!*found) return deny(request, core, socket, now);
+      return renew(is_denial ? 0s : kMaxValueAge, parts, replies, now);
+    if (!*found) return deny(request, parts, replies, now);
     wait.source = (*found)->source;
     wait.fresh_as_of = now - age;
     wait.value = std::move((*found)->value);
   }
   const state::Value value = *state::decode_value(wait.value);
   if (is_hidden(value.message.key, request))
-    return finish(socket, reply::Done{.is_reserved = {true}});
+    return finish(replies, reply::Done{.is_reserved = {true}});
   wait.index = value.index;
-  if (is_awaited(core, now)) {
+  if (is_awaited(parts, now)) {
     if (memory_bytes() > room_bytes) wait.value = Bytes();
     return false;
   }
@@ -282,14 +280,14 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
   delivery.origin.value = value.message.origin;
   delivery.blob.value = BlobRef::decode(value.message.blob).value_or(BlobRef());
   if (delivery.blob.is_set() && !takes_large_value(request))
-    return finish(socket, reply::Refused{kNeedsNewerClient});
+    return finish(replies, reply::Refused{kNeedsNewerClient});
   // The node may have given the blob up while no neighbour had it.
-  core.large_values().note_value(delivery.source, value);
+  parts.values->note_value(delivery.source, value);
   if (const auto* get = std::get_if<request::Get>(&request); get && get->wants_age.value != 0) {
     const auto age = std::chrono::ceil<std::chrono::milliseconds>(now - wait.fresh_as_of);
     delivery.age_ms.value = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX));
   }
-  return finish(socket, delivery);
+  return finish(replies, delivery);
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -1,19 +1,19 @@
-#include "daemon/snapshot_request.h"
+#include "read/snapshot_request.h"
 
-#include "daemon/get_request.h"
+#include "read/get_request.h"
 #include "state/approval_gate.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
-namespace toruscast {
+namespace toruscast::read {
 namespace {
 
 // For each source. Either takes about a millisecond, since a value is read from its file.
 constexpr size_t kKeysInTurn = 2048;
 constexpr size_t kValuesInTurn = 64;
 
-const Controller& controller_of(Source source, const Core& core) {
-  return *std::ranges::find(core.settings().controllers, source, &Controller::source);
+const Controller& controller_of(Source source, const Parts& parts) {
+  return *std::ranges::find(parts.settings.controllers, source, &Controller::source);
 }
 
 bool is_wanted(const request::ReadKeys& request, std::string_view key) {
@@ -45,8 +45,8 @@ state::Changes changes_of_named(const request::ReadKeys& request, const state::T
 
 }  // namespace
 
-bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, ClientSocket& socket,
-                             Time now) {
+bool SnapshotRequest::answer(const request::ReadKeys& request, const Parts& parts,
+                             ReplySink& replies, Time now) {
   needs_step_ = waits_for_disk_ = false;
   if (!moved_at_) moved_at_ = now;
   Result<bool> done = true;
@@ -54,12 +54,12 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, Clien
     done = fail("name at most {} keys, or ask for a prefix", kMaxNamedKeys);
   } else if (phase_ == Phase::kConfirming) {
     const auto source = request.names_source ? std::optional(request.source) : std::nullopt;
-    done = confirm({.topic = request.topic, .source = source}, core, now);
-  } else if (!has_same_owner(request.topic, core)) {
+    done = confirm({.topic = request.topic, .source = source}, parts, now);
+  } else if (!has_same_owner(request.topic, parts)) {
     done = fail("a takeover of the topic has begun while its keys were being read; ask again");
   }
-  if (done && phase_ == Phase::kSending) done = send(request, core, socket, now);
-  if (done && phase_ == Phase::kSettling) done = is_settled(request.topic, core, now);
+  if (done && phase_ == Phase::kSending) done = send(request, parts, replies, now);
+  if (done && phase_ == Phase::kSettling) done = is_settled(request.topic, parts, now);
   if (done && !*done && now >= moved_at_.value_or(now) + kGetPatience) {
     done = fail("{}; see its status", phase_ == Phase::kSending
                                           ? "this node's disk has not read a value in time"
@@ -67,13 +67,13 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, Core& core, Clien
                                             "node's state is the newest and is settled");
   }
   if (done && !*done) return false;
-  socket.queue(done ? Reply(reply::KeysRead{warning_}) : reply::Refused{done.error()});
+  replies.queue(done ? Reply(reply::KeysRead{warning_}) : reply::Refused{done.error()});
   return true;
 }
 
 // The answer denies every key that it lacks, so it takes statements from after the question.
-Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time now) {
-  standby::Owners& owners = core.replica().owners();
+Result<bool> SnapshotRequest::confirm(state::Question question, const Parts& parts, Time now) {
+  standby::Owners& owners = parts.owners;
   owner_.reset();
   if (owners.has_group(question.topic)) {
     const Result<standby::LoggedRecord> owner = owners.owner(question.topic);
@@ -82,17 +82,17 @@ Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time
     TRY(address_to(owner_.emplace(*owner), question));
   }
   const Duration owners_age = owner_ ? owners.age(question.topic, now) : Duration();
-  const Status status = core.node().status(now);
-  auto found = state::find_whole_topic(question, status, core.settings(), core.keeper());
+  const Status status = parts.node.status(now);
+  auto found = state::find_whole_topic(question, status, parts.settings, parts.keeper);
   if (!found && (now >= asked_at_ + kGetPatience || !has_just_grown_stale(status))) TRY(found);
-  if (!found || std::max(state::age_of_answer(question, status, core.settings()), owners_age) >
+  if (!found || std::max(state::age_of_answer(question, status, parts.settings), owners_age) >
                     now - asked_at_) {
     needs_step_ = !std::exchange(has_challenged_, true);
-    if (needs_step_) core.replica().quorum().challenge();
+    if (needs_step_) parts.quorum.challenge();
     return false;
   }
   for (const Source source : found->sources) {
-    const state::Table& table = core.keeper().table(source);
+    const state::Table& table = parts.keeper.table(source);
     scans_.push_back({source, table.topics().find(question.topic)->second, table.last_seq()});
   }
   warning_ = std::move(found->warning);
@@ -101,10 +101,10 @@ Result<bool> SnapshotRequest::confirm(state::Question question, Core& core, Time
   return true;
 }
 
-Result<bool> SnapshotRequest::send(const request::ReadKeys& request, Core& core,
-                                   ClientSocket& socket, Time now) {
+Result<bool> SnapshotRequest::send(const request::ReadKeys& request, const Parts& parts,
+                                   ReplySink& replies, Time now) {
   for (Scan& scan : scans_) {
-    const state::Table& table = core.keeper().table(scan.source);
+    const state::Table& table = parts.keeper.table(scan.source);
     const auto kept = table.topics().find(request.topic);
     if (kept == table.topics().end() || kept->second != scan.kept_from || !table.is_proven() ||
         table.tombstones().forgotten_seq() > std::max(scan.sent, scan.began_at)) {
@@ -113,13 +113,13 @@ Result<bool> SnapshotRequest::send(const request::ReadKeys& request, Core& core,
           "being read; ask again",
           scan.source);
     }
-    const Result<bool> is_at_end = send_page(request, scan, core, socket, now);
+    const Result<bool> is_at_end = send_page(request, scan, parts, replies, now);
     needs_step_ = is_at_end && !*is_at_end;
     if (!is_at_end || !*is_at_end) return is_at_end;
     scan.sent = table.last_seq();
     scan.ended_at = table.last_change(request.topic);
   }
-  TRY(check_none_is_missing(request, core));
+  TRY(check_none_is_missing(request, parts));
   phase_ = Phase::kSettling;
   moved_at_ = now;
   return true;
@@ -127,8 +127,8 @@ Result<bool> SnapshotRequest::send(const request::ReadKeys& request, Core& core,
 
 // A thief on a standby can take a topic over and leave approved keys out.
 Result<> SnapshotRequest::check_none_is_missing(const request::ReadKeys& request,
-                                                const Core& core) {
-  const state::ApprovalGate gate(request.topic, core.settings(), core.keeper());
+                                                const Parts& parts) {
+  const state::ApprovalGate gate(request.topic, parts.settings, parts.keeper);
   if (!gate.is_closed() || (request.names_source && !owner_)) return {};
   TRY(gate.check_is_sure());
   std::vector<Source> sources;
@@ -137,7 +137,7 @@ Result<> SnapshotRequest::check_none_is_missing(const request::ReadKeys& request
     const auto is_it = [&](std::string_view key) {
       return state::slot_of(request.topic, key) == slot;
     };
-    const state::Rows& rows = core.keeper().table(source).rows();
+    const state::Rows& rows = parts.keeper.table(source).rows();
     const auto row = rows.find(slot);
     const std::optional<std::string> key = row == rows.end() ? std::nullopt : row->second.key;
     if (request.keys.empty() ? key && !is_wanted(request, *key)
@@ -151,9 +151,9 @@ Result<> SnapshotRequest::check_none_is_missing(const request::ReadKeys& request
 }
 
 // True if that was the table's last page.
-Result<bool> SnapshotRequest::send_page(const request::ReadKeys& request, Scan& scan, Core& core,
-                                        ClientSocket& socket, Time now) {
-  state::Keeper& keeper = core.keeper();
+Result<bool> SnapshotRequest::send_page(const request::ReadKeys& request, Scan& scan,
+                                        const Parts& parts, ReplySink& replies, Time now) {
+  state::Keeper& keeper = parts.keeper;
   const state::Table& table = keeper.table(scan.source);
   const Seq deletions_after = std::max(scan.sent, scan.began_at);
   const state::Changes page =
@@ -163,8 +163,7 @@ Result<bool> SnapshotRequest::send_page(const request::ReadKeys& request, Scan& 
           : changes_of_named(request, table, scan.sent, deletions_after);
   size_t values = 0;
   for (const auto& [seq, slot] : page) {
-    if (!socket.has_room()) socket.flush(now);
-    if (!socket.has_room()) {
+    if (!replies.make_room()) {
       moved_at_.reset();
       return false;
     }
@@ -175,9 +174,9 @@ Result<bool> SnapshotRequest::send_page(const request::ReadKeys& request, Scan& 
     }
     if (waits_for_disk_) continue;
     if (const state::Tombstone* gone = table.tombstones().find(slot)) {
-      socket.queue(to_delivery(scan.source, *gone));
+      replies.queue(to_delivery(scan.source, *gone));
     } else {
-      TRY(send_row(request, scan.source, slot, core, socket));
+      TRY(send_row(request, scan.source, slot, parts, replies));
     }
     scan.sent = seq;
     moved_at_ = now;
@@ -186,26 +185,27 @@ Result<bool> SnapshotRequest::send_page(const request::ReadKeys& request, Scan& 
 }
 
 Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source source,
-                                   const state::Slot& slot, Core& core, ClientSocket& socket) {
-  const state::Table& table = core.keeper().table(source);
+                                   const state::Slot& slot, const Parts& parts,
+                                   ReplySink& replies) {
+  const state::Table& table = parts.keeper.table(source);
   const state::Row& row = table.rows().at(slot);
   Result<Bytes> bytes;
   StoredMessage message{.topic = request.topic};
   if (needs_value(request, table, slot)) {
-    bytes = state::read_value(source, request.topic, slot, core.keeper());
+    bytes = state::read_value(source, request.topic, slot, parts.keeper);
     TRY(bytes);
     message = state::decode_value(*bytes)->message;
   } else {
     message.key = *row.key;
   }
   if (!is_wanted(request, message.key)) return {};
-  if (const Controller& controller = controller_of(source, core); is_withheld(controller, row)) {
-    if (is_in_force_anywhere(slot, core)) return {};
+  if (const Controller& controller = controller_of(source, parts); is_withheld(controller, row)) {
+    if (is_in_force_anywhere(slot, parts)) return {};
     warning_ = state::explain_withholding(controller, fmt::format("the key `{}`", message.key));
     // Without it, the other values might be half of a transaction.
     return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
   }
-  const state::ApprovalGate gate(request.topic, core.settings(), core.keeper());
+  const state::ApprovalGate gate(request.topic, parts.settings, parts.keeper);
   TRY(gate.check_is_sure());
   if (const Result<> approved =
           request.with_data ? gate.check_value(source, message) : gate.check_row(source, slot);
@@ -220,34 +220,33 @@ Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source sour
   if (!request.with_data)
     message = {.topic = message.topic, .key = message.key, .origin = message.origin};
   Bytes scratch;
-  socket.queue(reply::Delivery{.source = source,
-                               .seq = row.seq,
-                               .message = decompress(message, scratch),
-                               .flags = {reply::Delivery::kState},
-                               .blob = {BlobRef::decode(message.blob).value_or(BlobRef())},
-                               .origin = {message.origin}});
+  replies.queue(reply::Delivery{.source = source,
+                                .seq = row.seq,
+                                .message = decompress(message, scratch),
+                                .flags = {reply::Delivery::kState},
+                                .blob = {BlobRef::decode(message.blob).value_or(BlobRef())},
+                                .origin = {message.origin}});
   return {};
 }
 
-bool SnapshotRequest::is_in_force_anywhere(const state::Slot& slot, const Core& core) const {
+bool SnapshotRequest::is_in_force_anywhere(const state::Slot& slot, const Parts& parts) const {
   return std::ranges::any_of(scans_, [&](const Scan& scan) {
-    const state::Rows& rows = core.keeper().table(scan.source).rows();
-    return rows.contains(slot) && !is_withheld(controller_of(scan.source, core), rows.at(slot));
+    const state::Rows& rows = parts.keeper.table(scan.source).rows();
+    return rows.contains(slot) && !is_withheld(controller_of(scan.source, parts), rows.at(slot));
   });
 }
 
-bool SnapshotRequest::has_same_owner(std::string_view topic, Core& core) const {
-  standby::Owners& owners = core.replica().owners();
+bool SnapshotRequest::has_same_owner(std::string_view topic, const Parts& parts) const {
+  standby::Owners& owners = parts.owners;
   if (!owners.has_group(topic)) return !owner_;
   const Result<standby::LoggedRecord> owner = owners.owner(topic);
   return owner && *owner == owner_;
 }
 
-bool SnapshotRequest::is_settled(std::string_view topic, Core& core, Time now) const {
-  if (owner_ && !core.replica().owners().is_final(topic, *owner_, scans_.front().ended_at, now))
-    return false;
+bool SnapshotRequest::is_settled(std::string_view topic, const Parts& parts, Time now) const {
+  if (owner_ && !parts.owners.is_final(topic, *owner_, scans_.front().ended_at, now)) return false;
   return std::ranges::all_of(
-      scans_, [&](const Scan& scan) { return is_settled_here(scan.source, scan.ended_at, core); });
+      scans_, [&](const Scan& scan) { return is_settled_here(scan.source, scan.ended_at, parts); });
 }
 
-}  // namespace toruscast
+}  // namespace toruscast::read

@@ -1,0 +1,45 @@
+// The one rule for whether a reader may have a message of the log. It rests on the same two
+// questions as the rule for rows of the state: state::is_distrusted(), and the ApprovalGate.
+#pragma once
+
+#include "read/parts.h"
+#include "wire/stamp.h"
+
+namespace toruscast::read {
+
+// It judges the messages of one entry, which must outlive it.
+class MessageJudge {
+ public:
+  struct Verdict {
+    enum Kind {
+      kTrusted,
+      kUnapproved,
+      kRevoked,
+      kAwaitsFence,  // Its controller is being revoked, and only the fence tells whether it is
+                     // good.
+    };
+    Kind kind = kTrusted;
+    std::string reason{};  // for kUnapproved and kRevoked
+  };
+
+  MessageJudge(const Entry& entry, const Parts& parts)
+      : entry_(entry), parts_(parts), controller_(parts.settings.controller(entry.source())) {}
+
+  // Only state is ever withheld.
+  Verdict judge(Seq seq, const StoredMessage& message);
+  // Whether the message is a value, and so must not be run as an order.
+  bool is_state(Seq seq, std::string_view topic);
+  // The flags of a Delivery of such a message.
+  uint8_t state_flags(Seq seq, std::string_view topic) const;
+
+ private:
+  bool is_in_doubt(Seq seq) const;
+  bool needs_approvals(std::string_view topic) const;
+
+  const Entry& entry_;
+  const Parts& parts_;
+  const Controller* const controller_;  // null if it has been retired
+  std::optional<state::Topics> kept_;   // The stamp is decoded only once it is needed.
+};
+
+}  // namespace toruscast::read
