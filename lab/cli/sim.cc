@@ -52,6 +52,7 @@ struct Totals {
   StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t large_values = 0;
+  uint64_t reads = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
@@ -84,6 +85,7 @@ struct Totals {
     stretches.deaths_while_sealing += outcome.stretches.deaths_while_sealing;
     acknowledged += outcome.acknowledged;
     large_values += outcome.large_values;
+    reads += outcome.reads;
     frames += outcome.frames;
     fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -177,7 +179,8 @@ Result<> simulate(SimArguments options) {
   fmt::print("{} of the latter were excused for leaving nodes unready, {} of them by rival locks\n",
              totals.unready, totals.unready_by_rivals);
   fmt::print("{} changes of the manifest came into force\n", totals.manifest_changes);
-  fmt::print("{} acknowledgements were of large values\n", totals.large_values);
+  fmt::print("{} acknowledgements were of large values, and {} reads of a key were answered\n",
+             totals.large_values, totals.reads);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
   fmt::print("{} runs met overload, and {} of them had a backlog when it ended\n", totals.overloads,

@@ -14,7 +14,8 @@ std::string lack_of_quorum(const Replica& controller, publish::Pending pending, 
 void note_acknowledged(const Replica& controller, MessageId id, publish::Pending pending,
                        SimLedger& ledger) {
   const Source source = *controller.node().own_source();
-  ledger.acknowledged(source, id, pending.seq);
+  ledger.acknowledged(source, id, pending.seq,
+                      pending.is_state && !controller.quorum().was_ever_forced());
   // A node that its operator has told to do without a quorum promises nothing.
   if (controller.quorum().was_ever_forced()) return;
   std::string broken = pending.must_settle ? lack_of_quorum(controller, pending, ledger) : "";

@@ -70,6 +70,7 @@ Outcome conclude(World& world, Outcome outcome) {
   outcome.stretches = world.ledger().stretches();
   outcome.acknowledged = world.ledger().acknowledgements();
   outcome.large_values = world.ledger().value_audit().checks();
+  outcome.reads = world.ledger().reads();
   outcome.spare_decisions = world.ledger().spare_decisions();
   outcome.frames = world.network().frames();
   outcome.fingerprint = world.network().fingerprint();

@@ -45,6 +45,7 @@ struct Outcome {
   StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t large_values = 0;  // of those
+  uint64_t reads = 0;         // of a key, which were answered
   uint64_t frames = 0;
   uint64_t fingerprint = 0;
   Duration slowest_catch_up{};

@@ -1,5 +1,5 @@
-// The part of a seed in which clients publish large values. It comes last, so that the events
-// before it do not depend on it.
+// The part of a seed in which clients publish large values, and read the state. It comes last, so
+// that the events before it do not depend on it.
 #include "lab/sim/storm.h"
 
 namespace toruscast::lab {
@@ -28,6 +28,7 @@ void Storm::send_large_values() {
   weather_.clear();
   if (outcome_.stranded || !world_.violation().empty()) return;
   std::vector<MessageId> sent;
+  std::vector<MessageId> small;
   const Source source = random_.pick(world_.sources());
   // An order goes out without the sentinels' receipts only after it has waited a second for them.
   const Duration length =
@@ -43,12 +44,20 @@ void Storm::send_large_values() {
     sent.push_back(world_.publish(source, value, /*with_publish_id=*/!random_.one_in(4),
                                   /*repeats=*/random_.one_in(3)));
     world_.run_for(random_.spread(100us, 8 * world_.round_trip()));
-    if (random_.one_in(2)) world_.publish(source, 64);
+    if (random_.one_in(2)) small.push_back(world_.publish(source, 64));
     if (random_.one_in(2)) weather_.strike();
   }
   world_.run_for(length);
   if (random_.one_in(2)) weather_.strike();
   world_.run_for(random_.spread(100us, 8 * world_.round_trip()));
+  // The nodes that have been away are asked before they can have caught up.
+  if (!world_.options().state_topics.empty()) {
+    weather_.clear();
+    for (NodeId node : world_.nodes()) {
+      const bool reads_small = !small.empty() && random_.one_in(2);
+      world_.machine(node).read(random_.pick(reads_small ? small : sent));
+    }
+  }
   clear_up();
   if (outcome_.stranded) return;
 
@@ -58,7 +67,7 @@ void Storm::send_large_values() {
       return waiting;
     for (const MessageId id : sent) {
       // Retention may pass an order before some node has fetched its value.
-      if (!world_.ledger().is_decided(id) || trims()) continue;
+      if (world_.ledger().seq_of(id) == Seq() || trims()) continue;
       for (NodeId node : world_.nodes()) {
         if (!world_.machine(node).has_value({source, world_.ledger().message(id).value->ref}))
           return fmt::format("n{} lacks the value of message {}", node, id);

@@ -183,7 +183,8 @@ void SimLedger::shown_to_subscriber(NodeId node, const Entry& shown) {
   }
 }
 
-void SimLedger::acknowledged(Source source, MessageId id, Seq seq) {
+void SimLedger::acknowledged(Source source, MessageId id, Seq seq, bool is_state) {
+  offers_[id].is_acknowledged_state = is_state;
   ++acknowledgements_;
   offers_[id].acknowledged_at = clock_.now();
   clock_.trace("source {} acknowledges message {} as seq {}", source, id, seq);

@@ -52,7 +52,8 @@ class SimLedger {
   MessageId offer(Source source, std::shared_ptr<const blobs::Value> value, bool has_publish_id);
   void ask_for_early_answer(MessageId id) { offers_[id].message.wants_early_answer = true; }
   const Message& message(MessageId id) const { return offers_[id].message; }
-  bool is_decided(MessageId id) const { return offers_[id].seq != Seq(); }
+  Seq seq_of(MessageId id) const { return offers_[id].seq; }  // 0 until it is decided
+  bool is_acknowledged_state(MessageId id) const { return offers_[id].is_acknowledged_state; }
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 
   void decided(NodeId node, const EntryPtr& entry);
@@ -60,7 +61,9 @@ class SimLedger {
   // entries in between too, which may be committed although no node has decided them.
   void settle_leapt_over(NodeId node, Index from, const Entry& next);
   void shown_to_subscriber(NodeId node, const Entry& entry);
-  void acknowledged(Source source, MessageId id, Seq seq);
+  void acknowledged(Source source, MessageId id, Seq seq, bool is_state = false);
+  void note_read() { ++reads_; }
+  uint64_t reads() const { return reads_; }
   // A controller has sent this entry to a neighbour. It may never be decided.
   void proposed(ByteSpan entry);
   // An acceptor that has kept its disk has put this entry into its own tree. That is final: no
@@ -135,6 +138,7 @@ class SimLedger {
     Message message;
     Seq seq;  // 0 until it is decided
     std::optional<Time> acknowledged_at;
+    bool is_acknowledged_state = false;
   };
   struct Stream {
     std::map<Index, EntryPtr> decided;
@@ -159,6 +163,7 @@ class SimLedger {
   ValueAudit value_audit_;
   ManifestAudit manifest_audit_;
   uint64_t acknowledgements_ = 0;
+  uint64_t reads_ = 0;
   uint64_t spare_decisions_ = 0;
   uint64_t spare_copies_ = 0;
   StretchCounts stretches_;

@@ -75,6 +75,11 @@ void Machine::publish_large(MessageId id, bool repeats) {
   wake();
 }
 
+void Machine::read(MessageId id) {
+  if (process_) process_->readers.emplace_back(settings_, id, ledger_);
+  wake();
+}
+
 void Machine::skip_gaps() {
   if (!process_) return;
   process_->witness.allow_skipping();

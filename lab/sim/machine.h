@@ -55,6 +55,9 @@ class Machine final : public Host {
   Publisher* publisher() { return publisher_ ? &*publisher_ : nullptr; }
   void publish(MessageId id);
   void publish_large(MessageId id, bool repeats);
+  // Asks for the value of that message's key, unless the node is down. The ledger judges the
+  // answer.
+  void read(MessageId id);
   void skip_gaps();
   bool force_recovery(std::optional<Source> source = {});
 

@@ -3,6 +3,7 @@
 
 #include "lab/rogue/rogue.h"
 #include "lab/sim/machine.h"
+#include "lab/sim/state_reader.h"
 #include "lab/sim/trickster.h"
 #include "lab/sim/witness.h"
 #include "replica/seal_pacer.h"
@@ -32,6 +33,7 @@ struct Machine::Process {
   std::unique_ptr<Commit> chore;  // until it has run
   std::unique_ptr<SealJob> seal;  // until it has run
   std::vector<Cursor> subscriber;
+  std::list<StateReader> readers;
   bool has_blob_jobs = false;  // Their run is scheduled.
   bool paused = false;
   bool awake = false;

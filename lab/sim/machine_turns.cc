@@ -100,6 +100,11 @@ void Machine::step() {
     const Time due = publisher_->step_values(*process.replica, blob_disk_, now);
     due <= now ? wake() : set_timer(due);
   }
+  process.readers.remove_if([&](StateReader& reader) {
+    const std::optional<Time> due = reader.step(process.replica->reads(), now);
+    if (due) *due <= now ? wake() : set_timer(*due);
+    return !due;
+  });
   if (ever_damaged_) check_readiness();
   check_quorum();
   // A repair in place leaves nothing for the next start to find, so this cannot wait until then.

@@ -67,6 +67,15 @@ Index QuorumAudit::settled(Source source) const {
   return found->second.settled_at.rbegin()->first;
 }
 
+bool QuorumAudit::can_be_fresh(const Settings& settings, const std::set<NodeId>& rogues) const {
+  const auto is_unsound = [&](NodeId node) {
+    return rogues.contains(node) || damaged_.contains(node);
+  };
+  const auto unsound =
+      static_cast<size_t>(std::ranges::count_if(settings.sentinels, is_unsound, &Sentinel::node));
+  return unsound < 2 * settings.sentinel_quorum - settings.sentinels.size();
+}
+
 // The ledger sees to it that all nodes decide the same entries, so indexes are enough here.
 std::string QuorumAudit::check(const Settings& settings, const Store& store, const Quorum& quorum,
                                const std::set<NodeId>& rogues, Time now) {
@@ -89,10 +98,7 @@ std::string QuorumAudit::check(const Settings& settings, const Store& store, con
 
     const auto lacked = stream.settled_at.lower_bound(store.next(source));
     if (lacked == stream.settled_at.end() || quorum.fresh_as_of(source) <= lacked->second) continue;
-    // Freshness rests on one sound sentinel that two quorums share.
-    const size_t unsound = count_sentinels(
-        [&](NodeId node) { return rogues.contains(node) || damaged_.contains(node); });
-    if (unsound < 2 * settings.sentinel_quorum - settings.sentinels.size()) {
+    if (can_be_fresh(settings, rogues)) {
       return fmt::format("falsely fresh: n{} lacks {}/{}, and is fresh as of after it was settled",
                          settings.self, source, lacked->first);
     }

@@ -28,6 +28,8 @@ class QuorumAudit {
   // The same for a publish that has been acknowledged, but not with the early answer.
   std::string check_acknowledged(const Settings& settings, Source source, Seq seq, bool is_state,
                                  const std::set<NodeId>& rogues);
+  // Freshness rests on one sound sentinel that two quorums share.
+  bool can_be_fresh(const Settings& settings, const std::set<NodeId>& rogues) const;
   // The highest entry that any node has found settled.
   Index settled(Source source) const;
 

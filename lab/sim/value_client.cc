@@ -41,7 +41,11 @@ Result<bool> ValueClient::offer(Replica& replica, Time now) {
   const Result<ByteSpan> attribute = publish_->attribute(request());
   TRY(attribute);
   if (attribute->empty()) return false;
-  const auto seq = replica.node().publish(message().view());
+  const publish::PublishGate gate = replica.publish_gate();
+  const request::Publish asked{.message = request()};
+  const MessageView whole = message().view();
+  const auto screening = gate.screen(asked, whole, now, WallTime());
+  const auto seq = gate.admit(asked, whole, screening.obstacle, now);
   if (!seq && seq.error().kind == Refusal::kInvalid)
     ledger_.violate("source {} refused a valid message: {}", source_, seq.error().reason);
   if (!seq) return false;

@@ -259,6 +259,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, const Parts& pa
     const bool is_denial = !*found && question.wants_certain_absence;
     const Duration age =
         std::max(state::age_of_answer(question, status, parts.settings), age_of_owner(parts, now));
+    // planted: a-key-is-denied-on-old-statements
     if (age > (is_denial ? now - wait.asked_at : kMaxValueAge))
       return renew(is_denial ? 0s : kMaxValueAge, parts, replies, now);
     if (!*found) return deny(request, parts, replies, now);

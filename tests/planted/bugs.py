@@ -200,6 +200,7 @@ BUGS = {
     "a-sentinel-vouches-for-state-that-it-lacks": [(WHOLE, "")],
     "a-settled-message-is-acknowledged": [(WHOLE, "if (seq > parts_.quorum.settled_seq(parts_.own)) return false;")],
     "a-value-is-acknowledged-with-its-message": [(WHOLE, "")],
+    "a-key-is-denied-on-old-statements": [("now - wait.asked_at", "kMaxValueAge")],
     "a-message-goes-ahead-of-its-value": [(WHOLE, "")],
     "a-restart-forgets-what-has-settled": [(WHOLE, "")],
     "a-leap-settles-its-hole": [
