@@ -435,3 +435,7 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - **`apply` may say that it waits.** Three tests that compare all of its output now leave those lines out: in `test_routes`, `test_cursor_lineage` and `test_rights`.
 - The proxy of `test_a_late_retry_of_a_plain_id…` hangs up only once the client's `send` has returned.
 - The tables of `test_back_pressure` are random bytes. They were zeros, which no longer fill a log since entries are dense.
+- **A SIGSTOP is awaited.** The harness returns once every thread of the daemon has stopped.
+- **A wait is for the final state.** `test_they_stop_at_once_and_stay_stopped` waited for version 7, which lasts only until the third fence makes it 8. It now waits for 8.
+- `test_no_seq_that_was_left_out…` waits for a roll call that hears all 27 nodes, where it demanded that of the first.
+- Six cases of `cluster/renumbering/Renumbering` are now the group `AfterTheEnd`, unchanged.

@@ -7,7 +7,7 @@ import shutil
 import signal
 import tomllib
 
-from harness import BIN, ClusterTest, is_running, message_line, succeed, wait_until
+from harness import BIN, ClusterTest, is_running, message_line, signal_all, succeed, wait_until
 from manifests import refound, to_toml
 
 
@@ -26,10 +26,10 @@ def configure(node, /, **settings):
 def stop(nodes, how=signal.SIGKILL):
     """All at one moment: none sees another go."""
     pids = [node.pid() for node in nodes]
-    for number in (signal.SIGSTOP, how, signal.SIGCONT):
-        for pid in pids:
-            if number != signal.SIGCONT or how != signal.SIGKILL:
-                os.kill(pid, number)
+    signal_all(pids, signal.SIGSTOP)
+    signal_all(pids, how)
+    if how != signal.SIGKILL:
+        signal_all(pids, signal.SIGCONT)
     wait_until(lambda: not any(map(is_running, pids)), "the daemons have gone")
 
 
@@ -39,8 +39,7 @@ def start(nodes):
 
 
 def send_signal(nodes, number):
-    for node in nodes:
-        node.send_signal(number)
+    signal_all([node.pid() for node in nodes], number)
 
 
 def wipe(node):

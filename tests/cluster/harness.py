@@ -29,7 +29,7 @@ def run(program, *arguments, input=b""):
 def succeed(program, *arguments, input=b""):
     done = run(program, *arguments, input=input)
     if done.returncode != 0:
-        raise AssertionError(f"{program} {arguments} failed: {done.stderr.decode()}")
+        raise AssertionError(f"{program} {arguments} failed with {done.returncode}: {done.stderr.decode()}")
     return done.stdout
 
 
@@ -48,12 +48,12 @@ def message_line(data, topic="launch", key="k", **more):
     return json.dumps(fields).encode() + b"\n"
 
 
-def wait_until(condition, what):
+def wait_until(condition, what, every_s=0.05):
     deadline = time.monotonic() + PATIENCE_S
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise AssertionError(f"gave up waiting until {what}")
-        time.sleep(0.05)
+        time.sleep(every_s)
     return result
 
 
@@ -69,12 +69,25 @@ def known_issue(symptom):
     return mark
 
 
-def is_running(pid):
+def has_thread_outside(pid, states):
+    """The states are the kernel's letters."""
     try:
         threads = list(Path(f"/proc/{pid}/task").iterdir())
-        return any("State:\tZ" not in (thread / "status").read_text() for thread in threads)
+        return any((thread / "status").read_text().partition("State:\t")[2][0] not in states for thread in threads)
     except (FileNotFoundError, ProcessLookupError):
         return Path(f"/proc/{pid}").exists()
+
+
+def is_running(pid):
+    return has_thread_outside(pid, "Z")
+
+
+def signal_all(pids, number):
+    """One thread takes a SIGSTOP and stops the others, which go on while it waits for a core. This awaits them all."""
+    for pid in pids:
+        os.kill(pid, number)
+    if number == signal.SIGSTOP:
+        wait_until(lambda: not any(has_thread_outside(pid, "TtDZ") for pid in pids), "they have stopped", 0.002)
 
 
 class Node:
@@ -89,7 +102,7 @@ class Node:
         return int((self.folder / "pid").read_text())
 
     def send_signal(self, number):
-        os.kill(self.pid(), number)
+        signal_all([self.pid()], number)
 
     def stop(self, number=signal.SIGKILL):
         pid = self.pid()

@@ -18,9 +18,18 @@ void wait_for_file_system();
 // then fails, with errno set.
 bool wait_for_device(int fd);
 
+// A static with an initializer would not do. A second thread would wait for that with syscall(),
+// and so come back here until its stack overflows.
+inline auto real_syscall() {
+  using Syscall = long (*)(long, ...);
+  static constinit std::atomic<Syscall> found{nullptr};
+  if (found == nullptr) found = reinterpret_cast<Syscall>(::dlsym(RTLD_NEXT, "syscall"));
+  return found.load();
+}
+
 // glibc has no wrappers for these calls. The daemon submits one write at a time.
 extern "C" long syscall(long number, ...) noexcept {
-  static const auto real = reinterpret_cast<long (*)(long, ...)>(::dlsym(RTLD_NEXT, "syscall"));
+  const auto real = real_syscall();
   static std::atomic<int> error;
   std::array<long, 6> args;
   va_list list;
@@ -30,7 +39,7 @@ extern "C" long syscall(long number, ...) noexcept {
 
   if (number == SYS_io_submit) {
     wait_for_file_system();
-    std::thread([context = args[0], request = **reinterpret_cast<iocb**>(args[2])]() mutable {
+    std::thread([real, context = args[0], request = **reinterpret_cast<iocb**>(args[2])]() mutable {
       error = wait_for_device(static_cast<int>(request.aio_fildes)) ? 0 : errno;
       if (error != 0) request.aio_nbytes = 0;
       iocb* requests = &request;

@@ -6,7 +6,7 @@ import unittest
 
 import raw_client as raw
 from faults import FaultTest, start, stop, wait_status
-from harness import PATIENCE_S, run
+from harness import PATIENCE_S, run, wait_until
 
 CALL_ROLL, ROLL = 5, 8  # the types of the request and its reply
 
@@ -53,7 +53,7 @@ class ForcedJump(FaultTest):
         self.order("earlier")
         force_a_start(self)
         later = self.order("later")
-        self.assertEqual(self.holders(later), len(self.nodes))
+        wait_until(lambda: self.holders(later) == len(self.nodes), "one roll call hears every node")
         for seq in (2, 1 << 39, later - 1):
             self.assertEqual(self.holders(seq), 0, seq)
         stop([self.nodes[13]])

@@ -64,7 +64,7 @@ class WhileAFenceWaits(FaultTest):
 
         start(away)
         for node in rest + away:
-            wait_until(lambda: manifest_version(node) == 7, "all three have their fences, without another push")
+            wait_until(lambda: manifest_version(node) == 8, "all three have their fences, without another push")
         push(carrier, change)
         self.assert_no_evil_order()
 

@@ -2,10 +2,11 @@
 
 import json
 import os
+import signal
 import subprocess
 import unittest
 
-from faults import FaultTest, copy_folder, start, stop, stream, wait_status, wipe
+from faults import FaultTest, copy_folder, send_signal, start, stop, stream, wait_status, wipe
 from harness import message_line, wait_until
 from test_monitoring import OK, WARNING, wait_for_check
 
@@ -83,14 +84,10 @@ class Answers(Cluster):
         node = self.nodes[13]
         self.put(0, "old", b"v1")
         cut = self.at(12, 14, 10, 16, 4, 22)
-        self.addCleanup(self.signal, cut, "CONT")
-        self.signal(cut, "STOP")
+        self.addCleanup(send_signal, cut, signal.SIGCONT)
+        send_signal(cut, signal.SIGSTOP)
         answer = node.try_command("get", "routes", "new", "--json")
         self.assertEqual((answer.returncode, answer.stdout), (1, b""), answer)
-
-    @staticmethod
-    def signal(nodes, name):
-        subprocess.run(["kill", f"-{name}", *(str(node.pid()) for node in nodes)], check=True)
 
 
 class WithoutAQuorum(Cluster):

@@ -308,6 +308,8 @@ class Renumbering(RenumberingTest):
         self.assertIn(ENDED, self.wait_until_it_leads_or_says(controller, ENDED))
         self.assertEqual(receipt_of(controller), receipt)
 
+
+class AfterTheEnd(RenumberingTest):
     def run_the_new_epoch_without(self, missed, messages):
         """As if source 0 had moved to another host, and these had stayed down with their old configs."""
         self.publish_on_both(5)
