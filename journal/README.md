@@ -48,6 +48,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [attacks.md](attacks.md): what two hostile nodes can cost the others
 - [slow-nodes.md](slow-nodes.md): a node that cannot keep up skips to the present, lags on all sources alike, and says how long it has left
 - [back-pressure.md](back-pressure.md): holding a controller to the pace of all but a slow minority
+- [overload-loses-nothing.md](overload-loses-nothing.md): why the slowest nodes of an overloaded cluster fell past retention, and the slack that they now have
 - [one-backstop.md](one-backstop.md): holding a controller back only where a log would lose something
 - [floods.md](floods.md): shares and rates against controllers that flood
 - [work-budgets.md](work-budgets.md): a bounded share of a turn for each neighbour, and a flood of each kind of frame

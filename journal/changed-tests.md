@@ -439,3 +439,11 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - **A wait is for the final state.** `test_they_stop_at_once_and_stay_stopped` waited for version 7, which lasts only until the third fence makes it 8. It now waits for 8.
 - `test_no_seq_that_was_left_out…` waits for a roll call that hears all 27 nodes, where it demanded that of the first.
 - Six cases of `cluster/renumbering/Renumbering` are now the group `AfterTheEnd`, unchanged.
+
+
+## Slack in an overload
+
+The slowest nodes of an overloaded cluster are now [held at half of their windows](overload-loses-nothing.md).
+
+- `OneSlowNodeMore…` first allows 45 s at half of the slow nodes' rate, in which that half is freed. It then asks for the same rate as before, and for a lag of 60 MiB in place of 105.
+- `AMeasurementFromWorseTimesDoesNotLast` made sure that the slow node held the controller back by its lag, and now does so by the status.

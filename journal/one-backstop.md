@@ -67,7 +67,9 @@ That run kept no status from then, so the cause is inferred. The controller took
 `SlowDisks` shows such a hold in the simulator if both of those rules are put back. Now the neighbours' lack of room is no evidence, a third of the nodes must lag, and the first floor stands for only 2 s.
 Full links still count. Without them, all three long runs of the unequal nodes lost messages.
 
-## What is left
+## What was left
+
+[Both of these are now mended](overload-loses-nothing.md).
 
 **The unequal nodes still lose messages in long runs.** Their logs last 15 s, and the guaranteed rates alone take a third of what the slowest can. We ran three loads, from two to six times the capacity, for 160 to 200 s.
 One run of three lost messages before the change of the last section, and two of three after it, the first within 40 s. `UnequalCaps` is that case for 40 s, so it passes with little to spare. The old rule was not run on it.

@@ -295,9 +295,16 @@ Time Puller::request_entries() {
   return wake;
 }
 
+// A neighbour does not answer a pull for an entry that it has trimmed.
+bool Puller::holds(Port port, Index index) const {
+  return heads_.start(own_.routes().in[port.value]) <= index &&
+         index < own_.relay().child(port).next();
+}
+
 // Returns when the request will be overdue.
 Time Puller::pursue(Request& request) {
   const Time now = context_.now;
+  if (request.supplier && !holds(*request.supplier, request.id.index)) release(request);
   // Once more neighbours have failed than may lie, the timeout must have been too short.
   const auto patience = [&] {
     return timeout() * (1 + request.failures / (context_.settings.fault_budget + 1));
@@ -359,7 +366,7 @@ void Puller::ask(Port port, Request& request) {
 // get the entry, or so many have it that one of them must be honest.
 std::optional<Port> Puller::choose_supplier(const Request& request, Time& wake) {
   const auto has_it = [&](Port port) {
-    return own_.relay().child(port).next() > request.id.index && context_.can_send(port);
+    return holds(port, request.id.index) && context_.can_send(port);
   };
   const bool one_is_honest =
       size_t(std::ranges::count_if(context_.ports, has_it)) > context_.settings.fault_budget;

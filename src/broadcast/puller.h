@@ -1,6 +1,7 @@
 // How a node that is behind gets each entry's bytes only once. See docs/design/flow-control.md.
 #pragma once
 
+#include "broadcast/head_tracker.h"
 #include "broadcast/spare_trees.h"
 
 namespace toruscast {
@@ -15,9 +16,11 @@ namespace toruscast {
 // answered.
 class Puller {
  public:
-  // The children's windows in `own` tell how far each neighbour has decided.
-  Puller(Context& context, Source source, const TreeFamily& own, const SpareTrees& spares)
-      : context_(context), source_(source), own_(own), spares_(spares) {}
+  // The children's windows in `own` tell how far each neighbour has decided, and `heads` tells what
+  // it has trimmed.
+  Puller(Context& context, Source source, const TreeFamily& own, const SpareTrees& spares,
+         const HeadTracker& heads)
+      : context_(context), source_(source), own_(own), spares_(spares), heads_(heads) {}
 
   // The source's own trees whose shards it takes.
   TreeSet wanted_shards(bool gets_entries_whole) const;
@@ -81,6 +84,7 @@ class Puller {
   Duration timeout() const;
   Time gives_up_at() const;
   Time request_entries();
+  bool holds(Port port, Index index) const;
   Time pursue(Request& request);
   std::optional<Port> choose_supplier(const Request& request, Time& wake);
   void copy_shards(Request& request) const;
@@ -91,6 +95,7 @@ class Puller {
   const Source source_;
   const TreeFamily& own_;
   const SpareTrees& spares_;
+  const HeadTracker& heads_;
   Time behind_until_;
   Time pulling_until_;
   Time storm_until_;

@@ -23,7 +23,7 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       heads_(context.settings),
       gaps_(context, controller, own_, heads_),
       macs_(context, controller, own_.relay()),
-      puller_(context, source(), own_, spares_),
+      puller_(context, source(), own_, spares_, heads_),
       run_(source(), next()),
       bulk_sender_(context, source(), own_, run_),
       bulk_(context, controller, own_, spares_, heads_, bulk_sender_, run_),

@@ -40,6 +40,8 @@ class Stream final : public Flow {
   bool is_behind_retention() const { return gaps_.is_behind_retention(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
+  // Whether it has the votes for the next entry, and waits only for the bytes or for its turn.
+  bool needs_no_votes() const { return yields_ || puller_.awaits_bytes() || bulk_.awaits_bytes(); }
   MacTree& macs() { return macs_; }
   Relay& relay() { return own_.relay(); }
   TreeFamily& own_trees() { return own_; }

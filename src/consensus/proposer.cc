@@ -96,7 +96,8 @@ tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
   const auto earlier = ids_.find(message, seq);
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
-  if (!is_change && admission_ && !admission_->may_admit()) {
+  const size_t undelivered = replicator_->unsettled_bytes() + unsealed_bytes_ + batch_.body.size();
+  if (!is_change && admission_ && !admission_->may_admit(undelivered)) {
     // Pulled entries are slower. On a deep torus that alone would keep the controller held back.
     if (admission_->is_cluster_lagging()) batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
@@ -168,6 +169,8 @@ tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
     ids_.remember(ids_after_batch_.extend(seq, id, content_hash));
   }
   if (admission_) {
+    // The mark also tells this controller's next run of the overload.
+    if (admission_->is_overloaded()) batch_.header.marks |= Header::kBacklogged;
     admission_->note_admitted(seq, size, batch_.body.size() - body_before,
                               batch_.header.count == messages.size());
   }

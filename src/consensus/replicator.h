@@ -38,6 +38,7 @@ class Replicator final : public Flow {
   // A majority have delivered it up to here, so their trees carry it whatever they forget in a
   // crash.
   Index settled() const;
+  size_t unsettled_bytes() const { return proposal_bytes_; }
   // Whether this much more would keep what is unsettled within reach of every acceptor's window.
   bool has_room_for(size_t entries, size_t bytes) const;
   // The acceptors whose word could complete the certificate of the last proposal.

@@ -159,6 +159,9 @@ Time Termination::fetch_missing() {
   const auto& highest = log_.highest();
   if (!highest || highest->entry.index < next_ || stream_.has_voted(next_)) return Time::max();
 
+  // An acceptor that is merely slow would fill its links with four more copies of all that it
+  // lacks.
+  if (stream_.needs_no_votes()) return context_.now + kRefetchInterval;
   // A leader that is still proposing will bring the entry, and copies from four peers would only
   // fill the links that it has to cross.
   if (const Time at = proposed_at_ + kGossipInterval; context_.now < at) return at;

@@ -26,8 +26,11 @@ class SettleWindow final : public AdmissionControl {
   // Returns when to call it again.
   Time step(Time now);
 
-  bool may_admit() override { return !holds_back_ && next_.may_admit(); }
+  bool may_admit(size_t undelivered_bytes) override {
+    return !holds_back_ && next_.may_admit(undelivered_bytes);
+  }
   bool is_cluster_lagging() const override { return next_.is_cluster_lagging(); }
+  bool is_overloaded() const override { return next_.is_overloaded(); }
   void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) override;
   void note_no_room() override { next_.note_no_room(); }
 

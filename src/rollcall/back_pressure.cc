@@ -27,9 +27,10 @@ constexpr size_t kRoundsKept = 128;
 // The status goes on saying "held back" for this long, so that it does not flicker.
 constexpr Duration kHeldBackLingers = 1s;
 
-// The neighbours repeat what is not yet committed at the start of each segment. That must leave
-// most of a segment free, or a small log would pass its limit. The smallest logs cannot be helped.
-uint64_t most_uncommitted_bytes(uint64_t window_bytes) {
+// The neighbours repeat what they have not yet delivered at the start of each segment. That must
+// leave most of a segment free, or a small log would trim early. Nor do the other controllers know
+// of those bytes yet. The smallest logs cannot be helped.
+uint64_t most_undelivered_bytes(uint64_t window_bytes) {
   const uint64_t bytes = window_bytes / 8;
   return bytes < 4 * kMaxDataBytes || bytes >= kMaxUnsettledBytes ? UINT64_MAX : bytes;
 }
@@ -76,7 +77,7 @@ size_t BackPressure::few() const { return options_.fault_budget + options_.nodes
 // This is the one rule for slow nodes: a few of them can deny only the surplus.
 double BackPressure::backstop_of_few() const {
   if (!site_rate_.has_tokens()) return backstops_.slowest;
-  if (overload_.is_exceeded()) return backstops_.savable;
+  if (overload_.is_exceeded()) return backstops_.overload;
   return kNever;
 }
 
@@ -84,12 +85,14 @@ bool BackPressure::has_room() const {
   return guarantee_.has_tokens() || double(fill_) < std::min(backstops_.cluster, backstop_of_few());
 }
 
-bool BackPressure::may_admit() {
-  if (admitted_.end() - admitted_.after(committed_) >=
-      most_uncommitted_bytes(options_.window_bytes))
-    return false;
+bool BackPressure::may_admit(size_t undelivered_bytes) {
+  if (undelivered_bytes >= most_undelivered_bytes(options_.window_bytes)) return false;
   has_refused_ |= !has_room();
   return has_room();
+}
+
+bool BackPressure::is_overloaded() const {
+  return overload_.is_in_force() && now_ < held_back_at_ + kHeldBackLingers;
 }
 
 bool BackPressure::may_send_value() {
@@ -106,16 +109,18 @@ void BackPressure::note_value(Seq seq, uint64_t bytes) {
 
 // Where the logs also trim by age, the time that a node needs matters, and rates count full sizes.
 void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) {
+  if (first_admitted_ == Seq() && options_.was_backlogged) overload_.resume(now_);
   if (first_admitted_ == Seq()) first_admitted_ = seq;
   last_admitted_ = seq;
-  admitted_.add(seq, bytes);
+  totals_.add(seq, total_ - totals_.end());
+  total_ += bytes;
   fills_.add(seq, fill_ - fills_.end());
   fill_ += options_.retain_age > 0s ? bytes : stored_bytes;
   if (opens_entry) fill_ += kMostEntryPaddingBytes;
   if (has_open_backstops_) update_backstops();
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);
-  overload_.charge(bytes);
+  overload_.charge_own(bytes);
   values_.note_entries(bytes);
 }
 
@@ -129,7 +134,9 @@ void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
   const uint64_t counted = std::min(fill, fill_in_advance_);
   fill_in_advance_ -= counted;
   fill_ += fill - counted;
+  total_ += bytes;
   site_rate_.charge_other(bytes);
+  overload_.charge_other(bytes);
   values_.note_entries(bytes);
 }
 
@@ -161,7 +168,7 @@ Time BackPressure::step(Time now, Seq committed) {
   const auto window = double(options_.window_bytes);
   site_rate_.limit_bursts(window, window * options_.own_part);
   site_rate_.refill(passed, values_.pay(passed));
-  overload_.step(now, passed);
+  overload_.step(now, passed, options_.own_part);
 
   is_blocked_ &= !has_room();
   was_at_cluster_backstop_ = is_cluster_lagging_ && double(fill_) >= backstops_.cluster;
@@ -175,7 +182,7 @@ Time BackPressure::next_room() const {
   const auto fill = double(fill_);
   Duration wait = fill >= backstops_.cluster ? Duration::max() : Duration();
   if (fill >= backstops_.slowest) wait = std::max(wait, site_rate_.time_until_tokens());
-  if (fill >= backstops_.savable) wait = std::max(wait, overload_.time_until_tokens());
+  if (fill >= backstops_.overload) wait = std::max(wait, overload_.time_until_tokens());
   return now_ + std::min(wait, guarantee_.time_until_tokens());
 }
 
@@ -189,7 +196,8 @@ Time BackPressure::next_round_at() const {
   if (double(fill_ - last.fill) > std::max(room / 2, least)) return now_;
 
   Duration gap = Duration::max();
-  if (!guarantee_.has_tokens()) gap = site_rate_.has_tokens() ? kCallGap : kShortCallGap;
+  if (!guarantee_.has_tokens())
+    gap = site_rate_.has_tokens() && !overload_.is_in_force() ? kCallGap : kShortCallGap;
   if (calls_again_soon_) gap = kShortCallGap;
   if (held_back_at_ > last.begun) gap = std::min(held_back_gap_, kShortCallGap);
   if (value_held_back_at_ > last.begun)
@@ -200,7 +208,7 @@ Time BackPressure::next_round_at() const {
 void BackPressure::begin_round(Time now, Seq trimmed) {
   followers_.resize(options_.nodes);
   if (rounds_.size() == kRoundsKept) rounds_.pop_front();
-  rounds_.push_back({now, fill_, committed_, past_jumps(trimmed)});
+  rounds_.push_back({now, fill_, total_, committed_, past_jumps(trimmed)});
   ++last_round_;
   is_in_round_ = true;
   calls_again_soon_ = false;
@@ -217,6 +225,7 @@ BackPressure::Status BackPressure::status() const {
   // own, so only the fill up to the last round counts against it.
   const Round* last = find_round(last_round_ - is_in_round_);
   const double asked_at = last ? double(last->fill) : 0;
+  const double part_left = overload_.is_in_force() ? 0.75 : 0.5;  // An overload binds sooner.
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];
     const double window = window_of(node);
@@ -224,7 +233,7 @@ BackPressure::Status BackPressure::status() const {
     if (node.is_silent || node.is_gone || node.allowed_lag > float(options_.window_bytes))
       status.left_out.push_back(id);
     if (status.is_held_back && backstop >= obeyed - window / 4) {
-      if (backstop < asked_at + window / 2) status.held_back_by.push_back(id);
+      if (backstop < asked_at + window * part_left) status.held_back_by.push_back(id);
     } else if (node.round != 0 && backstop < asked_at) {
       status.falling_behind.push_back(id);
     }

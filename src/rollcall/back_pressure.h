@@ -34,8 +34,9 @@ class BackPressure final : public AdmissionControl {
     uint64_t site_bytes_per_s = 0;  // of all controllers together
     double own_part = 1;            // of that rate, by this controller's weight
     uint64_t window_bytes = 0;
-    bool has_backstop = true;  // false if the logs keep less than that window
-    Duration retain_age{};     // or 0 if the logs have no such limit
+    bool has_backstop = true;     // false if the logs keep less than that window
+    Duration retain_age{};        // or 0 if the logs have no such limit
+    bool was_backlogged = false;  // The controller's last run ended while it was held back.
   };
 
   struct Status {
@@ -55,8 +56,9 @@ class BackPressure final : public AdmissionControl {
   explicit BackPressure(const Options& options);
   static size_t most_bytes(size_t nodes);
 
-  bool may_admit() override;
+  bool may_admit(size_t undelivered_bytes) override;
   bool is_cluster_lagging() const override { return is_cluster_lagging_; }
+  bool is_overloaded() const override;
   void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) override;
   void note_no_room() override { has_lacked_room_ = true; }
   // Call for each entry of another controller that this node decides.
@@ -104,15 +106,17 @@ class BackPressure final : public AdmissionControl {
   struct Round {
     Time begun;
     uint64_t fill = 0;
+    uint64_t total = 0;
     Seq committed;
     Seq trimmed;
   };
 
   // Fills, as of the last round.
   struct Backstops {
-    double cluster = kNever;  // the lowest once the slowest few are passed over
-    double slowest = kNever;  // the lowest of all; it binds above the site's rate
-    double savable = kNever;  // the lowest of those not yet lost; it binds in an overload
+    double cluster = kNever;   // the lowest once the slowest few are passed over
+    double slowest = kNever;   // the lowest of all; it binds above the site's rate
+    double savable = kNever;   // the lowest of those not yet lost
+    double overload = kNever;  // the same less some slack; it binds above the overload's floor
   };
 
   // What the controller knows of one node. Sizes are fills, and floats to save memory.
@@ -155,7 +159,7 @@ class BackPressure final : public AdmissionControl {
   void give_up(Follower& node, GivenUp reason);
   void tell(Follower& node, GivenUp reason);
   void note_left_behind(Follower& node);
-  void measure_cluster();
+  void measure_cluster(bool was_at_backstop);
 
   Options options_;
   Time now_;
@@ -164,7 +168,8 @@ class BackPressure final : public AdmissionControl {
   double other_entry_fill_ = 0;     // the mean of the latest
   uint64_t fill_in_advance_ = 0;    // for the entries that this node still lacks
   ByteOffsets fills_;               // the fill at which each message was admitted
-  ByteOffsets admitted_;            // this controller's bytes, as rates count them
+  uint64_t total_ = 0;              // the bytes of all streams, as rates count them
+  ByteOffsets totals_;              // the total at which each message was admitted
   Seq first_admitted_;              // 0 until this run has admitted a message
   Seq last_admitted_;
   Seq committed_;
@@ -180,7 +185,7 @@ class BackPressure final : public AdmissionControl {
   double cluster_window_ = 0;
   bool has_open_backstops_ = true;  // some node lacks nothing, so the next message fixes its own
   bool is_cluster_lagging_ = false;
-  Seq cluster_position_;  // what all but the few had at the last round
+  uint64_t cluster_total_ = 0;  // what all but the few had at the last round
   bool has_given_up_ = false;
 
   std::deque<Round> rounds_;  // the latest ones

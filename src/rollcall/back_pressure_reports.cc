@@ -13,6 +13,11 @@ constexpr float kLaggingS = 1;
 constexpr float kLaggingPartOfWindow = 1.0f / 8;
 // The cluster is overloaded once more than one node in this many lags.
 constexpr size_t kLaggingMinority = 3;
+// It is also once more than a few lack this part of the window.
+constexpr float kFullPartOfWindow = 1.0f / 4;
+// Each rise of the overload's floor costs the slowest nodes ground until it has found the cluster
+// full again. So between the rises this part of their windows is kept free.
+constexpr double kSlackInOverload = 1.0 / 2;
 // Up to one node in this many may fall silent together without that being a sign of slow rounds.
 constexpr size_t kSilentMinority = 3;
 // A silent node is given up after this long.
@@ -104,9 +109,14 @@ void BackPressure::update_backstops() {
     // After a restart under overload, many nodes are at their backstops and slow to report.
     const double binding = first_admitted_ > Seq(1) ? backstop - distrust : backstop;
     of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : binding, window_of(node));
-    if (is_savable(node)) backstops_.savable = std::min(backstops_.savable, backstop);
-    backstops_.slowest = std::min(
-        backstops_.slowest, node.waited_s < kFirstReportWaitS ? backstop - distrust : backstop);
+    const bool is_awaited = node.round == 0 && node.waited_s < kFirstReportWaitS;
+    if (is_savable(node)) {
+      const double window = std::min(window_of(node), double(options_.window_bytes));
+      backstops_.savable = std::min(backstops_.savable, backstop);
+      backstops_.overload =
+          std::min(backstops_.overload, backstop - (is_awaited ? 1 : kSlackInOverload) * window);
+    }
+    backstops_.slowest = std::min(backstops_.slowest, is_awaited ? backstop - distrust : backstop);
   }
   std::tie(backstops_.cluster, cluster_window_) = nth_lowest(of_cluster, few());
   if (hidden_position_) {
@@ -156,8 +166,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
       values_.note_position(id, node.decided, was_gone || node.decided < had);
     }
   }
+  const bool was_at_backstop = double(fill_) >= backstops_.savable;
   update_backstops();
-  measure_cluster();
+  measure_cluster(was_at_backstop);
   // When many are silent, the reports may be stuck in queues. But a plane that is off can hide half
   // of a small torus too, and then the nodes that answer are up to date.
   const size_t nodes = followers_.size();
@@ -167,12 +178,16 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
 }
 
 // The cluster is all but the slowest few of the nodes that are waited for.
-void BackPressure::measure_cluster() {
+void BackPressure::measure_cluster(bool was_at_backstop) {
   size_t lagging = 0;
+  size_t far_behind = 0;
   std::vector<std::pair<Seq, float>> heard;
   for (const Follower& node : followers_) {
     if (!node.is_gone) heard.emplace_back(node.decided, node.rate);
     lagging += !node.is_gone && node.lags;
+    // A node that is back from an outage is far behind for another reason.
+    far_behind += !node.is_gone && node.allowed_lag <= float(options_.window_bytes) &&
+                  node.lag > kFullPartOfWindow * window_of(node);
   }
   is_cluster_lagging_ = lagging > few();
   const Duration without_room_for = std::exchange(without_room_for_, {});
@@ -183,18 +198,16 @@ void BackPressure::measure_cluster() {
   const double busy_s = cluster_window_ / 4 / std::max(rate, 1.0f);
   held_back_gap_ = std::chrono::ceil<Duration>(std::min<double>(busy_s, kPatienceS) * 1s);
 
-  const uint64_t before = admitted_.after(std::exchange(cluster_position_, position));
-  const uint64_t taken = std::max(admitted_.after(position), before) - before;
+  const uint64_t asked_at = rounds_.back().total;
+  const uint64_t total =
+      position >= last_admitted_ ? asked_at : std::min(totals_.after(position + 1), asked_at);
+  const uint64_t taken = total - std::min(total, std::exchange(cluster_total_, total));
   if (const Round* earlier = find_round(last_round_ - 1)) {
     const Duration interval = rounds_.back().begun - earlier->begun;
-    // Slow machines are common, so some that lag are no overload until they make publishers wait.
-    const bool is_full =
-        lagging * kLaggingMinority > followers_.size() || 2 * without_room_for > interval;
-    using enum OverloadFloor::Load;
-    overload_.note_round(now_, interval, taken,
-                         is_full               ? kFull
-                         : is_cluster_lagging_ ? kBusy
-                                               : kLight);
+    // Slow machines are common, so some that lag a little are no overload.
+    const bool is_full = far_behind > few() || lagging * kLaggingMinority > followers_.size() ||
+                         2 * without_room_for > interval;
+    overload_.note_round(now_, {interval, taken, is_full, was_at_backstop});
   }
 }
 

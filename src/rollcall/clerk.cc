@@ -82,7 +82,8 @@ void Clerk::begin_calling(double own_part) {
                             .site_bytes_per_s = settings.site_bytes_per_s,
                             .own_part = own_part,
                             .window_bytes = kMostWindowBytes,
-                            .retain_age = settings.retain_age});
+                            .retain_age = settings.retain_age,
+                            .was_backlogged = reporter_.is_backlogged(own_->source)});
 }
 
 // One source alone may lead by half of it, and a node that is catching up may lose half as much

@@ -25,6 +25,8 @@ class Reporter {
   virtual Seq position(Source source) const { return decided(source); }
   // The last seq of the source that retention has taken from this node's log, or 0.
   virtual Seq trimmed(Source source) const = 0;
+  // Whether the source's newest entry in this node's log was sent while it was held back.
+  virtual bool is_backlogged(Source) const { return false; }
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
   virtual Duration least_round_trip() const = 0;
 

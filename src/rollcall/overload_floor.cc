@@ -13,38 +13,45 @@ constexpr Duration kLongestHiccup = 2s;
 constexpr Duration kFirstStand = 2s;
 constexpr int kStandGrowth = 4;
 constexpr Duration kLongestStand = 30s;
-// A cluster that takes this multiple of what was measured is no longer overloaded.
-constexpr double kOutdatedAbove = 4;
 
 }  // namespace
 
-void OverloadFloor::note_round(Time now, Duration interval, uint64_t taken_bytes, Load load) {
-  const double seconds = std::max(interval, Duration(1ms)) / 1.0s;
+void OverloadFloor::note_round(Time now, const Sample& sample) {
+  const double seconds = std::max(sample.interval, Duration(1ms)) / 1.0s;
+  // Positions move in jumps, so a shorter mean could put the floor above what the slowest take.
   const auto follow = [&](double& mean) {
-    mean += (double(taken_bytes) / seconds - mean) * std::min(1.0, seconds);
+    mean += (double(sample.taken_bytes) / seconds - mean) *
+            std::min(1.0, seconds * 1s / kLongestHiccup);
   };
   follow(recent_bytes_per_s_);
-  if (load != Load::kFull) {
-    if (!is_in_force_ || recent_bytes_per_s_ > kOutdatedAbove * bytes_per_s_) {
-      is_in_force_ = false;
-      overload_began_.reset();
-      earlier_bytes_per_s_ = recent_bytes_per_s_;
-    }
-    if (load == Load::kBusy) bytes_per_s_ = std::max(bytes_per_s_, recent_bytes_per_s_);
+  if (!sample.is_full) {
+    overload_began_.reset();
+    // The first rise begins at the load from before, since a stall measures next to nothing. A
+    // later one begins at the pace that the slowest have set.
+    if (!is_in_force_ || (stand_ > kFirstStand && now < rises_at_))
+      rises_from_ = recent_bytes_per_s_;
     return;
   }
-  if (now < overload_began_.emplace(overload_began_.value_or(now)) + kLongestHiccup) return;
-  follow(bytes_per_s_);
-  if (!std::exchange(is_in_force_, true)) {
+  if (is_in_force_) {
+    follow(bytes_per_s_);
+    if (now >= rises_at_) stand_ = std::min(kStandGrowth * stand_, kLongestStand);
+  } else {
+    overload_began_ = overload_began_.value_or(now);
+    if (now < *overload_began_ + kLongestHiccup || !sample.is_any_at_backstop) return;
+    is_in_force_ = true;
     bytes_per_s_ = recent_bytes_per_s_;
     stand_ = kFirstStand;
-  } else if (now >= rises_at_) {
-    stand_ = std::min(kStandGrowth * stand_, kLongestStand);
   }
   rises_at_ = now + stand_;
 }
 
-void OverloadFloor::step(Time now, Duration passed) {
+void OverloadFloor::resume(Time now) {
+  is_in_force_ = true;
+  stand_ = kStandGrowth * kFirstStand;
+  rises_at_ = now + stand_;
+}
+
+void OverloadFloor::step(Time now, Duration passed, double own_part) {
   if (!is_in_force_) return;
   // The cluster may be full again only once the other controllers' floors have risen too.
   if (now >= rises_at_ + std::max(stand_, kStandGrowth * kFirstStand)) {
@@ -53,10 +60,10 @@ void OverloadFloor::step(Time now, Duration passed) {
     return;
   }
   const double doublings = std::max(now - rises_at_, Duration()) / 1.0s;
-  // The first rise begins at the load from before, since a stall measures next to nothing.
-  const double least = doublings > 0 && stand_ == kFirstStand ? earlier_bytes_per_s_ : 0;
-  bucket_.set_rate(std::max({1.0, least, bytes_per_s_ / 2}) * std::exp2(doublings));
-  bucket_.refill(passed);
+  const double least = doublings > 0 ? rises_from_ : 0;
+  floor_.set_own_part(own_part);
+  floor_.set_rate(std::max({1.0, least, bytes_per_s_ / 2}) * std::exp2(doublings));
+  floor_.refill(passed);
 }
 
 }  // namespace toruscast::rollcall

@@ -9,40 +9,46 @@
 namespace toruscast::rollcall {
 
 // In an overloaded cluster the slowest few nodes must be waited for too, or they would lose
-// messages. But they may be lying. So they may hold a controller only to half of what the others
-// have taken of its stream.
+// messages. But they may be lying. So they may hold the controllers only to half of what the others
+// have taken. Like the declared rate, that floor is for all streams together, since their shares of
+// a full cluster change from one second to the next.
 //
-// While they do, nothing shows what the others could take. So the floor stands for a while, and
-// then rises until the cluster is full again or the overload has proved to be over.
+// While the few hold the controllers back, nothing shows what the others could take. So the floor
+// stands for a while, and then rises until the cluster is full again or the overload is over.
 class OverloadFloor {
  public:
-  enum class Load {
-    kLight,
-    kBusy,  // more than a few nodes lag, so they have taken all that they could
-    kFull,  // that is so of the cluster as a whole
+  struct Sample {
+    Duration interval;     // between two rounds
+    uint64_t taken_bytes;  // of all streams, by all but the slowest few nodes
+    bool is_full;
+    bool is_any_at_backstop;  // The floor comes into force only then.
   };
 
-  // Between two rounds, all but the slowest few have taken so many of this controller's bytes.
-  void note_round(Time now, Duration interval, uint64_t taken_bytes, Load load);
-  void step(Time now, Duration passed);
-  void charge(size_t bytes) { bucket_.charge(bytes); }
+  void note_round(Time now, const Sample& sample);
+  // The controller's last run ended in an overload, and what it had measured is lost.
+  void resume(Time now);
+  // `own_part` is as in SharedRate.
+  void step(Time now, Duration passed, double own_part);
+  void charge_own(size_t bytes) { floor_.charge_own(bytes); }
+  void charge_other(size_t bytes) { floor_.charge_other(bytes); }
 
-  // Whether the controller is above the floor, so that the slowest few may hold it back.
-  bool is_exceeded() const { return is_in_force_ && !bucket_.has_tokens(); }
+  bool is_in_force() const { return is_in_force_; }
+  // Whether the streams are above the floor, so that the slowest few may hold this one back.
+  bool is_exceeded() const { return is_in_force_ && !floor_.has_tokens(); }
   Duration time_until_tokens() const {
-    return is_in_force_ ? bucket_.time_until_tokens() : Duration();
+    return is_in_force_ ? floor_.time_until_tokens() : Duration();
   }
 
  private:
-  // What the cluster has taken in the last second, before the overload, and when it was last full.
+  // What the cluster has taken lately, and when it was last full.
   double recent_bytes_per_s_ = 0;
-  double earlier_bytes_per_s_ = 0;
   double bytes_per_s_ = 0;
   std::optional<Time> overload_began_;
   Duration stand_{};
-  Time rises_at_;  // from then on it doubles every second
+  Time rises_at_;          // from then on it doubles every second
+  double rises_from_ = 0;  // bytes a second
   bool is_in_force_ = false;
-  TokenBucket bucket_{0};
+  SharedRate floor_{0, 1};
 };
 
 }  // namespace toruscast::rollcall

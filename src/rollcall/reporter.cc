@@ -45,6 +45,11 @@ Seq NodeReporter::position(Source source) const {
   return fetching ? std::min(decided(source), *fetching - 1) : decided(source);
 }
 
+bool NodeReporter::is_backlogged(Source source) const {
+  const EntryPtr newest = store_.newest(source);
+  return newest && (newest->header().marks & Header::kBacklogged);
+}
+
 // While a hole is being filled, the last range does not show where the log begins.
 Seq NodeReporter::trimmed(Source source) const {
   if (store_.floor(source) == Index(1) || !store_.holes(source).empty()) return {};

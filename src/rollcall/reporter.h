@@ -29,6 +29,7 @@ class NodeReporter final : public Reporter {
   Seq decided(Source source) const override;
   Seq position(Source source) const override;
   Seq trimmed(Source source) const override;
+  bool is_backlogged(Source source) const override;
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 
  private:

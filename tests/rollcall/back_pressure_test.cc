@@ -132,9 +132,11 @@ TEST_F(Pressure, OneSlowNodeMoreDoesAtItsBackstopAndTheyAreNamed) {
   nodes_[13].bytes_per_s = kCapacity / 3.1;
   run_for(14s);
   EXPECT_EQ(pressure_->status().held_back_for, 0s);
-  run_for(20s);
-  EXPECT_NEAR(run_for(20s), kCapacity / 3, kCapacity / 25);
+  // At first half of what they take goes to free half of their windows.
+  EXPECT_GT(run_for(45s), kCapacity / 6);
   EXPECT_LT(worst_lag_s_[13] * kCapacity / 3.1, 105.0 * MiB);
+  EXPECT_NEAR(run_for(20s), kCapacity / 3, kCapacity / 25);
+  EXPECT_LT(worst_lag_s_[13] * kCapacity / 3.1, 60.0 * MiB);
   std::vector<uint32_t> named;
   for (const NodeId node : pressure_->status().held_back_by) named.push_back(node.value);
   EXPECT_THAT(named, ElementsAre(13, 10, 11, 12, 14, 15, 16));

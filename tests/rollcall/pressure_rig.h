@@ -52,7 +52,8 @@ class PressureRig : public testing::Test {
                                             .site_bytes_per_s = site_bytes_per_s_,
                                             .own_part = own_part_,
                                             .window_bytes = bytes,
-                                            .retain_age = retain_age});
+                                            .retain_age = retain_age,
+                                            .was_backlogged = was_backlogged_});
   }
   void SetUp() override { start_with_window(100 * MiB); }
 
@@ -84,7 +85,8 @@ class PressureRig : public testing::Test {
     if (const auto others = size_t(other_streams_bytes_per_s_ * (kTick / 1.0s)))
       pressure_->note_other_stream(others, others / compression_);
     pressure_->step(now_, seq_of(admitted_));
-    for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
+    for (; waiting_ >= 1 && pressure_->may_admit(0); --waiting_) {
+      was_backlogged_ = pressure_->is_overloaded();
       pressure_->note_admitted(seq_of(++admitted_), admitted_bytes_, admitted_bytes_ / compression_,
                                /*opens_entry=*/false);
     }
@@ -120,6 +122,7 @@ class PressureRig : public testing::Test {
   }
 
   std::deque<uint64_t> on_the_way_;  // `admitted_` at each tick of the deciding time
+  bool was_backlogged_ = false;      // as the last entry is marked
   Time now_ = Time() + 1h;
   Time round_ends_ = Time::max();
   std::array<std::optional<Position>, kNodes> positions_;

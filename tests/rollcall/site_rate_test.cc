@@ -173,6 +173,41 @@ TEST_F(OverloadedCluster, NoRestartOfTheControllerAddsAWindowToTheLagOfManyNodes
   }
 }
 
+// Ten nodes are slow, and while the slowest three set the pace, the other seven catch up.
+class TwoSpeeds : public OverloadedCluster {
+ protected:
+  static constexpr double kSlowest = 0.07 * kCapacity;
+
+  TwoSpeeds() {
+    set(10, 3, kSlowest);
+    set(13, 7, 0.1 * kCapacity);
+  }
+};
+
+TEST_F(TwoSpeeds, NoRiseOfTheFloorTakesTheSlowestFarPastTheirBackstops) {
+  offered_bytes_per_s_ = 0.12 * kCapacity;
+  EXPECT_GT(run_for(10min), 0.95 * kSlowest);
+  EXPECT_LT(worst_lag_s_[10] * kSlowest, 1.25 * kShare);
+}
+
+TEST_F(TwoSpeeds, NorDoesARestartOfTheController) {
+  run_for(60s);
+  for (int start = 0; start < 20; ++start) {
+    start_with_window(kShare);
+    run_for(5s);
+    EXPECT_LT(worst_lag_s_[10] * kSlowest, 1.25 * kShare) << start;
+  }
+}
+
+TEST_F(TwoSpeeds, TheSlowestKeepNoHoldIfTheOverloadHasEndedAtTheRestart) {
+  run_for(60s);
+  set(13, 7, kCapacity);
+  offered_bytes_per_s_ = kCapacity / 2;
+  start_with_window(kShare);
+  run_for(17s);
+  EXPECT_GT(run_for(3s), 0.95 * kCapacity / 2);
+}
+
 TEST_F(OverloadedCluster, LiarsCannotHalveTheRateOverAndOver) {
   run_for(20s);
   set(10, 2, kMessageBytes);
@@ -205,7 +240,7 @@ TEST_F(OverloadedCluster, AMeasurementFromWorseTimesDoesNotLast) {
   set(1, kNodes - 1, kCapacity / 10);
   set(10, 2, kCapacity / 11);
   run_for(5min);
-  ASSERT_GT(lag_bytes(10), 0.9 * kShare);
+  ASSERT_THAT(pressure_->status().held_back_by, testing::Contains(NodeId(10)));
   set(1, 9, kCapacity);
   set(12, kNodes - 12, kCapacity);
   run_for(60s);

@@ -181,6 +181,98 @@ TEST_F(UnequalCaps, NorWhenTheControllersAreTheSlowest) {
   expect_no_loss(500'000);
 }
 
+// Three controllers send all that they are let, and six of 27 nodes are slow. Four of those are
+// neighbours of a controller, and the logs last only about ten seconds.
+class SixSlowNodes : public testing::Test {
+ protected:
+  static constexpr size_t kBytes = 30'000;
+
+  // The last three of them take `quicker_bytes_per_s`.
+  void slow_down(uint64_t quicker_bytes_per_s) {
+    for (const uint32_t node : {23, 2, 4})
+      world_.network().set_receive_rate(NodeId(node), kSlowBytesPerS);
+    for (const uint32_t node : {9, 0, 15})
+      world_.network().set_receive_rate(NodeId(node), quicker_bytes_per_s);
+  }
+  void offer(Duration duration) {
+    for (offered_for_ += duration; duration > 0s; duration -= 10ms, world_.run_for(10ms)) {
+      for (const Source source : world_.sources()) {
+        while (world_.controller(source).publisher()->waiting() < 4)
+          world_.publish(source, kBytes, false, Content::kPooled);
+      }
+    }
+  }
+  void offer_and_restart(const std::vector<Source>& sources) {
+    offer(4500ms);
+    for (const Source source : sources) world_.controller(source).kill();
+    offer(500ms);
+    for (const Source source : sources) world_.controller(source).start();
+  }
+  void expect_no_loss() {
+    uint64_t sent = 0;
+    for (const Source source : world_.sources()) sent += world_.ledger().last_seq(source).value;
+    EXPECT_GT(sent * kBytes / (offered_for_ / 1s), kSlowBytesPerS * 2 / 3);
+    EXPECT_TRUE(world_.settle(30s)) << world_.unfinished(world_.nodes(), world_.sources());
+    EXPECT_EQ(world_.violation(), "");
+  }
+  void SetUp() override { ASSERT_TRUE(world_.settle(5s)); }
+
+  Duration offered_for_{};
+  World world_{{.shape = *Shape::parse("3x3x3"),
+                .controllers = {NodeId(12), NodeId(26), NodeId(18)},
+                .machine = {.log = {.segment_bytes = 2 * MiB, .retain_bytes = 12 * MiB}}}};
+};
+
+TEST_F(SixSlowNodes, LoseNothingWhileTheControllersRestartInTurn) {
+  slow_down(kSlowBytesPerS);
+  for (size_t turn = 0; turn < 5; ++turn) offer_and_restart({world_.sources()[turn % 3]});
+  // The slow neighbours do not also fetch from their peers what they are pulling.
+  const auto& bytes = world_.network().wire_bytes().by_kind;
+  EXPECT_LT(bytes[Frame(Detour{}).index()], 25 * kSlowBytesPerS / 2);
+  expect_no_loss();
+}
+
+// The quicker three catch up, so the slower three are only a few.
+TEST_F(SixSlowNodes, NorIfHalfOfThemAreSlower) {
+  slow_down(kSlowBytesPerS * 6 / 5);
+  offer(30s);
+  expect_no_loss();
+}
+
+TEST_F(SixSlowNodes, NorIfAllControllersThenRestartTogether) {
+  slow_down(kSlowBytesPerS * 6 / 5);
+  for (int turn = 0; turn < 5; ++turn) offer_and_restart(world_.sources());
+  expect_no_loss();
+}
+
+// Two of its neighbours keep little, and would never answer.
+TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
+  World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
+  const NodeId slow(13);
+  int pulls_of_trimmed = 0;
+  for (const NodeId node : {NodeId(12), NodeId(10)}) {
+    Machine& machine = world.machine(node);
+    machine.kill();
+    machine.set_log_limits({.segment_bytes = 128 * KiB, .retain_bytes = 1 * MiB});
+    machine.start();
+    machine.intercept({.on_receive = [&, node](Port, const Frame& frame) {
+      const auto* pull = std::get_if<Pull>(&frame);
+      pulls_of_trimmed +=
+          pull && pull->from < pull->to && pull->index < world.machine(node).store().floor(kSource);
+      return true;
+    }});
+  }
+  ASSERT_TRUE(world.settle(5s));
+  world.network().set_receive_rate(slow, kSlowBytesPerS);
+  for (int i = 0; i < 100; ++i) world.publish(kSource, 3 * kMessageBytes, false, Content::kPooled);
+  world.run_for(1s);
+  ASSERT_GT(world.machine(NodeId(12)).store().floor(kSource),
+            world.machine(slow).store().next(kSource));
+  pulls_of_trimmed = 0;
+  EXPECT_TRUE(world.settle(8s)) << world.unfinished(world.nodes(), {kSource});
+  EXPECT_EQ(pulls_of_trimmed, 0);
+}
+
 // The disks of the controller's machine stall, while one far node is slower than the load for good.
 TEST(SlowDisks, BesideAControllerGiveASlowNodeNoHoldAfterwards) {
   World world({.shape = *Shape::parse("4x3x3"),
