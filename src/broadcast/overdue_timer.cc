@@ -6,13 +6,17 @@
 
 namespace toruscast {
 
-// The timeout halves in kLongestTimeout, which just undoes one doubling in that time.
-void OverdueTimer::watch(Index index, Duration shortest_timeout, Time now) {
+// The timeout halves in kLongestTimeout, which just undoes one doubling in that time. Below the
+// usual timeout it also takes entries to lower it, or a quiet source would forget its waits.
+void OverdueTimer::watch(Index index, Duration usual, Duration shortest, Time now) {
   if (watched_ || has_fired_) return;
-  const Duration shortest = std::min(shortest_timeout, kLongestTimeout);
+  usual = std::min(usual, kLongestTimeout);
+  shortest = std::min(shortest, usual);
+  if (timeout_ == 0s) timeout_ = usual;
   if (timeout_ > shortest) {
     const double halvings = std::chrono::duration<double>(now - since_) / kLongestTimeout;
-    timeout_ = duration_cast<Duration>(timeout_ * std::exp2(-halvings));
+    timeout_ = std::max(duration_cast<Duration>(timeout_ * std::exp2(-halvings)),
+                        std::min(usual, timeout_ * 7 / 8));
   }
   timeout_ = std::max(shortest, timeout_);
   since_ = now;

@@ -17,7 +17,11 @@ class OverdueTimer {
   static constexpr Duration kLongestTimeout = 2s;
 
   // Starts timing this undecided entry, unless it is timing another or has fired.
-  void watch(Index index, Duration shortest_timeout, Time now);
+  void watch(Index index, Duration shortest_timeout, Time now) {
+    watch(index, shortest_timeout, shortest_timeout, now);
+  }
+  // The same, but the timeout falls from `usual` to `shortest` while entries are decided in time.
+  void watch(Index index, Duration usual, Duration shortest, Time now);
   // The stream has moved on to `next`. If what the timer set off `was_needed` for that, it takes
   // its backing off back.
   void advance(Index next, bool was_needed, Time now);

@@ -125,7 +125,8 @@ Time SpareFamily::serve_children(Time now) {
     // The nodes above may have closed their lanes, if they have the entry that they last heard of.
     if (asked > lane.overdue) lane.timer.rearm();
     lane.timer.watch(asked, kShortestTimeoutForChild, now);
-    if (lane.timer.fire(now)) {
+    // The next turn may be half a round trip away, and a request would lose that at each hop.
+    if (lane.timer.fire(now + context_.round_trips.round_trip() / 2)) {
       lane.for_children.begin_trial(now);
       // planted: requests-for-spares-are-not-passed-up
       // planted: a-request-opens-every-lane

@@ -9,6 +9,9 @@ namespace {
 // wait. So however patient the timers are, a long wait tries the spares now and then.
 constexpr Duration kLongWait = 100ms;
 constexpr Duration kProbeInterval = 4s;
+// The votes of two trees are seldom further apart than this, unless they always are.
+constexpr int kRoundTripsForVotes = 4;
+constexpr Duration kShortestWaitForVotes = 40ms;
 // For the operator, a node is on spares for this long after one has decided an entry.
 constexpr Duration kOnSparesFor = 1s;
 
@@ -89,6 +92,12 @@ Time SpareTrees::open_lanes(bool is_held_up, bool awaits_bytes, Time now) {
   const Tally& tally = own_.tally();
   // Each timer would learn of an overload by firing, so all of them also follow the round trips.
   const Duration timeout = context_.round_trips.spare_timeout();
+  // On the bulk path the spares bring only votes, so it costs little to open them in vain. A node
+  // that keeps up there goes by its own usual wait, and not by the time to cross the torus.
+  const Duration shortest =
+      own_.vote_stride() == 1
+          ? std::max(kShortestWaitForVotes, kRoundTripsForVotes * context_.round_trips.round_trip())
+          : timeout;
   Time wake = Time::max();
   for (Port port : context_.ports) {
     OverdueTimer& timer = timers_[port.value];
@@ -100,7 +109,7 @@ Time SpareTrees::open_lanes(bool is_held_up, bool awaits_bytes, Time now) {
       if (timer.watched() && (context_.is_congested() || tally.majority_for(*timer.watched())))
         timer.stop();
     } else if (const auto newest = tally.newest(own_.routes().in[port.value])) {
-      timer.watch(*newest, timeout, now);
+      timer.watch(*newest, timeout, shortest, now);
     }
     if (timer.deadline() == Time::max()) continue;
     if (now >= next_probe_) timer.hasten(std::max(kLongWait, timeout));

@@ -26,6 +26,7 @@ class TreeFamily {
   void set_lane_bytes(size_t bytes);
   // It asks the parents in the other trees for votes only.
   // See Window for the other two.
+  uint8_t vote_stride() const { return vote_stride_; }
   void set_demand(TreeSet shards, bool is_pulling, uint8_t vote_stride) {
     wanted_shards_ = shards;
     is_pulling_ = is_pulling;
