@@ -439,7 +439,9 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - **A wait is for the final state.** `test_they_stop_at_once_and_stay_stopped` waited for version 7, which lasts only until the third fence makes it 8. It now waits for 8.
 - `test_no_seq_that_was_left_out…` waits for a roll call that hears all 27 nodes, where it demanded that of the first.
 - Six cases of `cluster/renumbering/Renumbering` are now the group `AfterTheEnd`, unchanged.
-
+- **A push may take more than one seq,** since it publishes its change again every 2 s. `test_state` reads the controller's seq after each push, and still demands the very next one of every message. Two tests of `test_manifest` compare their logs without those repeats, and now check the topics too.
+  One test of `test_standby` publishes up to seq 5, where it published four times. In `test_apply`, three wait for the carrier's real last seq, and one has a carrier that may send no orders.
+- **Sites reserve their loopback addresses.** They used to draw them at random.
 
 ## Slack in an overload
 

@@ -1,12 +1,15 @@
 """Real clusters for the tests in this folder. TORUSCAST_BIN names the folder with the programs."""
 
 import base64
+import errno
 import functools
 import json
 import os
+import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -55,6 +58,21 @@ def wait_until(condition, what, every_s=0.05):
             raise AssertionError(f"gave up waiting until {what}")
         time.sleep(every_s)
     return result
+
+
+def reserve_subnet():
+    """Returns the A and B of 127.A.B.0/24, which no other test takes while this process lives."""
+    while True:
+        subnet, reservation = (random.randrange(64, 250), random.randrange(250)), socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0toruscast-test-subnet-{subnet}")
+        except OSError as error:
+            reservation.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            reservation.detach()
+            return subnet
 
 
 def known_issue(symptom):

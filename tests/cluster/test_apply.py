@@ -217,7 +217,7 @@ class ApplyTest(ClusterTest):
         self.retire_launch_on_source_0()
         self.change_controller(1, **WITHOUT_LAUNCH)
         apply = self.start_apply()
-        wait_until(lambda: {"source": 1, "seq": 2} in saved_places(self.cursor), "it is through")
+        wait_until(lambda: {"source": 1, "seq": self.node.delivered(1)} in saved_places(self.cursor), "it is through")
         apply.terminate()
         apply.wait(PATIENCE_S)
         for _ in range(40):
@@ -1013,6 +1013,7 @@ class Retirements(ApplyTest):
         self.pass_a_gap_long_after_a_retirement(restart=True, forgets=True)
 
     def test_nor_if_only_the_node_has_seen_the_retirement(self):
+        begin_again(self, controller_setting(1, **WITHOUT_LAUNCH))  # A gap in the carrier's stream holds no order.
         self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)

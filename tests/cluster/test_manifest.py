@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import unittest
+from itertools import groupby
 
 from faults import FaultTest, copy_folder, links_up, send_signal, start, stop, wait_status, wipe
 from harness import BIN, PATIENCE_S, json_lines, run, succeed, wait_until
@@ -18,6 +19,12 @@ TOPICS = ["launch", "routes", "policy"]
 
 def adding(topic, host=0):
     return controller_setting(host, topics=[*TOPICS, topic])
+
+
+def without_repeats(lines):
+    """The source and topic of each. A push that is not in force after 2 s publishes its change again."""
+    runs = groupby(lines, lambda line: (line["source"], line["topic"], line["key"], line["sha256"]))
+    return [(source, topic) for (source, topic, *_), _ in runs]
 
 
 class ManifestTest(FaultTest):
@@ -72,8 +79,11 @@ class Push(ManifestTest):
         self.assertEqual([[link["connects"] for link in node.status()["links"]] for node in self.nodes], connects)
         self.assertEqual([line["topic"] for line in self.nodes[13].dump() if line["source"] == 26],
                          ["one", "two", "three"])
-        lines = json_lines(self.nodes[13].command("subscribe", "--from-start", "--jsonl", "--count", 9))
-        self.assertEqual([line["seq"] for line in lines if line["source"] == 0], list(range(1, 7)))
+        self.assertEqual(without_repeats(line for line in self.nodes[13].dump() if line["source"] == 0),
+                         [(0, topic) for each in ("one", "two", "three") for topic in ("toruscast.manifest", each)])
+        last = self.nodes[13].delivered(0)
+        lines = json_lines(self.nodes[13].command("subscribe", "--from-start", "--jsonl", "--count", last + 3))
+        self.assertEqual([line["seq"] for line in lines if line["source"] == 0], list(range(1, last + 1)))
         shown = self.show(self.nodes[13])
         self.assertEqual((shown["version"], sorted(shown["controllers"][1]["topics"])), (4, sorted([*TOPICS, "three"])))
 
@@ -98,7 +108,7 @@ class Push(ManifestTest):
         push(self.nodes[26], third)
         wait_until(lambda: manifest_version(self.controller) == 3, "it has the third version")
         self.assert_fails(self.try_push(second), "it is old")
-        self.assertEqual([(line["source"], line["seq"]) for line in self.controller.dump()], [(0, 1), (26, 1)])
+        self.assertEqual(without_repeats(self.controller.dump()), [(0, "toruscast.manifest"), (26, "toruscast.manifest")])
 
     def test_one_of_two_site_keys_is_not_enough(self):
         other = self.dir / "other.key"

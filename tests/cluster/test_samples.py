@@ -3,14 +3,13 @@
 import base64
 import hashlib
 import json
-import random
 import shutil
 import signal
 import unittest
 from pathlib import Path
 
 from faults import configure, read_config, start, wait_status, wipe, write_config
-from harness import ClusterTest, json_lines, run, succeed, wait_until
+from harness import ClusterTest, json_lines, reserve_subnet, run, succeed, wait_until
 from manifests import change_manifest, edit_inventory, manifest_version, setting
 from sample_site import ADDRESSES, APPLIER, FIRST_OWNER, STANDBY, Site, payload
 
@@ -30,7 +29,7 @@ class SampleTest(ClusterTest):
         self.site = Site(self.dir / "site")
         self.nodes, self.controller = self.site.nodes, self.site.nodes[STANDBY]
         self.record = json.loads((self.site.folder / "record.json").read_text())
-        own_addresses = f"127.{random.randrange(64, 250)}.{random.randrange(250)}."
+        own_addresses = "127.{}.{}.".format(*reserve_subnet())
         for file in [self.site.inventory, *(node.config for node in self.nodes)]:
             file.write_text(file.read_text().replace(ADDRESSES, own_addresses))
         # Retention is lifted, so that all which a log held before must still be there afterwards.

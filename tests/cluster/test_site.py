@@ -3,7 +3,6 @@
 import hashlib
 import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -15,7 +14,7 @@ import unittest
 from pathlib import Path
 
 from faults import copy_folder, links_up, read_config, stream, wait_status, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, run, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, reserve_subnet, run, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast
@@ -88,7 +87,7 @@ class SiteTest(ClusterTest):
         self.dir = self.make_folder()
         self.inventory = self.dir / "site/inventory.toml"
         self.inventory.parent.mkdir()
-        self.inventory.write_text(self.INVENTORY.format(random.randrange(64, 250), random.randrange(250)))
+        self.inventory.write_text(self.INVENTORY.format(*reserve_subnet()))
         self.nodes = [Node(self.dir / f"cn{n}") for n in range(self.NODES)]
         for node in self.nodes:
             self.addCleanup(node.reap)

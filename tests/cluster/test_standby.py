@@ -123,8 +123,8 @@ class Commands(StandbyTest):
         self.assertEqual(self.read(), {"k": b"new"})
 
     def test_a_condition_is_not_met_by_the_same_seq_of_another_owner(self):
-        for _ in range(4):
-            old = self.put(self.first, "key", b"old")["seq"]
+        while (old := self.put(self.first, "key", b"old")["seq"]) < 5:
+            pass
         self.take_over(self.second)
         self.assertEqual(self.put(self.second, "key", b"new")["seq"], old)
         for place, advice in ((old, "source as well"), (f"0:{old}", "does not hold")):

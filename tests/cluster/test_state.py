@@ -27,9 +27,13 @@ class StateCluster(FaultTest):
         begin_again(self, setting(max_state_keys=4096), *self.EDITS, skip_gaps=True, log={"retain_bytes": RETAIN_BYTES})
 
     def push_change(self, *edits, nodes=None):
-        """The change takes a seq of source 0."""
         change_manifest(self, *edits, nodes=nodes)
-        self.seq += 1
+        self.count_the_change()
+
+    def count_the_change(self):
+        """It takes a seq of source 0, and one more for each 2 s that it has needed."""
+        before, self.seq = self.seq, self.nodes[0].delivered(0)
+        self.assertGreater(self.seq, before)
 
     def keep(self, *topics):
         self.push_change(controller_setting(0, state_topics=list(topics)))
@@ -406,7 +410,7 @@ class LaterControllerTest(StateCluster):
 
     def add_rival(self, **values):
         push(self.nodes[0], sign(self, controller_setting(26, **values)))
-        self.seq += 1
+        self.count_the_change()
         wait_until(lambda: all(manifest_version(node) == 2 for node in self.nodes), "all have it")
         self.nodes[26].wait_ready()
 

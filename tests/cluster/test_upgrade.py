@@ -2,7 +2,6 @@
 
 import base64
 import json
-import random
 import shutil
 import sys
 import tomllib
@@ -10,7 +9,7 @@ import unittest
 from pathlib import Path
 
 from faults import start, stop, wait_status, wipe
-from harness import ClusterTest, Node, json_lines, message_line, run, succeed
+from harness import ClusterTest, Node, json_lines, message_line, reserve_subnet, run, succeed
 from manifests import change_manifest, controller_setting, edit_inventory, setting, without_controller
 from sample_site import APPLIER, line_of, payload
 
@@ -36,7 +35,7 @@ class UpgradeTest(ClusterTest):
 
     def upgrade(self):
         inventory = self.site / "inventory.toml"
-        own_addresses = f"127.{random.randrange(64, 250)}.{random.randrange(250)}."
+        own_addresses = "127.{}.{}.".format(*reserve_subnet())
         # Retention is lifted, so that all which a log held before must still be there afterwards.
         text = inventory.read_text().replace("127.63.1.", own_addresses).replace("524288", "0")
         inventory.write_text("allow_volatile_log = true\n" + text)  # the temporary folder may be in memory

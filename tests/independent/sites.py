@@ -48,7 +48,7 @@ def toruscast(*arguments):
 def create(folder, shape, size, controllers, retain_bytes, rate):
     """Each controller's rate limit would let it carry the whole load, at 10 KB a message."""
     text = HEAD.format(shape=shape, size=size, last=size - 1, retain_bytes=retain_bytes,
-                       net=f"{random.randrange(64, 250)}.{random.randrange(250)}")
+                       net=f"{random.randrange(2, 64)}.{random.randrange(250)}")
     for node in controllers:
         keeps_state = node != controllers[0]
         text += CONTROLLER.format(node=node, state=', "state"' * keeps_state,

@@ -1,14 +1,13 @@
 """A site's folder and its 27 hosts, each of which is a folder with a real daemon."""
 
 import json
-import random
 import shutil
 import signal
 import subprocess
 import time
 
 from approvers import Approvers
-from harness import BIN, PATIENCE_S, Node, run, succeed
+from harness import BIN, PATIENCE_S, Node, reserve_subnet, run, succeed
 from manifests import to_toml
 from model import LOG_MIB, SEGMENT_MIB
 
@@ -45,7 +44,7 @@ class Cluster:
         # The hosts in the order of their node ids.
         self.numbering = list(HOSTS)
         # The addresses do not follow from the seed, so that one seed can run twice at a time.
-        self.subnet = f"127.{random.randrange(64, 250)}.{random.randrange(250)}"
+        self.subnet = "127.{}.{}".format(*reserve_subnet())
         # The logs are small so that they turn over, and a node that was away for that long skips by itself.
         self.settings = {"cluster": "halvard", "shape": "3x3x3", "epoch": 1, "data_dir": "data",
                          "socket": "client.sock", "allow_volatile_log": True,
