@@ -86,6 +86,9 @@ class Witness final : public Store, public Links {
   void keep_for_neighbours(Source source, std::optional<Index> from) override {
     store_.keep_for_neighbours(source, from);
   }
+  void will_read_from(Source source, std::optional<Index> from) override {
+    store_.will_read_from(source, from);
+  }
   bool congested(Source source) const override { return store_.congested(source); }
 
  private:

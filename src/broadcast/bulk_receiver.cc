@@ -15,9 +15,16 @@ constexpr Duration kShardlessHold = 5s;
 // A run takes the place of the shards, which fill four lanes. A longer one would gain nothing.
 constexpr size_t kMostRunBytes = 2 * MiB;
 constexpr size_t kLargestEntryCost = bulk_cost(kMaxEntryBytes);
+constexpr uint64_t kWidestStride = 16;
+// The stride suits the usual entries. Where larger ones follow each other, a run must exceed its
+// budget to reach the next vote. So many runs may do that at once, each by so much.
+constexpr size_t kMostOverdrawnRuns = 4;
+constexpr size_t kMostOverdraftBytes = 256 * KiB;
+constexpr int64_t kCostSmoothing = 16;
 // A supplier may trail another neighbour by this many round trips, and at least by this time.
 constexpr int kTrialRoundTrips = 2;
 constexpr Duration kShortestTrial = 20ms;
+constexpr int kTrialStepGaps = 4;
 // Nodes that share a machine fall behind together. If each then turned to a neighbour outside, the
 // machine would take every byte many times. So a distant neighbour must lead by this much more.
 constexpr int kTrialsForDistance = 4;
@@ -54,7 +61,8 @@ BulkReceiver::BulkReceiver(Context& context, const Controller& controller, const
       spares_(spares),
       heads_(heads),
       sender_(sender),
-      run_(run) {
+      run_(run),
+      usual_cost_(kLargestEntryCost / 2) {
   const Shape& shape = context.settings.shape;
   const NodeId self = context.settings.self;
   for (Port port : context.ports) {
@@ -65,6 +73,8 @@ BulkReceiver::BulkReceiver(Context& context, const Controller& controller, const
             hops_between(shape, controller.node, self);
   }
 }
+
+BulkReceiver::~BulkReceiver() { context_.overdrawn_runs -= is_overdrawn_; }
 
 size_t BulkReceiver::budget_bytes() const {
   const size_t lanes = context_.settings.shape.majority() * own_.tally().lane_bytes();
@@ -127,12 +137,17 @@ EntryPtr BulkReceiver::proven_entry() {
   };
   try_family(own_);
   // A spare votes for every entry, so it would always win, and stay open although it is not needed.
-  if (stride_ > 1 && own_.tally().majority_for(next_voted_index())) return run_.first_proven();
+  if (stride_ > 1 && own_.tally().majority_for(first_voted_from(run_.end())))
+    return run_.first_proven();
   for (const SpareFamily* spare : spares_.active()) try_family(spare->trees());
   return run_.first_proven();
 }
 
 void BulkReceiver::advance() {
+  if (const EntryPtr entry = run_.first_proven()) {
+    const auto cost = static_cast<int64_t>(bulk_cost(entry->bytes().size()));
+    usual_cost_ += (cost - usual_cost_) / kCostSmoothing;
+  }
   run_.advance(next());
   stalled_since_.reset();
 }
@@ -186,20 +201,31 @@ bool BulkReceiver::has_neighbour_on_long_turns() const {
   });
 }
 
-// The run up to the next vote must fit into the credit, even if all its entries are the largest.
+// A wider stride costs nothing, and a narrower one has the parents send their votes again. So it
+// widens only with room to spare, and narrows only when it must.
 void BulkReceiver::choose_stride() {
-  const uint64_t widest = std::bit_floor(budget_bytes() * 3 / 4 / kLargestEntryCost);
-  const uint64_t least_lag = stride_ > 1 ? 2 * widest : kBulkLagEntries;
-  stride_ = heads_.head() >= next() + least_lag ? static_cast<uint8_t>(widest) : 1;
+  const size_t budget = budget_bytes();
+  const auto fits = [&](uint64_t stride, size_t entry_cost) {
+    return (stride - 1) * entry_cost + kLargestEntryCost <= budget &&
+           stride * kLargestEntryCost <= budget + kMostOverdraftBytes;
+  };
+  const uint64_t lacking = std::max(heads_.head() + 1, next()) - next();
+  if (stride_ == 0 || first_voted_from(next()) > heads_.head()) stride_ = 1;
+  while (stride_ > 1 && !fits(stride_, usual_cost_ * 3 / 4)) stride_ /= 2;
+  if (lacking < kBulkLagEntries && !context_.lag.is_behind()) return;
+  for (uint64_t wider = 2 * stride_;
+       wider <= std::min(kWidestStride, lacking / 2) && fits(wider, usual_cost_ * 5 / 4);
+       wider *= 2)
+    stride_ = static_cast<uint8_t>(wider);
 }
 
-Index BulkReceiver::next_voted_index() const {
-  return Index((run_.end().value + stride_ - 1) / stride_ * stride_);
+Index BulkReceiver::first_voted_from(Index index) const {
+  return Index((index.value + stride_ - 1) / stride_ * stride_);
 }
 
 bool BulkReceiver::has_majority_past_run() const {
   const Index end = run_.end();
-  return own_.tally().majority_for(next_voted_index()) ||
+  return own_.tally().majority_for(first_voted_from(run_.end())) ||
          std::ranges::any_of(spares_.active(), [end](const SpareFamily* spare) {
            return spare->trees().tally().majority_for(end).has_value();
          });
@@ -287,7 +313,8 @@ Time BulkReceiver::step(Situation situation) {
 // must then draw level with that neighbour in time, or keep its link busy. One that lets an entry
 // go just before each timeout does neither.
 Time BulkReceiver::judge_supplier() {
-  const bool has_credit = run_.bytes() + kLargestEntryCost <= budget_bytes() * 3 / 4;
+  const bool has_credit = credit_ >= received_ + kLargestEntryCost ||
+                          run_.bytes() + kLargestEntryCost <= budget_bytes() * 3 / 4;
   if (!supplier_ || !awaits_bytes_ || !has_credit) {
     trials_ = {};
     if (!awaits_bytes_) slow_suppliers_ = 0;
@@ -295,6 +322,9 @@ Time BulkReceiver::judge_supplier() {
   }
   const uint64_t link_bytes = context_.bulk_bytes[supplier_->value];
   const PortSet further = context_.distant_links[supplier_->value] ? 0 : context_.distant_links;
+  // A starved node reads late, and a change would cost it all that is under way.
+  const Duration own_delay =
+      context_.lag.is_behind() ? kTrialStepGaps * context_.links.step_gap() : 0s;
   Time wake = Time::max();
   for (const bool is_further : {false, true}) {
     std::optional<Trial>& trial = trials_[is_further];
@@ -312,7 +342,7 @@ Time BulkReceiver::judge_supplier() {
     // One that has failed lately may only be claiming to have the entries.
     const bool is_doubtful = is_further || context_.now < neighbours_[rival->value].shunned_until;
     // planted: a-slow-supplier-is-kept
-    const Time due = trial->since + patience() * (is_doubtful ? kTrialsForDistance : 1);
+    const Time due = trial->since + own_delay + patience() * (is_doubtful ? kTrialsForDistance : 1);
     if (context_.now < due) {
       wake = std::min(wake, due);
       continue;
@@ -374,17 +404,29 @@ void BulkReceiver::restart_session() {
   is_decided_only_ = context_.now < decided_only_until_;
 }
 
-// Returns false if a link had no room.
+// Returns false if a link had no room, or if the run waits for an overdraft.
 bool BulkReceiver::send_requests() {
   for (Port port; to_cancel_.any() && port.value < context_.ports.size(); ++port) {
     if (!to_cancel_[port.value] || !context_.can_send(port)) continue;
     context_.links.send(port, BulkRequest{controller_.source});
     to_cancel_.reset(port.value);
   }
-  if (!supplier_) return to_cancel_.none();
   const size_t budget = budget_bytes();
-  const uint64_t credit = received_ + budget - std::min(budget, run_.bytes());
-  if (credit >= credit_ + budget / 4) {
+  // Nothing frees any credit until the run has reached a vote, so it must have enough for that.
+  const Index voted_end = supplier_ && stride_ > 1 ? first_voted_from(next()) + 1 : Index();
+  const bool needs_more = run_.end() < voted_end;
+  const bool exceeds = run_.bytes() + (needs_more ? kLargestEntryCost : 0) > budget;
+  context_.overdrawn_runs -= is_overdrawn_;
+  is_overdrawn_ =
+      exceeds && (is_overdrawn_ || (needs_more && context_.overdrawn_runs < kMostOverdrawnRuns));
+  context_.overdrawn_runs += is_overdrawn_;
+  if (!supplier_) return to_cancel_.none();
+  if (needs_more && exceeds && !is_overdrawn_) return false;
+
+  const uint64_t credit = received_ + std::max(budget - std::min(budget, run_.bytes()),
+                                               needs_more ? kLargestEntryCost : 0);
+  const bool is_short = needs_more && credit_ < received_ + kLargestEntryCost;
+  if (credit >= credit_ + budget / 4 || (is_short && credit > credit_)) {
     if (to_cancel_[supplier_->value] || !context_.can_send(*supplier_)) return false;
     credit_ = credit;
     context_.links.send(*supplier_, BulkRequest{controller_.source, session_, run_.end(), credit,

@@ -26,6 +26,8 @@ class BulkReceiver {
   BulkReceiver(Context& context, const Controller& controller, const TreeFamily& own,
                const SpareTrees& spares, const HeadTracker& heads, const BulkSender& sender,
                EntryRun& run);
+  BulkReceiver(const BulkReceiver&) = delete;
+  ~BulkReceiver();
 
   bool is_active() const { return is_active_; }
   // It needs the votes for each entry whose index is a multiple of this. It is 0 unless active.
@@ -84,7 +86,7 @@ class BulkReceiver {
   bool is_wanted();
   bool has_neighbour_on_long_turns() const;
   void choose_stride();
-  Index next_voted_index() const;
+  Index first_voted_from(Index index) const;
   bool has_majority_past_run() const;
   Index position(Port port) const;
   bool can_supply(Port port) const;
@@ -105,10 +107,12 @@ class BulkReceiver {
   const HeadTracker& heads_;
   const BulkSender& sender_;
   EntryRun& run_;
+  int64_t usual_cost_;  // of the latest entries, by bulk_cost()
   Family proven_by_;
 
   bool is_active_ = false;
   bool awaits_bytes_ = false;
+  bool is_overdrawn_ = false;  // It counts among Context::overdrawn_runs.
   uint8_t stride_ = 0;
   Time behind_until_;
   Time given_up_until_;

@@ -12,6 +12,16 @@ void BulkSender::receive(Port port, const BulkRequest& request) {
   follower.credit = request.credit;
 }
 
+void BulkSender::reserve_cache() {
+  std::optional<Index> first;
+  for (Port port : context_.ports) {
+    const Follower& follower = followers_[port.value];
+    if (follower.credit > 0 && follower.cursor < first.value_or(own_.tally().next()))
+      first = follower.cursor;
+  }
+  if (std::exchange(reserved_from_, first) != first) context_.store.will_read_from(source_, first);
+}
+
 Index BulkSender::end_for(const Follower& follower) const {
   if (follower.decided_only) return own_.tally().next();
   return own_.root_port() ? std::max(run_.end(), own_.last_vote().index + 1) : run_.end();

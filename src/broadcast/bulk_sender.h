@@ -19,6 +19,9 @@ class BulkSender {
   void link_down(Port port) { followers_[port.value] = {}; }
   bool supplies(Port port) const { return followers_[port.value].credit > 0; }
 
+  // Tells the store which decided entries it has yet to send.
+  void reserve_cache();
+
   // As in Flow.
   bool has_next(Port port) const {
     const Follower& follower = followers_[port.value];
@@ -47,6 +50,7 @@ class BulkSender {
   const TreeFamily& own_;
   const EntryRun& run_;
   std::array<Follower, kMaxLinks> followers_;  // by port
+  std::optional<Index> reserved_from_;
 };
 
 }  // namespace toruscast

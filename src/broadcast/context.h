@@ -6,6 +6,7 @@
 
 #include "base/source_map.h"
 #include "broadcast/link_scheduler.h"
+#include "broadcast/node_lag.h"
 #include "broadcast/read_budget.h"
 #include "broadcast/recent_votes.h"
 #include "broadcast/round_trips.h"
@@ -74,12 +75,14 @@ struct Context {
   Time storm_until;                              // likewise
   // Positive if the sources on which it is behind have lately had a quarter of the decided bytes.
   int64_t pulled_surplus_bytes = 0;
-  // These five are for the bulk path: see BulkReceiver.
+  NodeLag lag;
+  // These six are for the bulk path: see BulkReceiver.
   bool has_long_turns = false;
   Time lacks_shards_until;
   PortSet distant_links;  // Their paths take much longer than that of the quickest link.
   std::array<uint64_t, kMaxLinks> bulk_bytes{};  // by port, of all sources so far
   uint32_t bulk_sessions = 0;
+  size_t overdrawn_runs = 0;
   // The source that the others wait for: see LagBalancer.
   struct FurthestBehind {
     Source source;

@@ -11,6 +11,9 @@ namespace {
 // A longer gap is an idle spell or a pause, and says nothing of how busy the node is.
 constexpr Duration kLongestStepGap = 200ms;
 constexpr Duration kLongestRest = 20ms;
+// The gaps of a starved node differ widely, and it may lose its core between a step and the write.
+constexpr int kGapsPerWaitWhileBehind = 2;
+constexpr Duration kLongestWaitWhileBehind = 2s;
 // The most that a config can ask for.
 constexpr Duration kLongestTurn = 100ms;
 // Links count as full together if they were found so within this time.
@@ -87,8 +90,13 @@ void LinkScheduler::forget(const Flow& flow) {
 void LinkScheduler::collect_credit(Time now) {
   if (now > last_step_) {
     // The short steps between two turns must not make it forget how long the rests are.
-    const Duration gap = std::min(now - std::exchange(last_step_, now), kLongestStepGap);
-    step_gap_ = std::max({gap, step_gap_ / 2, std::min(step_gap_, kLongestRest) - gap});
+    const Duration passed = now - std::exchange(last_step_, now);
+    const Duration gap = is_behind_
+                             ? std::min(kGapsPerWaitWhileBehind * passed, kLongestWaitWhileBehind)
+                             : std::min(passed, kLongestStepGap);
+    const Duration remembered =
+        is_behind_ ? step_gap_ - passed / 4 : std::min(step_gap_, kLongestRest) - gap;
+    step_gap_ = std::max({gap, step_gap_ / 2, remembered});
   }
   for (Port port; port.value < ports_; ++port) {
     Link& link = state_[port.value];

@@ -72,6 +72,10 @@ class LinkScheduler final : public Links {
   void pong(Port port, uint32_t number);
   // So much of each round trip does not count as a queue, besides the two nodes' rests.
   void set_packet_wait(Duration wait) { packet_wait_ = wait; }
+  // A node that is behind is never idle, so all the time between its steps counts as a rest.
+  void set_behind(bool is_behind) { is_behind_ = is_behind; }
+  // For how long a frame may lately have waited for this node.
+  Duration step_gap() const { return step_gap_; }
   // What its answers tell the neighbours: the interval of this node's turns, or zero if they are
   // short or it does not rest.
   void set_interval(Duration interval) { interval_ = interval; }
@@ -116,6 +120,7 @@ class LinkScheduler final : public Links {
   Duration step_gap_{};  // the longest recent time between two steps
   Duration packet_wait_{};
   Duration interval_{};
+  bool is_behind_ = false;
   size_t most_window_bytes_ = LinkCredit::kMostWindowBytes;
 };
 

@@ -31,6 +31,12 @@ void Stream::report(Time now, bool tick) {
     const Index floor = context_.store.floor(source());
     in_full |= std::exchange(floor_at_report_, floor) != floor;
   }
+  if (has_moved || in_full) bulk_sender_.reserve_cache();
+  if (bulk_.awaits_bytes() || waits_for_disk_) {
+    context_.lag.note_held_up(source(), lag_balancer_.lag(), now);
+  } else if (kept_up_) {
+    context_.lag.note_level(source());
+  }
   const bool demand_has_changed = choose_demand();
   if (is_held_up) ask_for_step();
   if (window_open_) {

@@ -12,8 +12,14 @@ namespace toruscast {
 constexpr size_t kRecordOverheadBytes = 640;
 static_assert(sizeof(Entry) + sizeof(Record) + 128 <= kRecordOverheadBytes);
 
+// The newest entries stay, whoever needs them. Past those, the room goes first to entries that are
+// wanted. A neighbour takes only some sources from this node, so it may lag several times as far
+// as the whole cache reaches, and still cause no read from the disk.
 class EntryCache {
  public:
+  // Wanted entries never take this much from the newest, which subscribers are about to read.
+  static constexpr size_t kNewestBytes = kLogMemoryBytes - kLogBacklogBytes;
+
   // A source's entries come in rising order of index. `location` is where this one's bytes go.
   void add(EntryPtr entry, Location location) {
     Recent& recent = by_source_[entry->source()];
@@ -31,11 +37,33 @@ class EntryCache {
     sorting_.clear();
   }
 
-  // Drops the oldest durable entries, until the rest of them take at most `bytes`.
+  // The source's entries from this one on are wanted, and no others.
+  void want_from(Source source, std::optional<Index> from) {
+    Recent& recent = by_source_[source];
+    recent.wanted_from = from.value_or(kNone);
+    while (recent.spared > 0 && recent.entries.front().index < recent.wanted_from)
+      drop_spared(recent);
+  }
+
+  // Drops durable entries, until the rest of them take at most `bytes`.
   void shrink_to(size_t bytes) {
-    for (; durable_bytes_ > bytes; durable_.pop_front()) {
-      durable_bytes_ -= durable_.front().bytes;
-      durable_.front().recent->entries.pop_front();
+    while (durable_bytes_ + spared_bytes_ > bytes) {
+      if (spared_bytes_ > 0 && durable_bytes_ <= kNewestBytes) {
+        // The source with the most goes first, so a neighbour that has stopped harms no other.
+        const auto spared_bytes = [](const auto& each) { return each.second.spared_bytes; };
+        drop_spared(std::ranges::max_element(by_source_, {}, spared_bytes)->second);
+        continue;
+      }
+      const auto [recent, location, size] = durable_.front();
+      durable_.pop_front();
+      durable_bytes_ -= size;
+      if (recent->entries[recent->spared].index < recent->wanted_from) {
+        recent->entries.pop_front();
+        continue;
+      }
+      ++recent->spared;
+      recent->spared_bytes += size;
+      spared_bytes_ += size;
     }
   }
 
@@ -55,6 +83,8 @@ class EntryCache {
   static size_t cost(const Entry& entry) { return entry.bytes().size() + kRecordOverheadBytes; }
 
  private:
+  static constexpr Index kNone{UINT64_MAX};
+
   struct Cached {
     Index index;
     EntryPtr entry;
@@ -62,6 +92,10 @@ class EntryCache {
   struct Recent {
     std::deque<Cached> entries;
     Location last_location;
+    Index wanted_from = kNone;
+    // So many of the first entries stay only because they are wanted.
+    size_t spared = 0;
+    size_t spared_bytes = 0;
   };
   struct Arrival {
     Recent* recent;
@@ -75,12 +109,21 @@ class EntryCache {
     durable_bytes_ += arrival.bytes;
   }
 
+  void drop_spared(Recent& recent) {
+    const size_t size = cost(*recent.entries.front().entry);
+    recent.entries.pop_front();
+    --recent.spared;
+    recent.spared_bytes -= size;
+    spared_bytes_ -= size;
+  }
+
   SourceMap<Recent> by_source_;
   std::deque<Arrival> durable_;  // oldest first
   std::deque<Arrival> unsynced_;
   std::deque<Arrival> sorting_;  // kept, so that a commit allocates nothing
   Location durable_end_;
-  size_t durable_bytes_ = 0;
+  size_t durable_bytes_ = 0;  // of those in `durable_`
+  size_t spared_bytes_ = 0;
 };
 
 }  // namespace toruscast

@@ -66,6 +66,9 @@ class SegmentedLog final : public Log {
   void keep_for_neighbours(Source source, std::optional<Index> from) override {
     lacked_by_neighbours_[source] = from;
   }
+  void will_read_from(Source source, std::optional<Index> from) override {
+    cache_.want_from(source, from);
+  }
   bool congested(Source source) const override {
     return waits_for_rewrites() || waits_for_state_ || is_segment_closed() || is_past_cap() ||
            backlog_.is_used_up(source, backlog_bytes());

@@ -297,6 +297,11 @@ void Node::Parts::begin_step(Time now) {
   if (now >= next_path_check) find_distant_links();
   for (ReadBudget& budget : context.reads) budget.renew(now);
   context.links.set_most_window(context.settings.most_bytes_under_way());
+  context.lag.review(now, [this](Time since) {
+    return std::ranges::count_if(streams,
+                                 [=](Stream* each) { return each->has_moved_since(since); });
+  });
+  context.links.set_behind(context.lag.is_behind());
   context.links.collect_credit(now);
   context.round_trips.step();
 }
@@ -593,6 +598,8 @@ StoppedAcceptor* Node::stopped_acceptor(Source source) {
   Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(source));
   return acceptor && acceptor->has_stopped() ? acceptor : nullptr;
 }
+
+Duration Node::lag() const { return parts_->context.lag.value(); }
 
 bool Node::has_slow_links() const {
   const Context& context = parts_->context;

@@ -106,6 +106,8 @@ class Node final : public LinkListener {
   LinkScheduler& link_scheduler();
   // How long it rests between two turns while it is busy.
   void set_turn_interval(Duration interval, Time now);
+  // See NodeLag::value().
+  Duration lag() const;
   // Whether its links are full, at a rate below that of a storm.
   bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.

@@ -136,6 +136,8 @@ class Store {
   // A connected neighbour lacks the entries from this one on. Retention spares them for as long as
   // they fit in their source's share of the log.
   virtual void keep_for_neighbours(Source, std::optional<Index>) = 0;
+  // The entries from this one on are yet to be sent to a neighbour, so the cache drops them last.
+  virtual void will_read_from(Source, std::optional<Index>) = 0;
 
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;

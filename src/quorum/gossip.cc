@@ -180,8 +180,8 @@ uint64_t Gossip::time_us(SentinelId sentinel) const {
 // room on the link.
 bool Gossip::subscribe(Port port, const Needs& needs) {
   Peer& peer = peers_[port.value];
-  const SentinelSet relied_on = peer.feeds | without_feeder_;
-  const SentinelSet wanted = relied_on | needs.overdue;
+  const SentinelSet relied_on = needs.is_resting ? SentinelSet() : peer.feeds | without_feeder_;
+  const SentinelSet wanted = needs.is_resting ? SentinelSet() : relied_on | needs.overdue;
   SentinelSet interim = needs.interim;
   SentinelSet promptly = needs.is_lagging ? needs.interim : SentinelSet().set();
   for (const Peer& other : peers_) {
@@ -191,7 +191,7 @@ bool Gossip::subscribe(Port port, const Needs& needs) {
   }
   interim &= relied_on;
   promptly &= relied_on;
-  const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
+  const bool may_shrink = std::exchange(peer.has_sent_duplicate, false) || needs.is_resting;
   if (!peer.must_subscribe && (wanted & ~peer.asked).none() && interim == peer.asked_interim &&
       promptly == (peer.asked_promptly & relied_on) &&
       !(may_shrink && (wanted != peer.asked || promptly != peer.asked_promptly))) {

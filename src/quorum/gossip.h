@@ -70,6 +70,7 @@ class Gossip {
     SentinelSet overdue;      // It asks all its neighbours for their news.
     SentinelSet interim;      // It takes their interim statements too.
     bool is_lagging = false;  // It takes all statements sparingly, but for its neighbours' sake.
+    bool is_resting = false;  // It takes none at all.
   };
   // Returns when to call it again, which is `now` if it waits for room on a link.
   Time send(const Needs& needs, Time now);

@@ -278,6 +278,7 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
 
   remote.heard_at = now;
   busy_relays_.set(sentinel);  // it may have held challenges back while the sentinel was silent
+  if (is_starved_ && is_lagging_) return;  // The news is late only because this node is.
   if (!remote.relay.is_challenging() && remote.dating.calls_for_challenge(version, earliest, now))
     remote.relay.challenge();
 }
@@ -385,7 +386,14 @@ Time QuorumService::spread(Time now) {
       overdue.set(sentinel);
     }
   }
-  Gossip::Needs needs{.overdue = overdue, .is_lagging = is_lagging_};
+  // It rests only while a quorum are ahead of it, so an overloaded cluster goes on settling.
+  if (!is_starved_ || !is_lagging_) {
+    rests_until_ = std::min(rests_until_, now);
+  } else if (now >= rests_until_ + kListenFor) {
+    rests_until_ = now + kRestFor;
+  }
+  Gossip::Needs needs{
+      .overdue = overdue, .is_lagging = is_lagging_, .is_resting = !has_come(rests_until_)};
   // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
     needs.interim[sentinel] = remotes_[sentinel].dating.awaits_interim();
@@ -417,9 +425,10 @@ Time QuorumService::step_relays(Time now) {
   for (size_t sentinel = 0; sentinel < remotes_.size() && busy_relays_.any(); ++sentinel) {
     if (!busy_relays_[sentinel]) continue;
     Remote& remote = remotes_[sentinel];
-    const Time next = sentinel == self_
-                          ? Time::max()
-                          : remote.relay.forward(now < remote.heard_at + kSilentAfter, now);
+    // The others go round a starved node sooner than it would bring their responses.
+    const bool relays = now < remote.heard_at + kSilentAfter &&
+                        (!is_starved_ || !is_lagging_ || remote.relay.is_challenging());
+    const Time next = sentinel == self_ ? Time::max() : remote.relay.forward(relays, now);
     busy_relays_[sentinel] = next != Time::max();
     wake = std::min(wake, next);
   }

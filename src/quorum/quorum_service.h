@@ -75,6 +75,11 @@ class QuorumService final : public Service, public Quorum {
   void note_logged(const Entry& entry);
   // So much time has passed that the clock has not counted.
   void note_suspension(Duration length);
+  // The node is this far behind for lack of cores, or else it is zero.
+  void note_starved_lag(Duration lag) {
+    const bool is_starved = !self_ && lag >= (is_starved_ ? kRestFromLag / 2 : kRestFromLag);
+    has_work_ |= std::exchange(is_starved_, is_starved) != is_starved;
+  }
   // The neighbour has yet to read what was sent to it this long ago.
   void note_link_wait(Port port, Duration wait) {
     has_work_ |= gossip_.set_clogged(port, wait > kCloggedAfter);
@@ -232,6 +237,8 @@ class QuorumService final : public Service, public Quorum {
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
   bool is_lagging_ = false;
+  bool is_starved_ = false;
+  Time rests_until_ = Time::min();
   Time judge_lag_at_;
   Agreement has_manifest_;           // This node has the sentinel's version.
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`

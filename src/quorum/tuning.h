@@ -33,6 +33,11 @@ constexpr Duration kCloggedAfter = 200ms;
 // A node lags if it lacks an entry that a quorum held this long ago. Prompt statements would only
 // take the room and the time that it needs for entries.
 constexpr Duration kLaggingAfter = 500ms;
+// A node that lacks the cores to keep up cannot be fresh, and statements may take a third of its
+// time. From this lag on it takes none for kRestFor, and then listens for kListenFor.
+constexpr Duration kRestFromLag = 1500ms;
+constexpr Duration kRestFor = 8s;
+constexpr Duration kListenFor = 1s;
 // Bad signatures that are checked for each link and sentinel. An honest neighbour sends them only
 // while its config has a key that this node's lacks.
 constexpr int kBadSignaturesPerS = 1;

@@ -18,6 +18,10 @@ constexpr Duration kCoreWaitPeriod = 50ms;
 constexpr int kCoreWaitSmoothing = 4;
 // 25 hops must still take well under the time after which a node counts as lagging.
 constexpr Duration kLongestInterval = 16 * kUsualInterval;
+// A node that is behind and short of cores may go past that, up to this part of its lag. Its own
+// turns cause less than that lag, so they shorten again. See journal/cheaper-when-behind.md.
+constexpr int kTurnsPerLag = 8;
+constexpr Duration kLongestIntervalWhileBehind = 4 * kLongestInterval;
 // An entry that is passed on at once takes at least this many turns, since its copies come apart.
 constexpr int kTurnsPerEntry = 4;
 // This lets a few entries in a row pass without a rest.
@@ -188,8 +192,10 @@ void Pacer::choose_interval() {
   if (shortest_interval_ == 0s) return;
   const Duration needed = std::max({has_slow_links_ ? 2 * kUsualInterval : Duration(),
                                     starved_interval(), interval_for_cores()});
+  const Duration longest =
+      std::clamp(lag_ / kTurnsPerLag, kLongestInterval, kLongestIntervalWhileBehind);
   interval_ = shortest_interval_;
-  while (interval_ < needed && 2 * interval_ <= kLongestInterval) interval_ *= 2;
+  while (interval_ < needed && 2 * interval_ <= longest) interval_ *= 2;
 }
 
 }  // namespace toruscast

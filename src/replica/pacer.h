@@ -38,6 +38,8 @@ class Pacer {
   void note_entry() { ++entries_; }
   // A frame then waits in the links' queues for several intervals, so short turns gain little.
   void set_slow_links(bool are_slow);
+  // A node that is this far behind gains nothing from short turns.
+  void set_lag(Duration lag) { lag_ = lag; }
   Time next() const { return next_; }
   // The interval, if it is long and the node is busy. Otherwise zero.
   Duration long_interval() const;
@@ -89,6 +91,7 @@ class Pacer {
   Time core_waits_noted_at_;
   Time starved_until_ = Time::min();  // a node of a deep torus keeps its long turns until then
   bool has_slow_links_ = false;
+  Duration lag_{};
   Time next_;
   Time next_commit_;
   int interruptions_ = 0;

@@ -14,6 +14,9 @@
 namespace toruscast {
 namespace {
 
+// A node that is behind and has cores to spare takes its steps far more often.
+constexpr Duration kStarvedStepGap = 100ms;
+
 uint8_t find_troubles(const state::Courier& courier, const results::ResultStore& results,
                       Time now) {
   using enum rollcall::Report::Trouble;
@@ -315,8 +318,20 @@ void Replica::give_up_retired_holes() {
   }
 }
 
+// All nodes would wait for a controller or its neighbours, so those go on as usual.
+void Replica::save_work_while_behind() {
+  const auto is_near = [this](const Controller& each) {
+    return each.node == settings_.self || settings_.port_to(each.node);
+  };
+  Duration lag = node_->lag();
+  if (lag > 0s && std::ranges::any_of(settings_.controllers, is_near)) lag = {};
+  pacer_.set_lag(lag);
+  quorum_->note_starved_lag(node_->link_scheduler().step_gap() >= kStarvedStepGap ? lag : 0s);
+}
+
 void Replica::begin_turn(Time now, WallTime wall_time) {
   result_store_.set_clock(now, wall_time);
+  save_work_while_behind();
   pacer_.set_slow_links(node_->has_slow_links());
   LinkScheduler& links = node_->link_scheduler();
   for (Port port; port.value < settings_.shape.links(); ++port) {

@@ -106,6 +106,7 @@ class Replica {
   }
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
+  void save_work_while_behind();
   std::optional<bool> has_whole_state(const Controller& controller) const;
   Result<> own_up_to(const TailDamage& damage, LostDiskMark::Loss marked);
   bool mark_queued_revocations();

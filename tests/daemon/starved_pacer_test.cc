@@ -42,6 +42,16 @@ TEST(StarvedPacer, TakesTheLongIntervalOnlyOnADeepTorus) {
   EXPECT_EQ(BusyNode("4x4x3").run_for(2s, 1ms), 5ms);
 }
 
+TEST(StarvedPacer, LengthensItsTurnsWithItsLagOnlyWhileItLacksCores) {
+  BusyNode node("16x16x16");
+  ASSERT_EQ(node.run_for(2s, 15ms), 20ms);
+  node.pacer.set_lag(400ms);
+  EXPECT_EQ(node.run_for(2s, 15ms), 40ms);
+  node.pacer.set_lag(10s);
+  EXPECT_EQ(node.run_for(2s, 15ms), 80ms);
+  EXPECT_EQ(node.run_for(2s, 1ms), 10ms);
+}
+
 TEST(StarvedPacer, KeepsItWhileItHidesTheLackOfCoresAndNoLonger) {
   BusyNode node("16x16x16");
   ASSERT_EQ(node.run_for(2s, 350us), 1250us);

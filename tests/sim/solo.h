@@ -269,6 +269,9 @@ class Solo final : private Store, private Links {
   void keep_for_neighbours(Source source, std::optional<Index> from) override {
     log->keep_for_neighbours(source, from);
   }
+  void will_read_from(Source source, std::optional<Index> from) override {
+    log->will_read_from(source, from);
+  }
   bool congested(Source source) const override { return log->congested(source); }
 
   std::array<std::optional<uint32_t>, kMaxLinks> unanswered_;  // by port: the last ping
