@@ -278,7 +278,8 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
 
   remote.heard_at = now;
   busy_relays_.set(sentinel);  // it may have held challenges back while the sentinel was silent
-  if (is_starved_ && is_lagging_) return;  // The news is late only because this node is.
+  // The news has a date, which is old only because this node reads late.
+  if (is_starved_ && earliest != Time::min() && earliest <= now) return;
   if (!remote.relay.is_challenging() && remote.dating.calls_for_challenge(version, earliest, now))
     remote.relay.challenge();
 }
