@@ -387,7 +387,6 @@ void BulkReceiver::shun_supplier(Duration least) {
   set_supplier(std::nullopt);
 }
 
-// What is not proven goes with its supplier, so that nobody is blamed for another's entries.
 void BulkReceiver::set_supplier(std::optional<Port> port) {
   if (port == supplier_) return;
   if (supplier_ && credit_ > 0) to_cancel_.set(supplier_->value);
@@ -397,11 +396,13 @@ void BulkReceiver::set_supplier(std::optional<Port> port) {
   restart_session();
 }
 
+// The run stays, or a slow node that changes its supplier often might never reach a voted entry.
+// But only a session of decided entries can lead to blame, so that one inherits nothing unproven.
 void BulkReceiver::restart_session() {
-  run_.drop_unproven();
   received_ = credit_ = 0;
   session_ = ++context_.bulk_sessions;
   is_decided_only_ = context_.now < decided_only_until_;
+  is_decided_only_ ? run_.drop_unproven() : run_.drop_partial();
 }
 
 // Returns false if a link had no room, or if the run waits for an overdraft.

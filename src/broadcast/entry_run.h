@@ -38,12 +38,12 @@ class EntryRun {
   // The entries before `next` have been decided, or given up.
   void advance(Index next);
   void drop_unproven() { drop_from(proven_end_); }
+  void drop_partial();  // the entry of which only some pieces have come
   void clear() { drop_from(proven_end_ = next_); }
 
  private:
   bool append(Bytes bytes);
   void drop_from(Index index);
-  void drop_partial();
 
   const Source source_;
   Index next_;
