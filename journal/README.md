@@ -100,6 +100,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [cost-after-deciding.md](cost-after-deciding.md): commits, subscribers, the heap and the cryptographic calls, and why BLAKE3 lost
 - [payload.md](payload.md): six copies, shards, or one path with pull
 - [compression.md](compression.md): LZ4 and then Zstandard, each with our own decoder
+- [who-and-when.md](who-and-when.md): the publisher's user id and time in two bytes a message
 - [dense-entries.md](dense-entries.md): filling by stored size, rarer seals, and parsing a body once
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
 - [tls-records.md](tls-records.md): framing TLS records ourselves, and whose AES-GCM to call

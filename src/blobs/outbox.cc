@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "base/fits.h"
 #include "blobs/ticket.h"
 
 namespace toruscast::blobs {
@@ -69,7 +68,8 @@ void Outbox::check_state_limit(Outgoing& outgoing) {
   if (!is_shared) after += size;
   const uint64_t limit =
       outgoing.is_copy ? store_.limits().max_state_bytes : settings_.max_state_value_bytes;
-  if (fits(before, after, limit)) return;
+  const uint64_t uncounted = std::min({outgoing.uncounted_bytes, limit, after});
+  if (after <= before || after - uncounted <= limit) return;
   outgoing.is_over_limit = true;
   give_up(outgoing,
           fmt::format("the large values of this controller's state would come to {} bytes, and "
@@ -83,10 +83,15 @@ std::shared_ptr<Outgoing> Outbox::begin(uint64_t size, std::optional<Digest> slo
   return enqueue({.id = {source_, {size}}, .must_settle = must_settle, .slot = slot}, now);
 }
 
-std::shared_ptr<Outgoing> Outbox::begin_copy(const BlobRef& ref, const Digest& slot, Time now) {
-  return enqueue(
-      {.id = {source_, {ref.size}}, .must_settle = true, .slot = slot, .ref = ref, .is_copy = true},
-      now);
+std::shared_ptr<Outgoing> Outbox::begin_copy(const BlobRef& ref, const Digest& slot, Time now,
+                                             uint64_t uncounted_bytes) {
+  return enqueue({.id = {source_, {ref.size}},
+                  .must_settle = true,
+                  .slot = slot,
+                  .ref = ref,
+                  .is_copy = true,
+                  .uncounted_bytes = uncounted_bytes},
+                 now);
 }
 
 // The check here only spares a useless upload. The one in pass_gates() decides.

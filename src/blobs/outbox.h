@@ -47,6 +47,7 @@ struct Outgoing {
   std::optional<Digest> slot;
   std::optional<BlobRef> ref;  // once the bytes are known
   bool is_copy = false;
+  uint64_t uncounted_bytes = 0;
   std::weak_ptr<Outgoing> self;
   bool waits_for_state = false;
   bool is_held = false;  // in the store
@@ -91,7 +92,9 @@ class Outbox {
   std::shared_ptr<Outgoing> begin(uint64_t size, std::optional<Digest> slot, bool must_settle,
                                   Time now);
   // The same for state that is taken over, which a limit that was lowered since does not bind.
-  std::shared_ptr<Outgoing> begin_copy(const BlobRef& ref, const Digest& slot, Time now);
+  // It may pass the limit by `uncounted_bytes`, but never past the twofold that every node takes.
+  std::shared_ptr<Outgoing> begin_copy(const BlobRef& ref, const Digest& slot, Time now,
+                                       uint64_t uncounted_bytes = 0);
   void finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref);
   // The value's message has been admitted under `seq`, which for a retry is the first try's. While
   // the result lives, the nodes' words are collected whenever they are lacking or too old.

@@ -42,8 +42,10 @@ std::optional<Digest> root_after(const ApprovalMessage& message, const Digest& r
   const ApprovalLeaf leaf = record.leaf();
   if (record.tree != tree.since || proof.root(record.subject) != root) return std::nullopt;
   if (proof.end == leaf) return root;
-  if (proof.end.subject == leaf.subject && leaf.rank <= proof.end.rank) return std::nullopt;
-  if (record.is_clearing()) return proof.root_with(leaf);  // Its rank of 0 replaces no leaf.
+  // A rank of 0 says that the key has never had an approval in this tree.
+  const uint64_t last_rank = proof.end.subject == leaf.subject ? proof.end.rank : 0;
+  if (record.is_unsigned()) return last_rank == 0 ? proof.root_with(leaf) : std::nullopt;
+  if (leaf.rank <= last_rank) return std::nullopt;
   const bool has_enough = record.is_inherited
                               ? settings.approved_topics.ever_met(tree.term, record.signatures)
                               : meets(tree.term.policy, record.signatures);
@@ -68,20 +70,22 @@ bool has_approvals_in(const TreeInEntry& tree, const Settings& settings) {
     return false;
   if (!tree.has_messages()) return true;
   std::optional<Digest> root = first_root(tree);
-  std::map<Digest, Digest> approved;  // the contents whose messages are yet to come, by subject
+  std::map<Digest, ApprovalRecord> approved;  // those whose messages are yet to come, by subject
   for (const StoredMessage& message : tree.entry.messages()) {
     if (message.topic != tree.topic()) continue;
     if (is_approval_key(message.key)) {
       const std::optional<ApprovalMessage> approval = ApprovalMessage::decode(message);
       if (!approval || tree.stamp.repeated_from != ManifestVersion() ||
-          !approved.emplace(approval->record.subject, approval->record.content).second ||
+          !approved.emplace(approval->record.subject, approval->record).second ||
           !(root = root_after(*approval, *root, tree, settings)))
         return false;
     } else if (!is_reserved_key(message.key)) {
       const auto approval = approved.extract(approval_subject(message.topic, message.key));
-      if (!approval || approval.mapped() != content_of(message) ||
-          message.change.is_deletion != (approval.mapped() == kDeletedContent) ||
-          !is_for_all_and_for_good(message))
+      if (!approval) return false;
+      const ApprovalRecord& record = approval.mapped();
+      if (record.content != content_of(message) ||
+          message.change.is_deletion != (record.content == kDeletedContent) ||
+          !(record.is_unsigned() || is_for_all_and_for_good(message)))
         return false;
     }
   }

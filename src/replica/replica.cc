@@ -358,6 +358,7 @@ Time Replica::step(Time now) {
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (publishes_) publishes_->step(now);
+  if (notary_) wake = std::min(wake, notary_->step(now));
   if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
     for (const results::ResultFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));

@@ -9,9 +9,9 @@ constexpr Duration kRetryCopyAfter = 1s;
 
 using blobs::Outgoing;
 
-Result<bool> BlobCopy::advance(Time now) {
+Result<bool> BlobCopy::advance(uint64_t uncounted_bytes, Time now) {
   if (now < retry_at_) return tl::unexpected(error_);
-  Result<bool> is_safe = try_to_advance(now);
+  Result<bool> is_safe = try_to_advance(uncounted_bytes, now);
   if (is_safe) return is_safe;
   outgoing_.reset();
   written_.reset();
@@ -27,7 +27,7 @@ void BlobCopy::note_sent(Seq seq, Time now) {
 
 BlobCopy BlobCopy::anew() const { return {parts_, original_, slot_}; }
 
-Result<bool> BlobCopy::try_to_advance(Time now) {
+Result<bool> BlobCopy::try_to_advance(uint64_t uncounted_bytes, Time now) {
   const blobs::Blob* blob = parts_.store ? parts_.store->find(original_) : nullptr;
   const bool is_here = blob && blob->phase == blobs::Blob::kStored;
   if (!outgoing_) {
@@ -35,7 +35,7 @@ Result<bool> BlobCopy::try_to_advance(Time now) {
       return fail("this node lacks a large value of source {}; see `toruscast check`",
                   original_.source);
     }
-    outgoing_ = parts_.outbox->begin_copy(original_.ref, slot_, now);
+    outgoing_ = parts_.outbox->begin_copy(original_.ref, slot_, now, uncounted_bytes);
   }
   if (outgoing_->phase == Outgoing::kUploading && !written_) {
     written_ = std::make_shared<std::optional<blobs::BlobDisk::Write>>();

@@ -18,7 +18,8 @@ class BlobCopy {
       : parts_(parts), original_(original), slot_(slot) {}
 
   // True once its message may be proposed. An error says what it waits for: it goes on trying.
-  Result<bool> advance(Time now);
+  // See Outbox::begin_copy() for `uncounted_bytes`.
+  Result<bool> advance(uint64_t uncounted_bytes, Time now);
   // Its message has been admitted under this seq. From then on only is_on_a_quorum() may be asked.
   void note_sent(Seq seq, Time now);
   // See blobs::Outgoing. After an error, the value must be copied and sent anew.
@@ -28,7 +29,7 @@ class BlobCopy {
   bool is_over_limit() const { return is_over_limit_; }
 
  private:
-  Result<bool> try_to_advance(Time now);
+  Result<bool> try_to_advance(uint64_t uncounted_bytes, Time now);
 
   BlobParts parts_;
   blobs::BlobId original_;

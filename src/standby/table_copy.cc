@@ -29,6 +29,12 @@ TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, sta
     // planted: a-takeover-keeps-its-old-keys
     if (slot != term_slot_) stale_.insert(slot);
   }
+  if (!blobs_.store) return;
+  const auto is_stale = [this](const blobs::Blob::Key& key) { return stale_.contains(key.slot); };
+  for (const auto& [id, blob] : blobs_.store->blobs()) {
+    if (id.source == own_ && std::ranges::any_of(blob.keys, is_stale))
+      stale_blob_bytes_ += id.ref.size;
+  }
 }
 
 const state::Row* TableCopy::donors_row(const state::Slot& slot) const {
@@ -137,6 +143,7 @@ Result<bool> TableCopy::delete_next() {
     const auto seq = try_publish({.topic = topic_, .transaction = deletion, .origin = asker_});
     TRY(seq);
     if (!*seq) return false;
+    if (**seq == Seq()) uncounted_bytes_ = stale_blob_bytes_;
   }
   stale_.erase(slot);
   copied_.erase(slot);
@@ -150,7 +157,7 @@ Result<bool> TableCopy::read_ahead(Time now) {
   // The blobs spread side by side, and their errors are told when they reach the front.
   size_t blobs = 0;
   for (Queued& each : queue_) {
-    if (each.blob && ++blobs <= kMaxOffers) std::ignore = each.blob->advance(now);
+    if (each.blob && ++blobs <= kMaxOffers) std::ignore = each.blob->advance(uncounted_bytes_, now);
   }
   if (queue_.size() > kReadAhead / 2) return false;
 
@@ -190,7 +197,7 @@ Result<bool> TableCopy::publish_next(Time now) {
     return true;
   }
   if (next.blob) {
-    const Result<bool> is_safe = next.blob->advance(now);
+    const Result<bool> is_safe = next.blob->advance(uncounted_bytes_, now);
     if (next.blob->is_over_limit() && delete_stale_blobs()) return true;
     if (!is_safe.value_or(false)) return is_safe;
   }

@@ -29,7 +29,7 @@ class TableCopy {
   Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
-  // The donor's keys that it could not copy, because their values have no approvals.
+  // The donor's keys that it could not copy, because an approved change has replaced their values.
   const std::set<state::Slot>& left_out() const { return left_out_; }
 
  private:
@@ -75,6 +75,9 @@ class TableCopy {
   std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted
   std::map<state::Slot, Copied> copied_;
   std::set<state::Slot> left_out_;
+  uint64_t stale_blob_bytes_ = 0;  // of those rows, at the start
+  // Approvals can forbid it to delete them. They then count towards no limit, since they will go.
+  uint64_t uncounted_bytes_ = 0;
   std::deque<Queued> queue_;
   std::deque<Queued> unconfirmed_;  // large values whose messages have been published, in order
   Seq read_until_;

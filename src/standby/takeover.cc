@@ -165,10 +165,20 @@ bool Takeover::takes_row(Source donor, const state::Row& row) const {
 
 size_t Takeover::count_keys_from(Source donor) const {
   const state::Slot term_slot = state::slot_of(topic_, kTermKey);
-  return std::ranges::count_if(parts_.keeper.table(donor).rows(), [&](const auto& each) {
-    const auto& [slot, row] = each;
-    return row.topic == topic_ && slot != term_slot && takes_row(donor, row);
-  });
+  const state::Table& table = parts_.keeper.table(donor);
+  const bool needs_approvals =
+      parts_.settings.approved_topics.find(topic_, parts_.settings.manifest);
+  size_t keys = 0;
+  for (const auto& [slot, row] : table.rows()) {
+    if (row.topic != topic_ || slot == term_slot || !takes_row(donor, row)) continue;
+    // The copy of a value from before approvals were required gets a record, which takes a key.
+    const bool gains_record =
+        needs_approvals && !is_reserved_key(row.key.value_or("")) &&
+        !table.approvals().record_in(slot) &&
+        !table.rows().contains(state::slot_of(topic_, approval_key(as_text(slot))));
+    keys += gains_record ? 2 : 1;
+  }
+  return keys;
 }
 
 Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {

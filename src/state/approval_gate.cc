@@ -69,6 +69,7 @@ ApprovalRecordPtr ApprovalGate::record_of(Source source, const Slot& slot) const
   const auto member = std::ranges::find(members_, source, &Member::source);
   ApprovalRecordPtr record = member == members_.end() ? nullptr : member->tree->find(slot);
   if (!record || !record->is_inherited) return record;
+  if (record->is_unsigned()) return nullptr;
   // Otherwise the keys of former approvers would be enough for a thief.
   const auto is_origin = [&](const Member& other) {
     const ApprovalRecordPtr its = other.tree->find(slot);
@@ -143,7 +144,7 @@ Result<> ApprovalGate::check_logged(const Entry& entry, Seq seq,
   if (entry.header().manifest < term_->required_since) return lacks_approvals();
   const Slot slot = slot_of(message.topic, message.key);
   const std::optional<ApprovalRecord> record = record_before(entry, seq, message.topic, slot);
-  if (!record) return lacks_approvals();
+  if (!record || record->is_unsigned()) return lacks_approvals();
   TRY(check_is_sure(/*but_for=*/entry.source()));
   if (record->is_inherited) {
     const ApprovalRecordPtr origin = newest(slot, entry.source()).first;

@@ -31,6 +31,7 @@ Result<> check_approval(const Approval& approval, std::string_view key, const Di
   }
   if (std::ranges::count(policy.approvers, signature.approver) == 0)
     return fail("is by {}, which is not one of its approvers", node_key_text(signature.approver));
+  if (signature.signed_unix_us == 0) return fail("has no date; set its approver's clock");
   if (!signature.is_good_for(cluster, approval_subject(policy.topic, key), content))
     return fail("has a wrong signature, so it is damaged or forged");
   return {};
@@ -103,12 +104,15 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
   for (const MessageView& change : changes) {
     const bool is_copy = is_copy_key(change.key) && !change.change.is_deletion;
     if (is_reserved_key(change.key) && !is_copy) continue;
-    if (!is_for_all_and_for_good(change))
+    if (!is_takeover_ && !is_for_all_and_for_good(change))
       return unapproved(
           "the topic needs approvals, so its values can have no expiry, targets or --after");
     if (const Result<> sure = gate_.check_is_sure(/*but_for=*/own_); !sure)
       return tl::unexpected(Refusal{Refusal::kNotReady, sure.error()});
     Result<ApprovalRecord> record = is_copy ? record_for_copy(change) : record_for(change);
+    // A rollout's copy is judged only when it is read, so a takeover may bring one without a
+    // record.
+    if (!record && is_copy && is_takeover_) continue;
     if (!record) return unapproved(record.error());
     if (is_copy) {
       written.push_back(
@@ -140,7 +144,7 @@ Result<std::vector<ApproverSignature>> ApprovalWriter::inherit(const MessageView
     if (record && record->content == content && (!best || record->rank() > best->rank()))
       best = record;
   }
-  if (!best) return fail("no controller has approvals for it");
+  if (!best || !is_for_all_and_for_good(change)) return fail("no controller has approvals for it");
   return best->signatures;
 }
 
@@ -150,8 +154,11 @@ Result<ApprovalRecord> ApprovalWriter::record_for(const MessageView& change) con
   auto signatures = is_takeover_ ? inherit(change)
                                  : choose_signatures(approvals_, change.key, record.content,
                                                      term_.policy, settings_.cluster);
-  if (!signatures && is_takeover_ && change.change.is_deletion && !tree_.find(record.subject)) {
+  const ApprovalRecordPtr current = tree_.find(record.subject);
+  if (!signatures && is_takeover_ && (!current || current->is_unsigned())) {
     record.is_inherited = true;
+    // A value that an approved change has replaced must not come back when approvals end.
+    if (!change.change.is_deletion) TRY(gate_.check_is_newest(own_, record.subject, record));
     return record;
   }
   TRY(signatures);

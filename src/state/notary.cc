@@ -18,6 +18,7 @@ Refusal lacks_state() {
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
   if (draft_) return false;
+  awaits_trees_ = false;
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
   if (last) {
     const Header& header = last->header();
@@ -40,12 +41,14 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   const Table& table = keeper_.table(controller_.source);
   if (still_kept(repeated_).empty()) {
     draft_.emplace(keeper_.max_keys());
-  } else if (!after_gap && table.is_proven()) {
+  } else if (!after_gap && table.is_proven() && (!awaits_trees_ || has_repeated_trees())) {
     draft_ = table;
     for (const EntryPtr& entry : proposed) draft_->apply(*entry);
     if (!draft_->is_proven()) draft_.reset();
   }
-  return draft_ && choose_topics(std::exchange(repeated_, {}));
+  if (!draft_) return false;
+  const bool has_changed = choose_topics(std::exchange(repeated_, {}));
+  return std::exchange(awaits_trees_, false) || has_changed;
 }
 
 void Notary::adopt(const Header& next, ManifestVersion before) {
@@ -67,7 +70,8 @@ Topics Notary::still_kept(const Stamp& stamp) const {
 bool Notary::choose_topics(const Stamp& earlier) {
   const auto& [next, last_seq, last_version] = position_;
   Topics topics = still_kept(earlier);
-  std::erase_if(topics, [this](const auto& each) {
+  std::erase_if(topics, [&](const auto& each) {
+    if (awaits_trees_) return !tree_in(earlier, each.first);
     return !should_keep(each.first) && !has_keys_to_keep(each.first);
   });
   // A topic is kept from entry 1 if no earlier message can have had it, so that an absent key is
@@ -87,12 +91,16 @@ bool Notary::choose_topics(const Stamp& earlier) {
 
 // It must name the state that it does not keep, or `apply` would take the old values for orders. A
 // false stamp can thus hide only messages from before the fence.
-Stamp Notary::as_successor(Stamp revoked, const Header& last) const {
+Stamp Notary::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  if (named_good_seq(controller_) == Seq() || has_false_stamp(controller_))
+  const bool has_seq = named_good_seq(controller_) > Seq();
+  const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
+  const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
+  if (!(has_seq || wants_trees) || has_false_stamp(controller_))
     return {.dropped = std::move(revoked.dropped)};
+  awaits_trees_ = !has_seq;
   // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
   std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });
   revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());

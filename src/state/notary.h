@@ -17,6 +17,10 @@ namespace toruscast::state {
 // rows are then in it, but every node withholds them: revocation.h. Only a stamp that the sentinels
 // have found to be false leaves it nothing to take over.
 //
+// A tree of approvals needs no good seq, since every node has checked each change of it. It stops
+// replays, and vouches for what a takeover has inherited. So the successor also takes over each
+// topic that has one, unless its neighbours cannot give it that table.
+//
 // A topic loses its keys when a version of the manifest takes it out of `state_topics` or `topics`,
 // even if the controller is down until a later version has put it back. One that was kept before
 // the manifest, and that no version has listed, stays for as long as it has keys.
@@ -37,6 +41,8 @@ class Notary final : public Stamper {
       const MessageView& request, std::span<const MessageView> changes) override;
   Bytes stamp() const override;
 
+  // Returns when to call it again.
+  Time step(Time now);
   // Whether it keeps the topic, or is about to.
   bool keeps(std::string_view topic) const;
 
@@ -50,11 +56,15 @@ class Notary final : public Stamper {
 
   Topics still_kept(const Stamp& stamp) const;
   bool choose_topics(const Stamp& earlier);
-  Stamp as_successor(Stamp revoked, const Header& last) const;
+  Stamp as_successor(Stamp revoked, const Header& last);
   size_t key_limit_for(const StoredMessage& message) const;
   void note_claim(const StoredMessage& term_record);
   // Those of the roots that belong to a tree of that version.
   ApprovalRoots roots_under(ManifestVersion version, const Stamp& stamp) const;
+  // The version in which the topic's present tree began, and its root, if the stamp has that.
+  std::optional<std::pair<ManifestVersion, Digest>> tree_in(const Stamp& stamp,
+                                                            std::string_view topic) const;
+  bool has_repeated_trees() const;
   bool lacks_approvals(std::string_view topic, const Slot& slot) const;
   std::optional<Refusal> check_room(std::span<const MessageView> approvals,
                                     std::span<const MessageView> changes) const;
@@ -67,7 +77,11 @@ class Notary final : public Stamper {
   const Controller& controller_;
   Position position_;  // as of the last choice of topics, or the last attempt at one
   ManifestVersion chosen_under_;
-  Stamp repeated_;  // while there is no draft
+  Stamp repeated_;             // while there is no draft
+  bool awaits_trees_ = false;  // A successor repeats that stamp only for its trees of approvals.
+  bool has_given_up_trees_ = false;
+  Time give_up_trees_at_;
+  std::optional<std::pair<size_t, size_t>> fetched_;  // its rows, and those that lack their values
   std::optional<Table> draft_;
   DroppedTopics dropped_;
   ApprovalRoots roots_;

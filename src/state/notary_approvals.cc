@@ -3,6 +3,12 @@
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
+namespace {
+
+// A healthy neighbour answers within a second. To give up costs new approvals of every value.
+constexpr Duration kTreePatience = 15s;
+
+}  // namespace
 
 ApprovalRoots Notary::roots_under(ManifestVersion version, const Stamp& stamp) const {
   ApprovalRoots roots;
@@ -15,13 +21,44 @@ ApprovalRoots Notary::roots_under(ManifestVersion version, const Stamp& stamp) c
   return roots;
 }
 
+bool Notary::has_repeated_trees() const {
+  const ApprovalIndex& fetched = keeper_.table(controller_.source).approvals();
+  return std::ranges::all_of(repeated_.topics | std::views::keys, [&](const std::string& topic) {
+    const auto tree = tree_in(repeated_, topic);
+    return !tree || fetched.tree(topic, tree->first).root() == tree->second;
+  });
+}
+
+std::optional<std::pair<ManifestVersion, Digest>> Notary::tree_in(const Stamp& stamp,
+                                                                  std::string_view topic) const {
+  const ManifestVersion version = controller_.terms_since;
+  const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, version);
+  if (!term || controller_.right_under(version, topic) == TopicRight::kNone) return std::nullopt;
+  const ManifestVersion since = tree_since(*term, controller_, version);
+  const Digest root = stamp.approval_root(approval_tree_id(topic, since));
+  return root == Digest() ? std::nullopt : std::optional(std::pair(since, root));
+}
+
+// The attacker may have named a table that nobody has, so the wait ends once no more of it comes.
+Time Notary::step(Time now) {
+  if (!awaits_trees_) return Time::max();
+  const Source own = controller_.source;
+  const std::pair progress(keeper_.table(own).rows().size(), keeper_.lacking(own).size());
+  if (std::exchange(fetched_, progress) != progress) give_up_trees_at_ = now + kTreePatience;
+  if (now < give_up_trees_at_) return give_up_trees_at_;
+  has_given_up_trees_ = true;
+  awaits_trees_ = false;
+  return now;
+}
+
 bool Notary::lacks_approvals(std::string_view topic, const Slot& slot) const {
   const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, settings_.manifest);
   if (!term) return false;
   const ManifestVersion since = tree_since(*term, controller_, settings_.manifest);
   const ApprovalRecordPtr record = draft_->approvals().tree(topic, since).find(slot);
-  return !record || !ApprovalGate(topic, settings_, keeper_)
-                         .check_is_newest(controller_.source, slot, *record);
+  return !record || record->is_unsigned() ||
+         !ApprovalGate(topic, settings_, keeper_)
+              .check_is_newest(controller_.source, slot, *record);
 }
 
 tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
@@ -55,8 +92,9 @@ tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
                   "this controller lacks part of its approvals, and is asking its neighbours");
   }
 
-  ApprovalWriter writer(*term, controller_.source, draft_->approvals().tree_to_change(topic, since),
-                        settings_, keeper_, being_taken_over_.contains(topic));
+  ApprovalWriter writer(
+      *term, controller_.source, draft_->approvals().tree_to_change(topic, since), settings_,
+      keeper_, settings_.standby_groups.contains(topic) && being_taken_over_.contains(topic));
   auto written = writer.write(changes, request.approvals);
   if (!written) return tl::unexpected(std::move(written.error()));
   written_ = *std::move(written);

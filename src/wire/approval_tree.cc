@@ -86,7 +86,7 @@ std::optional<ApprovalMessage> ApprovalMessage::decode(const StoredMessage& mess
   Reader in(decompress(message.data, scratch));
   in(decoded.record, decoded.proof);
   const bool is_sound = in.done() && users_key(message.key) == as_text(record.subject) &&
-                        (!record.signatures.empty() || record.is_clearing()) &&
+                        (!record.is_unsigned() || record.is_inherited) &&
                         record.signatures.size() <= kMaxApprovalsNeeded &&
                         decoded.proof.siblings.size() <= kSubjectBits &&
                         (record.content == kDeletedContent

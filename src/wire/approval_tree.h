@@ -33,11 +33,9 @@ struct ApprovalRecord {
 
   // The time of its oldest signature, which no single approver can raise.
   uint64_t rank() const;
-  // With this a takeover removes a row that was never approved in its tree. It has no signatures,
-  // so no reader takes it for an approved deletion.
-  bool is_clearing() const {
-    return is_inherited && content == kDeletedContent && signatures.empty();
-  }
+  // With this a takeover copies or removes a row whose key was never approved in its tree. It
+  // counts for no reader, so the value is withheld as its original was.
+  bool is_unsigned() const { return signatures.empty(); }
   ApprovalLeaf leaf() const;
   bool has_good_signatures(const ClusterId& cluster, const Digest& of_subject) const;
   bool operator==(const ApprovalRecord&) const = default;

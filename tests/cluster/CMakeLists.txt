@@ -137,7 +137,7 @@ endforeach()
 
 toruscast_python_test(origins)
 
-foreach(group Commands Readers)
+foreach(group Commands Readers Takeovers)
   toruscast_python_test(approvals/${group} ${group})
 endforeach()
 

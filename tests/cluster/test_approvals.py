@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from faults import start, stop, wipe
+from faults import begin_again, start, stop, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, edit_inventory, setting
 
@@ -174,9 +174,9 @@ class Readers(ApprovalTest):
         change_manifest(self, setting(approval=None))
         self.owner.publish(b"value", topic=TOPIC, key="later")
         wait_until(lambda: self.reader.try_command("get", TOPIC, "later").returncode == 0, "the reader is current")
-        self.assertEqual(self.reader.command("list", TOPIC), b"later\n")
+        self.assertEqual(self.read(), {"later": b"value", "replaced": b"new"})
 
-    def test_a_takeover_leaves_values_from_before_out_and_no_program_deletes_them(self) -> None:
+    def test_a_takeover_copies_values_from_before_and_no_program_deletes_them(self) -> None:
         self.owner.publish(b"first", topic=TOPIC, key="k")
         self.start_apply()
         self.wait_installed({"k": b"first"})
@@ -188,6 +188,7 @@ class Readers(ApprovalTest):
         for value in (b"one", b"two"):
             self.standby.publish(value, topic=TOPIC, key="j")
             self.wait_installed({"k": b"first", "e": b"brief", "j": value})
+        self.assertEqual(self.read(), {"k": b"first", "e": b"brief", "j": b"two"})
 
     def test_rollouts_and_rollbacks(self) -> None:
         change_manifest(self, self.policy())
@@ -239,6 +240,28 @@ class Readers(ApprovalTest):
         self.owner.publish(b"free", topic=TOPIC, key="small")
         self.standby.command("take-over", TOPIC)
         self.assertEqual(self.read(), {**wanted, "small": b"free"})
+
+
+class Takeovers(ApprovalTest):
+    def test_older_large_values_that_it_may_not_delete_do_not_stop_one(self) -> None:
+        begin_again(self, setting(max_state_value_bytes=1 << 20), self.policy())
+        shared = os.urandom(700_000)
+        for key in "ab":
+            self.put(key, shared)
+        self.standby.command("take-over", TOPIC)
+        wanted = {"c": os.urandom(700_000), "a": b"small", "b": b"small"}
+        for key, data in (("a", b""), ("b", b""), *wanted.items()):
+            self.put(key, data, node=self.standby)
+        self.owner.command("take-over", TOPIC, "--timeout", PATIENCE_S - 1)
+        self.assertEqual(self.read(), wanted)
+        self.assert_fails(self.try_put("d", shared, *self.approve("d", shared)), "max_state_value_bytes")
+
+    def test_it_is_refused_if_the_values_from_before_leave_no_room_for_their_records(self) -> None:
+        begin_again(self, setting(max_state_keys=6))
+        for key in "abc":
+            self.owner.publish(b"first", topic=TOPIC, key=key)
+        change_manifest(self, self.policy())
+        self.assert_fails(self.standby.try_command("take-over", TOPIC), "would keep 7 keys")
 
 
 if __name__ == "__main__":
