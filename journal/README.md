@@ -193,7 +193,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [plane-strands-an-entry.md](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready (open)
 - [promise-strands-acknowledged-messages.md](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have.md](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
-- [reimage-doubts-orders-between-two-outages.md](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubts the orders between two outages
+- [reimage-doubts-orders-between-two-outages.md](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
 - [restart-among-rival-locks.md](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults.md](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [rival-queued-revocations.md](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes

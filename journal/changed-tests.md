@@ -424,7 +424,7 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - `GathersMessagesLonger…` checks a spacing at 16 in place of 15. The pin of a controller's memory went from 63.6 to 63.0 MiB.
 - `node_fuzz` picks its level at random, and the procedures excuse a refusal for `max_state_keys` on a topic with approvals.
 - The alert for catching up lost its label `state`, and those for links their `port`.
-- Two tests in `test_approvals.py` expected a takeover to leave out the values from before approvals were required. They now expect the newest of those values back once approvals end, and still no older one.
+- Two tests in `test_approvals.py` expected a takeover to leave out the values from before approvals were required. They now expect the newest of those values back once approvals end, and still no older one. In `test_unmet_waits.py` a job that waits for such a value still fails, with another cause, and a revocation now provides the key that is left out.
 - Where a test compares whole lines of `subscribe --jsonl` or `log dump --jsonl`, it now expects `uid` and `published_unix_ms` too, and in the samples of earlier releases that both are null.
 
 ## Races in the tests

@@ -26,7 +26,7 @@ The simulator could find none of them. Its client had a rule of its own for ackn
 - We took the file for enough. The simulator's `Retry` test, once it ran the real rule, got 1,549 of 2,149 acknowledgements: it restarts every node and empties the controller's disk. The empty entry brought that to 2,149.
 - The design had two outcomes for a settled order: eleven runs contain it, or six begin after it. With five that begin after it and one dead sentinel, neither comes. So the answer is *unknown* after a wait, and the doubt ends if the missing word arrives later. We first waited 10 s, which broke the simulator's bound of 2.5 s for an answer in seed 883. Each running sentinel speaks once a second, so an order now waits for 1.25 to 2.25 s.
 - We first packed a pending publish into one word, with 47 bits of seq where there had been 48. Forced starts can take a seq to 2^52, so both were too few. It now takes two words.
-- We forgot that a take-over is an answer too. An independent test had one succeed while the sentinels still fetched the copied keys, in 2 runs of 2. At level 3 a standby now writes the record that begins its term only once a quorum have the copy, and reports success once they have that record too. To delay only the report would have left a table that nobody else has as the one to copy. At level 2 no sentinel says what it lacks, so the fault remains there.
+- We forgot that a take-over is an answer too. An independent test had one succeed while the sentinels still fetched the copied keys, in 2 runs of 2. At level 3 a standby now writes the record that begins its term only once a quorum have the copy, and reports success once they have that record too. To delay only the report would have left a table that nobody else has as the one to copy. At level 2 no sentinel says what it lacks. So there the standby waits until the copy has settled, and makes it again if the logs had trimmed any of it first.
 
 **Cost.** A position grows by one varint. A controller writes its small file once a second while its stream moves. At level 2, state that was trimmed before it settled is *unknown* even after the sentinels have fetched it, and short logs can give *unknown* in a burst. No speed was measured.
 

@@ -69,6 +69,7 @@ class Mutator {
     ByteSpan& proof = proofs[random_.below(proofs.size())];
     random_.one_in(2) ? change(proof) : void(proof = random_.pick(proofs));
   }
+  void change(Bytes& bytes) { bytes = scribbled(bytes); }
   void change(ByteSpan& bytes) { bytes = kept_.emplace_back(changed(bytes)); }
 
   // What the bytes hold is told by trying, so that a new frame needs no code here.

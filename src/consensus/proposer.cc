@@ -279,9 +279,13 @@ void Proposer::close_batch(const BlobOffers* offers) {
   owes_entry_ = false;
   if (notes_) {
     // If the very largest entry has no room for the note, an empty one follows with it.
-    owes_entry_ =
-        filled + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;
-    if (!owes_entry_) batch_.header.note = notes_->note_for(batch_.header);
+    const auto has_room = [&](size_t note_bytes) {
+      return filled + stamp.size() + note_bytes <= Entry::kMaxBodyBytes + kMaxStampBytes;
+    };
+    SettleNote& note = batch_.header.note;
+    if (has_room(SettleNote::kPlainBytes)) note = notes_->note_for(batch_.header);
+    owes_entry_ = !has_room(note.encoded_size());
+    if (owes_entry_) note.spans.clear();
   }
   is_last_awaited_ =
       batch_.header.count == 0 ? !offers : (batch_.header.marks & Header::kAwaited) != 0;

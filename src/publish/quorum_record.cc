@@ -47,8 +47,10 @@ void QuorumRecord::resume(const Header* last) {
     accounted_ = std::min(accounted_, saved.value_or(accounted_));
   if (note.first_unsettled > Seq()) accounted_ = std::min(accounted_, note.first_unsettled - 1);
   // A file that has come as far has the same ranges, and in more detail.
-  if (const Seq end = std::min(note.last_trimmed, watched_); end > saved.value_or(Seq()))
-    trims.add(own, std::min(note.first_trimmed, end), end);
+  for (const auto& [first, last_of_range] : note.trimmed()) {
+    if (const Seq end = std::min(last_of_range, watched_); end > saved.value_or(Seq()))
+      trims.add(own, std::min(first, end), end);
+  }
   // planted: a-restart-forgets-what-has-settled
   accounted_ = std::max(accounted_, std::min(saved.value_or(Seq()), last->last_seq()));
   if (const std::optional<Seq> before = trims.outage_after(own)) {
@@ -69,8 +71,9 @@ bool QuorumRecord::needs_entry(const Header& next) const {
 
 SettleNote QuorumRecord::present_note(const Header& next) const {
   const Seq unsettled = accounted_ + 1;
-  const auto [first, last] = parts_.trims.extent(next.source);
-  return {unsettled < next.first_seq ? unsettled : Seq(), first, last};
+  SettleNote note{unsettled < next.first_seq ? unsettled : Seq()};
+  note.set_trimmed(parts_.trims.ranges(next.source), parts_.settings.is_at_third_level(next));
+  return note;
 }
 
 // The first quorum to settle a message may include a sentinel that has skipped it. The message is

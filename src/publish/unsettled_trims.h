@@ -81,11 +81,19 @@ class UnsettledTrims final : public results::RecordStore {
     return found != streams_.end() && std::ranges::any_of(found->second.ranges, has_it);
   }
 
-  // The first and the last of them all, or zeros.
-  std::pair<Seq, Seq> extent(Source source) const {
+  // The first and the last seq of each, oldest first.
+  std::span<const SettleNote::Range> ranges(Source source) const {
     const auto found = streams_.find(source);
-    if (found == streams_.end() || found->second.ranges.empty()) return {};
-    return {found->second.ranges.front().first, found->second.ranges.back().second};
+    if (found == streams_.end()) return {};
+    return found->second.ranges;
+  }
+
+  // Whether a quorum has had all from `first` to `last`. Nothing while that is not yet known.
+  std::optional<bool> were_whole(Source source, Seq first, Seq last) const {
+    if (accounted(source).value_or(Seq()) < last) return std::nullopt;
+    return std::ranges::none_of(ranges(source), [&](const auto& range) {
+      return range.first <= last && first <= range.second;
+    });
   }
 
   uint64_t version() const override { return version_; }

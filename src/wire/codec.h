@@ -278,6 +278,11 @@ class Reader {
     get(size);
     bytes = raw(size);
   }
+  void get(Bytes& bytes) {
+    ByteSpan span;
+    get(span);
+    bytes.assign(span.begin(), span.end());
+  }
   void get(std::string_view& text) {
     ByteSpan bytes;
     get(bytes);

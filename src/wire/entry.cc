@@ -12,7 +12,9 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kHeaderBytes = 137 + sizeof(ManifestVersion) + sizeof(SettleNote);  // at most
+constexpr size_t kMaxNoteBytes =
+    SettleNote::kPlainBytes + sizeof(uint32_t) + SettleNote::kMaxSpansBytes;
+constexpr size_t kHeaderBytes = 137 + sizeof(ManifestVersion) + kMaxNoteBytes;  // at most
 
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
 constexpr size_t kMaxSealBytes =
@@ -277,7 +279,7 @@ Seq seq_after(const Entry* previous) { return previous ? previous->header().next
 
 const size_t Entry::kMaxOverheadBytes = kHeaderBytes + kMaxSealBytes;
 const size_t Entry::kMaxBodyBytes =
-    kMaxEntryBytes - (kMaxOverheadBytes - sizeof(SettleNote)) - sizeof(uint32_t) - kMaxStampBytes;
+    kMaxEntryBytes - (kMaxOverheadBytes - kMaxNoteBytes) - sizeof(uint32_t) - kMaxStampBytes;
 
 std::vector<EntryPtr> Entry::seal_stretch(std::vector<Draft> drafts, const ClusterId& cluster,
                                           const Signer& signer) {
@@ -288,8 +290,9 @@ std::vector<EntryPtr> Entry::seal_stretch(std::vector<Draft> drafts, const Clust
   for (const Draft& draft : drafts) {
     Header& header = headers.emplace_back(draft.header);
     header.body = sha256(draft.body);
-    header.marks &= ~(Header::kNamesManifest | Header::kHasNote);
+    header.marks &= ~(Header::kNamesManifest | Header::kHasNote | Header::kHasSpans);
     if (header.note != SettleNote()) header.marks |= Header::kHasNote;
+    if (!header.note.spans.empty()) header.marks |= Header::kHasSpans;
     if (header.manifest > kFirstManifest) header.marks |= Header::kNamesManifest;
     Writer{digests}(content_hash(header));
   }
@@ -327,7 +330,9 @@ EntryPtr Entry::decode(Bytes bytes) {
 
   Reader in(entry->bytes_);
   header_fields(in, entry->header_);
-  in(entry->stretch_, entry->countersignature_, entry->signature_);
+  ByteSpan countersignature;
+  ByteSpan signature;
+  in(entry->stretch_, countersignature, signature);
   entry->body_bytes_ = in.rest().size();
   entry->ids_after_ = entry->header_.ids;
 
@@ -335,25 +340,30 @@ EntryPtr Entry::decode(Bytes bytes) {
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
   constexpr uint8_t kAllMarks = Header::kBacklogged | Header::kAwaited | Header::kNamesManifest |
-                                Header::kHasNote | Header::kJumps;
+                                Header::kHasNote | Header::kJumps | Header::kHasSpans;
+  const bool has_spans = header.marks & Header::kHasSpans;
   const bool names_manifest = header.marks & Header::kNamesManifest;
   // planted: an-entry-expands-without-a-bound
   if (!in.ok() || header.marks > kAllMarks ||
       (names_manifest && header.manifest <= kFirstManifest) ||
       ((header.marks & Header::kHasNote) && header.note == SettleNote()) ||
+      (has_spans && (header.note.spans.empty() || header.note.last_trimmed == Seq())) ||
+      header.note.spans.size() > SettleNote::kMaxSpansBytes ||
       header.index.value - 1 >= kMaxCounter || header.first_seq.value - 1 >= kMaxCounter ||
-      entry->signature_.size() > kMaxSignatureBytes ||
-      entry->countersignature_.size() > kMaxCountersignatureBytes ||
+      signature.size() > kMaxSignatureBytes ||
+      countersignature.size() > kMaxCountersignatureBytes ||
       !is_well_formed_stretch(entry->stretch_) || !entry->scan_body() ||
       entry->uncompressed_size_ > kMaxCountedEntryBytes) {
     return nullptr;
   }
   entry->needs_third_level_ |=
-      (header.marks & Header::kJumps) || entry->uncompressed_size_ > kMaxEntryBytes;
+      (header.marks & Header::kJumps) || has_spans || entry->uncompressed_size_ > kMaxEntryBytes;
+  entry->countersignature_bytes_ = countersignature.size();
+  entry->signature_bytes_ = signature.size();
   const Digest content = content_hash(header);
   copy_bytes(content, copy_bytes(header.previous, entry->alone_.data()));
-  entry->seal_digest_ = hash_fields(Domain::kSeal, entry->signed_digests(),
-                                    entry->countersignature_, entry->signature_);
+  entry->seal_digest_ =
+      hash_fields(Domain::kSeal, entry->signed_digests(), countersignature, signature);
   entry->digest_ = entry_digest(content, header.previous, entry->seal_digest_);
   return entry;
 }
@@ -459,7 +469,8 @@ bool Entry::is_named_by_seal() const {
 
 bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
   return is_named_by_seal() &&
-         verifier.verify(seal_statement(cluster, signed_digests(), countersignature_), signature_);
+         verifier.verify(seal_statement(cluster, signed_digests(), countersignature()),
+                         signature());
 }
 
 // Entries that were sealed for log format 14 are countersigned without a commitment.
@@ -467,10 +478,10 @@ bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& signing_k
                              const Verifier& node_key) const {
   const auto covers = [&](ByteSpan commitment) {
     return node_key.verify(seal_statement(cluster, signed_digests(), commitment),
-                           countersignature_);
+                           countersignature());
   };
   return signed_by(cluster, signing_key) &&
-         (covers(signing_key.commitment_of(signature_)) || covers({}));
+         (covers(signing_key.commitment_of(signature())) || covers({}));
 }
 
 TermClaims Entry::term_claims() const {

@@ -15,6 +15,7 @@
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 #include "wire/origin.h"
+#include "wire/settle_note.h"
 #include "wire/signing.h"
 #include "wire/term_claims.h"
 
@@ -110,17 +111,6 @@ class MessageIterator {
   StoredMessage message_;
 };
 
-// What a controller knows of its earlier messages that a quorum of the sentinels may never have
-// had. It is in the stream so that it outlasts that controller's disk. A zero stands for none.
-struct SettleNote {
-  Seq first_unsettled{};  // It has not seen this message settle, nor any later one.
-  // These and some between them were trimmed before it had seen them settle.
-  Seq first_trimmed{};
-  Seq last_trimmed{};
-
-  bool operator==(const SettleNote&) const = default;
-};
-
 struct Header {
   Source source;
   Index index;
@@ -130,7 +120,7 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;        // the publish ids of the entries before this one
-  uint8_t marks = 0;  // any of the five below
+  uint8_t marks = 0;  // any of the six below
   // The version under which the entry was sealed, and by which it is judged for ever.
   ManifestVersion manifest = kFirstManifest;
   SettleNote note{};  // only from level 2 on
@@ -147,6 +137,8 @@ struct Header {
   static constexpr uint8_t kHasNote = 8;
   // It leaves out seqs after a forced start, which takes level 3. See forced_jump.h.
   static constexpr uint8_t kJumps = 16;
+  // Sealing sets this unless the note's spans are empty. It takes level 3.
+  static constexpr uint8_t kHasSpans = 32;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -160,6 +152,7 @@ void header_fields(auto& io, auto& header) {
   if (header.marks & Header::kNamesManifest) io(header.manifest);
   if (header.marks & Header::kHasNote)
     io(header.note.first_unsettled, header.note.first_trimmed, header.note.last_trimmed);
+  if (header.marks & Header::kHasSpans) io(header.note.spans);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.
@@ -293,6 +286,15 @@ class Entry {
 
   // What the signature is over: the digest before the stretch, and then each entry's content hash.
   ByteSpan signed_digests() const { return stretch_.empty() ? ByteSpan(alone_) : stretch_; }
+  // These two come right before the body. Only their sizes are kept, since the cache counts on the
+  // size of an Entry.
+  ByteSpan signature() const {
+    return bytes().last(signature_bytes_ + body_bytes_).first(signature_bytes_);
+  }
+  ByteSpan countersignature() const {
+    return {signature().data() - sizeof(uint32_t) - countersignature_bytes_,
+            countersignature_bytes_};
+  }
 
   Bytes bytes_;
   uint32_t body_bytes_ = 0;
@@ -301,6 +303,8 @@ class Entry {
   uint32_t data_bytes_ = 0;
   // Where in the body each topic first occurs. The count stops at one more than there are places.
   std::array<uint32_t, 4> topic_places_{};
+  uint16_t countersignature_bytes_ = 0;
+  uint16_t signature_bytes_ = 0;
   uint8_t topic_count_ = 0;
   bool names_blobs_ = false;
   bool needs_third_level_ = false;
@@ -312,8 +316,6 @@ class Entry {
   Digest seal_digest_{};
   std::array<uint8_t, 2 * sizeof(Digest)> alone_{};  // header_.previous, and the content hash
   ByteSpan stretch_;  // empty in a stretch of one, whose header says it all
-  ByteSpan countersignature_;
-  ByteSpan signature_;
   ByteSpan stamp_;
   mutable IdChain ids_after_;
 };

@@ -156,6 +156,8 @@ class Daemon(ClusterTest):
         wait_until(lambda: late.status()["state"] == "behind-retention", "it says so")
         self.assertEqual(late.delivered(0), 0)
         late.command("skip-gap")
+        said = f"skip-gap: asked by uid {os.getuid()}, pid "
+        wait_until(lambda: said in (late.folder / "by-hand.log").read_text(), "it has logged who asked")
         with RawClient(late) as subscriber:
             subscriber.subscribe()
             first = subscriber.delivery()

@@ -5,7 +5,7 @@ import unittest
 
 from faults import start, stop
 from harness import PATIENCE_S, succeed, wait_until
-from manifests import change_manifest, controller_setting, setting
+from manifests import change_manifest, controller_setting, push, setting, sign
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
 
@@ -24,13 +24,29 @@ class Values(WaitingTest):
         self.start_apply()
         self.assert_unmet(self.launch("job", table), "job", "approval")
 
-    def test_nor_is_one_that_a_takeover_has_left_out(self):
+    def test_nor_is_its_copy_after_a_takeover(self):
         self.TABLES = "tables"
         key = succeed("toruscast", "key", "make", "approver", self.dir / "approver").decode().strip()
         change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]),
                         controller_setting(4, standby_topics=["tables"]))
         table = self.table()
         change_manifest(self, setting(approval=[{"topic": "tables", "approvers": [key], "needed": 1}]))
+        self.nodes[4].command("take-over", "tables")
+        self.start_installer()
+        self.start_apply()
+        self.assert_unmet(self.launch("job", table), "job", "approval")
+
+    def test_nor_is_one_that_a_takeover_has_left_out(self):
+        self.TABLES = "tables"
+        change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]),
+                        controller_setting(4, standby_topics=["tables"]))
+        self.table(key="stays")
+        table = self.table()
+        attack = self.table(b"exit 1")
+        for node in self.nodes:
+            node.wait_delivered(0, int(attack.split(":")[1]))
+        stop([self.nodes[0]])
+        push(self.nodes[4], sign(self, options=["--revoke", 0, "--good-state-until", table.split(":")[1]]))
         self.nodes[4].command("take-over", "tables")
         self.start_installer()
         self.start_apply()

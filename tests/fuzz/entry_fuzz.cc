@@ -8,6 +8,9 @@ using namespace toruscast::fuzz;
 static bool is_authentic(Bytes bytes) {
   const EntryPtr entry = Entry::decode(std::move(bytes));
   if (!entry) return false;
+  Seq newer(UINT64_MAX);
+  for (const auto& [first, last] : entry->header().note.trimmed())
+    INVARIANT(first <= last && last <= std::exchange(newer, first));
   Bytes body;
   Bytes scratch;
   size_t data_bytes = 0;
@@ -41,6 +44,7 @@ static std::vector<EntryPtr> seal_stretch(Choices& choose) {
   next.previous = choose.near(next.previous);
   for (auto& [header, body] : drafts) {
     header = next;
+    if (choose.below(4) == 0) header.note = {Seq(), Seq(1), Seq(200), Bytes(2, choose.below(120))};
     for (size_t left = choose.below(4); left > 0; --left, ++header.count) {
       append_message(body, {.topic = "routes",
                             .publish_id = "id",

@@ -64,6 +64,31 @@ TEST(WholeOnAQuorum, StateThatTheyHaveSkippedIsAcknowledgedOnceTheyHaveFetchedIt
   EXPECT_TRUE(world.ledger().acknowledged_at(first));
 }
 
+TEST(WholeOnAQuorum, AReimagedControllerTellsTheOrdersBetweenOutagesFromThoseInThem) {
+  ShortLogs cluster;
+  World& world = cluster.world;
+  std::vector<MessageId> missed, between;
+  for (int outage = 0; outage < 3; ++outage) {
+    missed.push_back(cluster.trim_a_message_without_a_quorum());
+    ASSERT_TRUE(world.settle(kCatchUpBound + kSettlingBound));
+    between.push_back(world.publish(kSource));
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+  }
+  cluster.turn_logs_over(kSource);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  world.controller(kSource).kill();
+  world.controller(kSource).wipe_disk();
+  world.repair();
+
+  const uint64_t before = world.ledger().acknowledgements();
+  for (MessageId id : missed) world.controller(kSource).publish(id);
+  for (MessageId id : between) world.controller(kSource).publish(id);
+  EXPECT_TRUE(world.settle(kCatchUpBound + kSettlingBound));
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_EQ(world.ledger().acknowledgements() - before, between.size());
+  for (MessageId id : missed) EXPECT_FALSE(world.ledger().acknowledged_at(id));
+}
+
 // The last entry's note names the orders before it as unsettled. The controller is away while the
 // logs trim them, so only its file knows better.
 TEST(WholeOnAQuorum, ARetryStaysAcknowledgedAfterEveryNodeHasRestarted) {

@@ -204,6 +204,31 @@ TEST(StoredMessage, TheLargestHasRoomForAnySetOf4096Nodes) {
   EXPECT_TRUE(check_limits({topic, key, id, 0, ByteSpan(data).subspan(1), wider}));
 }
 
+TEST(SettleNote, KeepsTheNewestRangesApartAndJoinsTheRest) {
+  for (const uint64_t step : {uint64_t{2}, uint64_t{100'000}, uint64_t{1} << 44}) {
+    std::vector<SettleNote::Range> ranges;
+    for (uint64_t each = 0; each < 16; ++each)
+      ranges.emplace_back(Seq(1 + each * step), Seq(each * step + step / 2));
+    Header header = header_after(Source(0), nullptr, Incarnation(1));
+    header.note.set_trimmed(ranges, /*with_spans=*/true);
+    SampleStream stream;
+    const EntryPtr entry = Entry::seal(header, {}, stream.cluster, *stream.signer);
+    EXPECT_TRUE(entry->needs_third_level());
+
+    const size_t apart = step > 100'000 ? 6 : 15;
+    std::vector<SettleNote::Range> wanted(ranges.rbegin(), ranges.rbegin() + apart);
+    wanted.emplace_back(Seq(1), ranges[15 - apart].second);
+    EXPECT_EQ(entry->header().note.trimmed(), wanted);
+  }
+}
+
+TEST(SettleNote, SpansThatMakeNoSenseLeaveAllInDoubt) {
+  for (const Bytes& spans : {Bytes{0, 5}, Bytes{1, 10}, Bytes{11, 0}, Bytes{1}, Bytes{1, 0x80}}) {
+    EXPECT_EQ((SettleNote{Seq(), Seq(10), Seq(20), spans}.trimmed()),
+              (std::vector{SettleNote::Range(Seq(10), Seq(20))}));
+  }
+}
+
 TEST(StoredMessage, AnOriginTakesTwoBytesAndLevel3) {
   const std::string key(kMaxKeyBytes, 'k');
   StoredMessage message{.topic = "launch", .key = key, .publish_id = "id"};
