@@ -26,6 +26,7 @@ So it costs 0.1% of the log. The fields have fixed widths, so a relay's one walk
 | a takeover's copy | its original's, or none if that has none | Otherwise one takeover would put the operator's name on every table. The price is that the id belongs to the former owner's host. |
 | a takeover's records and deletions, and a pushed change | whoever asked | A takeover that a restart has resumed has none, and nor has a renewal. |
 | a value in `history` that the log has trimmed | that of the copy which its rollout saved | We did not put the id into the rollout's record, since any publisher can write that. |
+| a withdrawn value in `history` | that of the first record which names it, while the log has that | Its copy has gone. |
 
 The daemon's log names who asked for a takeover or a forcing. Most forcings change one node alone and have no message that could carry it.
 

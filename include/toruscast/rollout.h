@@ -82,7 +82,7 @@ struct Version {
   bool is_current = false;
   bool is_available = false;  // to rollback() and get_version()
   std::string note;           // why it was withdrawn, or what it was a rollback to
-  // As in a Delivery, while the node has the message or the copy that its rollout has saved.
+  // As in a Delivery, while the node's log or its state has a message of this version.
   std::optional<uint32_t> uid{};
   uint64_t published_unix_ms = 0;
 };

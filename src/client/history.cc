@@ -2,6 +2,7 @@
 #include "client/connection.h"
 #include "client/state_keys.h"
 #include "client/versioned_key.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast::client {
 namespace {
@@ -29,11 +30,14 @@ bool was_left_out(const VersionedKey& key, Seq seq) {
 
 // Calls `visit` for each value of the key that the log has after seq `after`, and up to `last`.
 // Returns the last seq there at which the key may have had a value that is not shown, or 0.
+// With `wants_next_record` it visits only the first record of the key's rollouts instead.
 Seq read_log(const VersionedKey& key, Seq after, Seq last,
-             const std::function<void(Unopened)>& visit) {
+             const std::function<void(Unopened)>& visit, bool wants_next_record = false) {
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {key.topic},
                              .options = {kAttributes | kProgress | kLargeValues}};
+  if (wants_next_record) request.options.value |= kRolloutRecords;
+  const std::string wanted = wants_next_record ? record_key(key.key) : key.key;
   const reply::Streams description = describe_topics(key.socket, {key.topic});
   // A gap would not tell whose key was withheld. A daemon that names fences knows this extension.
   request.wants_withheld = {description.fences.is_set()};
@@ -57,11 +61,12 @@ Seq read_log(const VersionedKey& key, Seq after, Seq last,
     } else {
       const auto frame = expect<reply::Delivery>(connection, *reply);
       after = frame.seq;
-      if (frame.seq > last || frame.message.key != key.key) continue;
+      if (frame.seq > last || frame.message.key != wanted) continue;
       if ((frame.flags.value & reply::Delivery::kOutOfForce) != 0) {
         unseen = frame.seq;
       } else if ((frame.flags.value & reply::Delivery::kState) != 0) {
         visit({to_delivery(frame), frame.blob.value});
+        if (wants_next_record) break;
       }
     }
   }
@@ -141,6 +146,17 @@ void note_origin_of_copy(Version& version, const VersionedKey& key, rollout::Cop
   version.uid.reset();
 }
 
+// A withdrawn value has no copy any more. But its rollout went on to write a record that names it.
+void note_origin_of_trial(Version& version, const VersionedKey& key) {
+  const Seq copy(version.seq);
+  const auto note = [&](const Unopened& next) {
+    const std::optional<Record> record = Record::decode(next.value.message.data);
+    if (record && record->candidate.seq == copy) note_origin(version, next.value);
+  };
+  if (copy < kEnd - kFirstWindowSeqs)
+    read_log(key, copy, copy + kFirstWindowSeqs, note, /*wants_next_record=*/true);
+}
+
 }  // namespace
 
 std::optional<Delivery> find_previous_version(const VersionedKey& key) {
@@ -213,8 +229,11 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
     note_origin(versions[current->value.seq], current->value);
     versions[current->value.seq].is_current = true;
   }
-  for (const Revision& each : record.revisions)
-    note_origin_of_copy(versions[each.seq.value], stored, each.copy);
+  for (const Revision& each : record.revisions) {
+    Version& version = versions[each.seq.value];
+    note_origin_of_copy(version, stored, each.copy);
+    if (version.status == Version::kWithdrawn) note_origin_of_trial(version, stored);
+  }
   if (record.trial.is_open() && record.trial.value)
     note_origin_of_copy(versions[record.candidate.seq.value], stored, record.trial.value);
   std::vector<Version> list;

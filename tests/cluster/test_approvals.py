@@ -202,6 +202,8 @@ class Readers(ApprovalTest):
                                      approvals=self.approve("k", data)[1::2]).outcome
 
         self.assertEqual([roll_out(data) for data in (large, b"bad", b"third")], ["kept", "withdrawn", "kept"])
+        self.assertEqual([(each.status, each.uid) for each in toruscast.history(TOPIC, "k", self.owner.socket)],
+                         [(status, os.getuid()) for status in ("kept", "withdrawn", "kept", "published")])
         self.assert_fails(self.owner.try_command("rollback", TOPIC, "k"), "cannot go back to seq")
         self.owner.command("rollback", TOPIC, "k", "--stage", "8", "--soak", 0.1, *self.approve("k", large))
         self.wait_installed({"k": large})
