@@ -8,6 +8,24 @@ namespace {
 // A publish whose nodes were away may have run out of patience, and must then begin again.
 constexpr Duration kLargeValueBound = 2 * kCatchUpBound;
 
+// A key is asked for as soon as it has been acknowledged, on a node whose parents are slow. That
+// node is still ready, and has yet to hear of the key. The links are repaired only after its
+// answer.
+void read_on_a_late_node(World& world, Source source, NodeId late) {
+  constexpr Duration kLateness = 50ms;
+  for (NodeId parent : world.neighbours(late)) {
+    for (Port port : world.ports()) {
+      if (world.shape().neighbour(parent, port) == late)
+        world.network().set_extra_delay(parent, port, kLateness);
+    }
+  }
+  const MessageId id = world.publish(source);
+  world.run_until([&] { return world.ledger().acknowledged_at(id).has_value(); }, kLateness);
+  world.machine(late).read(id);
+  world.run_for(3 * kLateness);
+  world.repair();
+}
+
 }  // namespace
 
 // The logs go on meanwhile, so a message can settle long before its value is on a quorum.
@@ -77,6 +95,8 @@ void Storm::send_large_values() {
   };
   if (!world_.run_until([&] { return unfinished().empty(); }, kLargeValueBound))
     world_.ledger().violate("a large value: after {} ms, {}", kLargeValueBound / 1ms, unfinished());
+  if (!world_.options().state_topics.empty())
+    read_on_a_late_node(world_, source, random_.pick(world_.nodes()));
 }
 
 }  // namespace toruscast::lab
