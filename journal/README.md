@@ -40,6 +40,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [repair-in-place.md](repair-in-place.md): damage that needs no restart, a start that reads only the end of the log, and the scrub
 - [holes-and-gaps.md](holes-and-gaps.md): repairing old history beside the live stream, and skipping no more than is gone
 - [simulator.md](simulator.md): the bugs that seeds found
+- [rules-without-io.md](rules-without-io.md): the rules for clients leave the daemon, and the seeds send large values and read keys
 - [simulating-overload.md](simulating-overload.md): rates, costs and the daemon's own assembly in the simulator, and how it compares with real daemons
 - [simulating-spare-trees.md](simulating-spare-trees.md): who must deliver while a box is out, and what a liar's requests cost
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
