@@ -130,8 +130,9 @@ void Pacer::set_neighbours_interval(Port port, Duration interval) {
 SealPacer::Spacing Pacer::seal_spacing(size_t entries) const {
   if (!has_many_entries_) return {std::min(kQuietSealSpacing, interval_)};
   const Duration delay = std::max(interval_ - kUsualInterval, Duration()) * diameter_ / 2;
-  const Duration gathering = interval_ >= kStarvedInterval ? kStarvedSealSpacing : delay;
-  return {kBusySealSpacing, std::max(gathering, delay) / static_cast<int64_t>(entries)};
+  const auto count = static_cast<int64_t>(entries);
+  if (interval_ < kStarvedInterval) return {kBusySealSpacing + delay / 2 / count};
+  return {kBusySealSpacing, std::max(kStarvedSealSpacing, delay) / count};
 }
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy

@@ -188,9 +188,9 @@ TEST(Pacer, DoublesTheSitesPaceWhenTheyDoNot) {
 TEST(Pacer, GathersMessagesLongerWhereTurnsAreLongUnlessEntriesAreFull) {
   Pacer pacer = make_pacer();
   busy_interval(pacer, 100us);
-  EXPECT_EQ(pacer.seal_spacing(1).gathering, 0s);
+  EXPECT_EQ(pacer.seal_spacing(1).least, 2ms);
   pacer.set_slow_links(true);
-  EXPECT_EQ(pacer.seal_spacing(1).gathering, 15ms);
+  EXPECT_EQ(pacer.seal_spacing(1).least, 9500us);
   busy_interval(pacer, 100us, 1ms);
   EXPECT_EQ(pacer.seal_spacing(1).gathering, 200ms);
   EXPECT_EQ(pacer.seal_spacing(16).gathering, 12500us);
