@@ -10,7 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 from faults import begin_again, start, stop, wipe
-from harness import BIN, ClusterTest, Node, json_lines, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, succeed, wait_until
 from manifests import change_manifest, controller_setting, setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -61,8 +61,8 @@ class Origins(ClusterTest):
         lines = json_lines(self.reader.command(*subscribe, "--jsonl"))
         self.assertEqual({line["seq"]: origin(line) for line in lines}, logged)
         with toruscast.Subscriber(self.reader.socket, from_start=True, with_deletions=True) as subscriber:
-            self.assertEqual({each.seq: (each.uid, each.published_unix_ms) for each, _ in zip(subscriber, range(last - 1))},
-                             {seq: logged[seq] for seq in range(1, last)})
+            deliveries = [subscriber.next(PATIENCE_S) for _ in logged]
+        self.assertEqual({each.seq: (each.uid, each.published_unix_ms) for each in deliveries}, logged)
         value = toruscast.get(TOPIC, "a", self.reader.socket)
         [version] = toruscast.history(TOPIC, "a", self.reader.socket)
         for each in (value, version):
@@ -102,8 +102,8 @@ class Origins(ClusterTest):
         self.assertEqual({key: origin(self.current(self.reader, key)) for key in ("old", "new", "large")},
                          {"old": (None, None), **before})
         self.assertEqual({uid for uid, _ in before.values()}, {os.getuid()})
-        self.assertEqual({line["uid"] for line in self.standby.dump() if line["source"] == 4 and line["key"].endswith("@")},
-                         {os.getuid()})
+        term_records = [line for line in self.standby.dump() if line["source"] == 4 and line["key"].endswith("@")]
+        self.assertEqual({line["uid"] for line in term_records}, {os.getuid()})
 
 
 if __name__ == "__main__":
