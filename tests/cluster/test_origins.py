@@ -96,6 +96,7 @@ class Origins(ClusterTest):
         self.standby.command("take-over", TOPIC)
         said = f'take-over "{TOPIC}": asked by uid {os.getuid()}, pid '
         wait_until(lambda: said in (self.standby.folder / "by-hand.log").read_text(), "the daemon has logged it")
+        stop([self.reader])
         wipe(self.reader)
         start([self.reader])
         self.reader.wait_ready()

@@ -93,6 +93,7 @@ class RoutesRollout(ClusterTest):
     def test_so_it_does_if_its_daemon_and_apply_are_restarted_meanwhile(self):
         rollout = Running(self, text(CUTTING), "--stage", "4", *LONG)
         canary = self.machines[4]
+        canary.wait_for(CUTTING)
         wait_status(canary.node, lambda status: status["state"] != "ready", "it is cut off")
         canary.kill_apply()
         canary.node.stop()
