@@ -451,3 +451,8 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 - `OneSlowNodeMore…` first allows 45 s at half of the slow nodes' rate, in which that half is freed. It then asks for the same rate as before, and for a lag of 60 MiB in place of 105.
 - `AMeasurementFromWorseTimesDoesNotLast` made sure that the slow node held the controller back by its lag, and now does so by the status.
+
+## Failing machines
+
+- **The simulator's check of a gap's width allows the margin of a skip** (`SupplyTracker::advertised`). An honest node's floor now counts up to a quarter of its log past its true floor, but only once that log has been trimming for 2 s. A liar's floor still counts for nothing, and the tests of `gap_test.cc` are unchanged.
+- **The lab lets an emptied node skip without `allow_skips`,** if logs are trimmed at all. In return it fails a run in which such a node gives up a message younger than two thirds of what the logs keep. It also charges any message that was shown and lies in a hole or a skip of the log.

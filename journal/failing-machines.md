@@ -9,7 +9,61 @@ Node 3506 had come back with an empty disk, and the lab did not find the last me
 A node that leaps leaves a hole, and gives it up if the neighbours have trimmed it meanwhile. Its subscribers then go past the hole. The log records that only if the hole lengthens a skip, so that a start tries again.
 The lab's reader opened the log afresh, met the hole as an open one, and waited there, as any reader does. `toruscast log dump` gives holes up first, and the lab's reader did not.
 
-`LogWithAGivenUpHole` builds such a log. With the old reader it gives the same charge, `shown_but_not_logged` for the last seq. After a power cut and a restart the log has every message that was shown.
+`LogWithAGivenUpHole` builds such a log. With the old reader it gives the same charge, `shown_but_not_logged` for the last seq. After a power cut and a restart the log has every message that was shown, and `log dump` lists them all.
 So this explains the charge without a loss, though we cannot prove that it is what happened on that node.
 
 Reading past holes would have weakened the check, which only compared where a stream ends. It now charges any message that was shown and lies in a hole or a skip of the log, and retention no longer excuses a hole at a log's start.
+
+## The 860 ms were not the failures
+
+The report says so by itself. The answers of source 0 had a p99 of 1,215 ms, and those of 37 of the other 39 sources at most 361. An order was on its *first* node after 633 ms at the p99, and on half of the machines 140 ms later.
+Source 0 sends a quarter of the orders, and its machine had lost three cores. With a liar and a paused node beside it, it also needs the one good neighbour on that same machine for every entry.
+
+So the report now has `failures`, which sets the waits during the outages against the calm of the same run. Its `spreading_ms` begins at the first node, and so leaves a starved controller out.
+
+## What a failing machine does cost
+
+The stand-in is the simulator with 12x12x8 nodes in machines of 4x4x2, turns of 10 ms, 2 ms between machines, and seven dead nodes. It is in [a patch](patches/outage-stand-in.patch).
+A machine that lay off the controllers' axes cost nothing that we could measure, whether it was paused, lost its power or was emptied. So the table has four controllers whose axes lead through the machine, which is paused for 1.5 s.
+The figures are the healthy nodes' waits in ms, from single runs. *Noise* stops each machine now and then, a quarter of them for 20 ms on average and about seven times a second.
+
+| | calm p99 | while it fails: p99 / longest | the same with noise: calm; p99 / longest | frames while calm, with noise |
+|---|--:|--:|--:|--:|
+| before | 130 | 300 / 630 | 175; 305 / 660 | 5.19 million |
+| only: a request for a spare climbs without losing a turn at each hop | 130 | 295 / 650 | | |
+| only: the spares' timeout may fall to three round trips | 130 | 150 / 305 | | |
+| both | 130 | 150 / 265 | 170; 185 / 290 | 5.30 million |
+| both, with six round trips | 130 | 155 / 325 | 175; 185 / 295 | 5.16 million |
+
+**The time went into one wait for the spares.** A machine on a controller's axis takes three trees from a slab of nodes. Their timeout was at least six round trips for each hop across the torus, which on long turns is always the limit of 400 ms.
+That was chosen when a spare brought four and a half times the bytes. On the bulk path it brings only votes, so the timers may now fall to what they have learned, twice the node's own usual wait. We took four round trips as the least, between the two that we tried.
+They fall only as entries are decided in time. Otherwise a quiet source would forget its usual wait, and open the spares for every entry.
+
+We did not build a notice that runs down the trees from a dead or silent machine. A node that decides heals the trees below it, so the notice would have to be taken back again, and it crosses the torus no faster than the entry.
+
+**What is left is a paused supplier.** The nodes in the machine's shadow have their votes, and wait for the bytes until a neighbour beside them has decided and a trial has run out. That source's longest wait was 325 ms before and 255 after. We left it.
+
+## Emptied nodes
+
+The 32 emptied nodes skipped 5,303 times, which is four times for each source. Their gaps were hardly wider than they had to be: 21.6 s of the load, where by arithmetic the logs kept about 24 of the first 44 s.
+The simulator did the same only once the logs were trimmed at different times, and the block's links were capped to stand for a busy machine. There were two causes.
+
+**A node began at the very floor.** It needs four trees for its first entry, some of which lead through nodes that are skipping too. By then the next trim had come, and each node's skip drew its neighbours after it.
+A neighbour whose log is being trimmed steadily now leaves [a margin](../docs/design/protocol.md#gaps-gap_policy) out of what it offers to such a node. The margin is the honest neighbour's word. One that the node added by itself would let two liars widen a gap.
+
+| 32 nodes and three sources; single runs | links | skips | gaps | entries absent from a stream | ready after, s |
+|---|---|--:|--:|--:|--:|
+| before | 6 times the load | 324 | 117 | 93 | 5.4 |
+| a margin, rounded to a power of two, and no spares meanwhile | | 119 | 97 | 105 | 4.9 |
+| the same, and a leap after 100 ms in place of 1 s | | 103 | 96 | 103 | 5.9 |
+| no spares meanwhile, and no margin | 3 times the load | 453 | 195 | 98 | over 6 |
+| **a margin** | | 125 | 107 | 109 | over 6 |
+| a margin, rounded | | 116 | 114 | 107 | over 6 |
+
+The torus was 8x6x4 for the first three rows, and 8x8x4 for the rest. One gap for each stream would be 96. The rounding gained nothing clear. The early leap made the nodes fill their holes from six neighbours at once. One liar could have kept the spares shut with a false floor. So only the plain margin is built.
+Taking the bulk path for the first entry after a gap gained nothing either.
+
+**A slow node never reached a vote.** With the margin, some nodes still stood for 3.5 s at one entry. They took a vote for every sixteenth entry, and their own slow link made each supplier fail its trial before sixteen had come. Each change of supplier dropped the unproven run.
+The run now stays. It was dropped so that nobody is blamed for another's entries, but only a session of decided entries leads to blame, and such a session still begins afresh.
+
+In `EmptiedMachine`, 18 nodes return on links of three times the load. After 10 s, 10 of them had caught up behind one gap with the margin alone, 7 with the kept run alone, and all 18 with both. Such a node still changes its supplier three times a second.
