@@ -456,3 +456,10 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 - **The simulator's check of a gap's width allows the margin of a skip** (`SupplyTracker::advertised`). An honest node's floor now counts up to a quarter of its log past its true floor, but only once that log has been trimming for 2 s. A liar's floor still counts for nothing, and the tests of `gap_test.cc` are unchanged.
 - **The lab lets an emptied node skip without `allow_skips`,** if logs are trimmed at all. In return it fails a run in which such a node gives up a message younger than two thirds of what the logs keep. It also charges any message that was shown and lies in a hole or a skip of the log.
+
+## The seeds' last episode
+
+[The episode of large values](rules-without-io.md) is new.
+
+- It no longer destroys the disks of more sentinels than [can recover by themselves](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk), which one run of 5,600 did. The earlier storms are unchanged.
+- The check on sending to a full link allows six requests for chunks beside its two other frames. No seed sent such a request before.

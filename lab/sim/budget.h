@@ -8,6 +8,7 @@
 #include <set>
 
 #include "lab/sim/world.h"
+#include "torus/sentinels.h"
 
 namespace toruscast::lab {
 
@@ -27,7 +28,7 @@ class Budget {
   // Each of these takes from the budget, or returns false.
 
   // A wipe, a rollback or rot.
-  bool forget(NodeId node) { return may_stop(node) && take(forgetful_, node); }
+  bool forget(NodeId node) { return may_stop(node) && !is_spared(node) && take(forgetful_, node); }
   // A liar that has signed entries to tell: replayed ones, or its own under a stolen key.
   bool arm(NodeId node) { return !is_controller(node) && take(armed_, node); }
 
@@ -48,6 +49,10 @@ class Budget {
     forgetful_.insert(controller);
   }
 
+  // From now on, enough sentinels keep their disks to end the others' doubts. Past that, the nodes
+  // rightly wait for `force-quorum`.
+  void spare_sentinels() { spares_sentinels_ = true; }
+
   // Every node has everything again, so the past no longer counts.
   void renew() {
     forgetful_.clear();
@@ -59,6 +64,16 @@ class Budget {
     if (!faulty.insert(node).second || holds()) return true;
     faulty.erase(node);
     return false;
+  }
+
+  bool is_spared(NodeId node) const {
+    if (!spares_sentinels_ || has_forgotten(node)) return false;
+    const Shape& shape = world_.shape();
+    std::vector<NodeId> sound = sentinels_of(shape);
+    const size_t witnesses = std::min(
+        sound.size() - sentinel_quorum(shape) + shape.max_fault_budget() + 1, sound.size() - 1);
+    std::erase_if(sound, [this](NodeId each) { return has_forgotten(each); });
+    return std::ranges::count(sound, node) > 0 && sound.size() <= witnesses;
   }
 
   bool holds() const {
@@ -82,6 +97,7 @@ class Budget {
 
   const World& world_;
   const bool keys_stolen_;
+  bool spares_sentinels_ = false;
   std::set<NodeId> forgetful_;
   std::set<NodeId> armed_;
   std::optional<NodeId> compromised_;

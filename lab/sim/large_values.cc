@@ -45,6 +45,7 @@ void Weather::hang_blob_disks(Source source, Duration length) {
 void Storm::send_large_values() {
   weather_.clear();
   if (outcome_.stranded || !world_.violation().empty()) return;
+  budget_.spare_sentinels();
   std::vector<MessageId> sent;
   std::vector<MessageId> small;
   const Source source = random_.pick(world_.sources());
