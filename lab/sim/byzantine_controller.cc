@@ -157,6 +157,8 @@ OwnedProofs ByzantineController::proofs_of(const Statement& statement) {
 static Header within_bounds(Header header) {
   header.index.value = std::clamp<uint64_t>(header.index.value, 1, uint64_t{1} << 62);
   header.first_seq.value = std::clamp<uint64_t>(header.first_seq.value, 1, uint64_t{1} << 62);
+  const size_t most_spans = header.note.last_trimmed == Seq() ? 0 : SettleNote::kMaxSpansBytes;
+  header.note.spans.resize(std::min(header.note.spans.size(), most_spans));
   return header;
 }
 
