@@ -56,6 +56,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
 - [independent-check.md](independent-check.md): episodes that passed a commit known to be wrong, and how they were sharpened
 - [checks-that-failed-at-random.md](checks-that-failed-at-random.md): a missing alarm, and a check that measured the scheduler
+- [races-in-tests.md](races-in-tests.md): the kinds of race that made cluster tests fail by chance, and how each was found
 - [lab.md](lab.md): how the lab measures
 - [the-labs-subscribers.md](the-labs-subscribers.md): why the lab starved its own subscribers, and one decoding for each machine
 - [rack-outages-in-the-lab.md](rack-outages-in-the-lab.md): outages that bite, and the most expensive way to ask for spares

@@ -443,6 +443,8 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - **A push may take more than one seq,** since it publishes its change again every 2 s. `test_state` reads the controller's seq after each push, and still demands the very next one of every message. Two tests of `test_manifest` compare their logs without those repeats, and now check the topics too.
   One test of `test_standby` publishes up to seq 5, where it published four times. In `test_apply`, three wait for the carrier's real last seq, and one has a carrier that may send no orders.
 - **Sites reserve their loopback addresses.** They used to draw them at random.
+- `test_a_node_does_not_confirm_an_order_whose_value_it_has_given_up` starts its node only once every other has evicted that value.
+- `PowerCutBeforeTheFence` waits for version 2 or a later one on each holder, since the fence may come meanwhile.
 - The canary of `test_so_it_does_if_its_daemon_and_apply_are_restarted…` must have the table before it is killed, and `test_origins` stops a node before it wipes it.
 
 ## Slack in an overload

@@ -39,6 +39,9 @@ endforeach()
 add_library(faulty_disk MODULE faulty_disk.cc)
 set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+add_library(lagging MODULE lagging.cc)
+set_target_properties(lagging PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 add_library(jumping_clock MODULE jumping_clock.cc)
 set_target_properties(jumping_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 

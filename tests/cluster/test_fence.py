@@ -164,7 +164,7 @@ class PowerCutBeforeTheFence(FaultTest):
         wait_until(is_revoked, "the controller has no keys")
         for holder in holders:
             holder.start()
-            wait_until(lambda: manifest_version(holder) == 2, "it knows of the revocation")
+            wait_until(lambda: manifest_version(holder) >= 2, "it knows of the revocation")
             holder.stop()
         stop(rest)
         start([*holders, *rest])

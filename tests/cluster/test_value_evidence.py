@@ -6,7 +6,7 @@ import unittest
 
 import raw_client as raw
 from faults import begin_again, wipe
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 from manifests import controller_setting
 from test_large_values import MIB, ValueCluster, blob_files, sha256
 
@@ -41,7 +41,8 @@ class Evidence(ValueCluster):
         self.far.stop()
         orders = {"small": b"small", "evicted": os.urandom(MIB), "kept": os.urandom(MIB)}
         for name, data in orders.items():
-            self.controller.publish(data, "--id", name, "--timeout", PATIENCE_S)
+            self.controller.publish(data, "--id", name, "--wait", "[0-7]", "--timeout", PATIENCE_S)
+        wait_until(lambda: all(len(blob_files(node)) == 1 for node in self.nodes[:8]), "no node can give it the first")
         self.far.start()
         self.far.wait_ready()
         self.controller.publish(b"small", "--id", "small", "--wait", "all", "--timeout", PATIENCE_S)
