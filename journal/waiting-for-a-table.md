@@ -63,6 +63,15 @@ That also ends a fourth case. One failing key used to stop the mark, and a job w
 The price is a job that fails though its table was installed. Its seq must have been replaced and trimmed, and some key that has changed since must be lacking.
 The first draft counted the keys that rollouts and approvals reserve as lacking, since the node gave the same answer for those as for a withheld key. It now says which it is.
 
+An independent test then found five more on real daemons, all where a key passes to another controller. Each again took a proof for granted.
+
+| fault | what was taken for granted |
+|---|---|
+| It ran before a deletion that a take-over had passed on. | A mark of 0 had reached a deletion whose seq the new owner does not know. The mark must now reach the owner's term. |
+| It ran on a trial that a take-over had ended. | A later success was a kept value, unless the node knew better. It now counts only if the node knows so. |
+| It ran after a deletion that `apply` had declined. | A key that had left the queue was installed. It is now set aside, like a withheld one. |
+| It ran on an older table, in two ways. | The present owner's keys descend from the named message. The node now asks the lineage, as `apply` does. |
+
 ## What it costs
 
 `bench/scheduler after` publishes 100 jobs of each kind from Python, alternately, with the table installed. This is one run on a crowded machine, with the time until the job starts.

@@ -466,7 +466,7 @@ std::optional<Delivery> Reconciler::sort_deletions(const Digest& slot, Fetched& 
           fmt::format("the program keeps a value that is not source {}'s; to remove that, delete "
                       "the key again: {} {}",
                       source, topic_, printable(deletion.message.key)));
-      key.newest.erase(source);
+      set_aside(slot, source);
     } else if (!is_own && !is_orphan) {
       reporter_.had_nothing_to_undo(deletion);
       key.newest.erase(source);

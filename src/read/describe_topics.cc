@@ -48,22 +48,6 @@ TopicRole role_of(std::string_view topic, const Controller& controller, const Pa
   return role;
 }
 
-void describe_dropped_values(std::string_view topic, const Parts& parts,
-                             std::vector<DroppedValues>& all) {
-  for (const auto& [source, member] : parts.settings.standby_groups.find(topic)->second.members) {
-    const Controller* controller = parts.settings.controller(source);
-    if (!controller) continue;
-    ManifestVersion dropped_in;
-    for (const ControllerKey& key : controller->keys) {
-      if (key.starts_after && key.first_version <= member.joined_at) dropped_in = key.first_version;
-    }
-    dropped_in = std::max(dropped_in, controller->state_dropped_in(topic));
-    if (dropped_in == ManifestVersion()) continue;
-    const auto last_seq = parts.version_marks.last_seq_before(source, dropped_in);
-    all.push_back({std::string(topic), source, last_seq.value_or(Seq(UINT64_MAX))});
-  }
-}
-
 // The good seq of a revocation that has yet to get its fence.
 Seq pending_good_seq(Source source, const Parts& parts) {
   const auto& manifests = *parts.manifests;
@@ -101,6 +85,27 @@ StreamDescription describe_log(Source source, const Log& log) {
 }
 
 }  // namespace
+
+void describe_dropped_values(std::string_view topic, const Parts& parts,
+                             std::vector<DroppedValues>& all) {
+  const StandbyGroup& group = parts.settings.standby_groups.find(topic)->second;
+  for (const auto& [source, member] : group.members) {
+    const Controller* controller = parts.settings.controller(source);
+    if (!controller) continue;
+    ManifestVersion dropped_in;
+    for (const ControllerKey& key : controller->keys) {
+      if (key.starts_after && key.first_version <= member.joined_at) dropped_in = key.first_version;
+    }
+    // Of several keepers, only the first owner's keys go on.
+    if (source != group.first_owner && controller->first_version < member.joined_at &&
+        controller->right_under(member.joined_at - 1, topic) == TopicRight::kState)
+      dropped_in = member.joined_at;
+    dropped_in = std::max(dropped_in, controller->state_dropped_in(topic));
+    if (dropped_in == ManifestVersion()) continue;
+    const auto last_seq = parts.version_marks.last_seq_before(source, dropped_in);
+    all.push_back({std::string(topic), source, last_seq.value_or(Seq(UINT64_MAX))});
+  }
+}
 
 reply::Streams describe_topics(const request::DescribeTopics& request, const Status& status,
                                const Parts& parts) {

@@ -1,5 +1,6 @@
 #include "read/wait_status.h"
 
+#include "read/describe_topics.h"
 #include "read/disguised_state.h"
 #include "read/topic_owner.h"
 #include "state/approval_gate.h"
@@ -34,6 +35,7 @@ struct KnownMessage {
   Index index{};
   std::optional<Change> change{};     // unless only a tombstone or a result is left
   std::optional<Seq> unknown_from{};  // as in AwaitedValue
+  Seq replaced_at{};                  // the same
 };
 
 KnownMessage known_value(std::string_view topic, std::string_view key, Index index,
@@ -95,10 +97,15 @@ KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& p
     if (!table.topics().contains(result->topic))
       return {KnownMessage::kOrder, result->topic, result->key};
     // A prefix can be held only against the key itself, which the value that replaced it has too.
-    known = known_from_state({source, store.last_with_key_of(*result)}, false, parts.keeper);
+    const Seq last = store.last_with_key_of(*result);
+    known = known_from_state({source, last}, false, parts.keeper);
     if (known.kind == KnownMessage::kBeingRead) return known;
-    return {KnownMessage::kValue, result->topic, result->key,
-            known.key == result->key ? known.key_text : std::nullopt};
+    if (known.key != result->key) return {KnownMessage::kValue, result->topic, result->key};
+    return {.kind = KnownMessage::kValue,
+            .topic = result->topic,
+            .key = result->key,
+            .key_text = known.key_text,
+            .replaced_at = last};
   }
   if (store.may_be_in_hand(source, seq, now)) return {KnownMessage::kInHand};
   // The log waits at a hole that it is filling, and so does the table after a gap.
@@ -148,6 +155,7 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
   const state::ApprovalGate gate(value.topic, parts.settings, parts.keeper);
   if (!gate.check_is_sure()) return;
   value.newest = Seq();
+  value.term_first = term.copied_after + 1;
   if (!message.slot) {
     if (value.keeper != value.source || value.seq <= term.copied_after)
       value.withheld = "its topic has changed hands, and this node has forgotten its keys";
@@ -193,6 +201,20 @@ std::optional<std::string> why_void(MessageName name, const KnownMessage& messag
   return std::nullopt;
 }
 
+// Whether the owner's keys descend from those that this message has changed.
+bool is_inherited(MessageName name, const TopicOwner& owner, const Parts& parts) {
+  std::vector<DroppedValues> dropped;
+  describe_dropped_values(owner.topic, parts, dropped);
+  const auto drops_it = [&](const DroppedValues& each) {
+    return each.source == name.first && name.second <= each.last_seq;
+  };
+  const auto covers_it = [&](const MessageName& after) {
+    return after.first == name.first && after.second < name.second;
+  };
+  return std::ranges::any_of(owner.inherits_after, covers_it) &&
+         std::ranges::none_of(dropped, drops_it);
+}
+
 WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, const Parts& parts) {
   const auto [source, seq] = name;
   const Controller* controller = parts.settings.controller(source);
@@ -202,6 +224,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, c
   results::AwaitedValue value{message.topic, message.key, source, seq, source, seq};
   value.key_text = message.key_text;
   value.unknown_from = message.unknown_from;
+  value.replaced_at = message.replaced_at;
   const TopicOwner owner = parts.owners.has_group(message.topic)
                                ? describe_owner(message.topic, parts)
                                : TopicOwner{.source = source};
@@ -210,13 +233,16 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, c
     value.keepers_first = owner.copied_after + 1;
   }
   if (owner.obstacle.empty()) describe_newest(message, owner, value, parts);
+  const bool is_of_earlier_term =
+      value.keeper != source || (seq <= owner.copied_after && value.newest != seq);
+  const bool has_come_down = is_of_earlier_term && is_inherited(name, owner, parts);
   // A new owner vouches for what it has copied, whatever has become of the old one since.
-  const bool is_copied = value.keeper != source && message.slot && !value.is_gone &&
-                         std::ranges::any_of(owner.inherits_after, [&](const MessageName& after) {
-                           return after.first == name.first && after.second < name.second;
-                         });
+  const bool is_copied = has_come_down && value.keeper != source && message.slot && !value.is_gone;
   if (const auto reason = why_void(name, message, parts); reason && !is_copied)
     return {WaitStatus::kFailed, *reason};
+  // The owner's value of that key may then be the older of the two.
+  if (is_of_earlier_term && !has_come_down)
+    return {WaitStatus::kFailed, "a take-over has left it out"};
   return parts.results.wait_status_of(value);
 }
 

@@ -155,9 +155,10 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_of(const AwaitedValu
          std::ranges::subrange(results.lower_bound({first}), results.end())) {
       if (each.key != value.key || !(each.is_of_this_run || each.has_expired_since)) continue;
       const bool is_itself = source == value.source && id.seq == value.seq;
-      const Seq newest = source == value.keeper ? value.newest.value_or(Seq()) : Seq();
-      // What is later than the key's newest value is only on trial.
-      if (!is_itself && newest > Seq() && id.seq > newest) continue;
+      const Seq newest = std::max(source == value.keeper ? value.newest.value_or(Seq()) : Seq(),
+                                  source == value.source ? value.replaced_at : Seq());
+      // What is later than the key's newest known value may only be on trial.
+      if (!is_itself && id.seq > newest) continue;
       if (each.is_of_this_run && each.result.outcome == Outcome::kSucceeded) {
         if (is_itself || id.seq == newest || !history->second.has_gone_back_from(id)) return true;
         continue;
@@ -188,7 +189,7 @@ std::optional<WaitStatus> ResultStore::Applier::wait_status_by_mark(
   const PassedValues& mark = *history->second.passed;
 
   if (*value.newest > Seq() || value.is_gone) {
-    if (mark.last < *value.newest) return waiting;
+    if (mark.last < std::max(*value.newest, value.term_first)) return waiting;
     if (!failing.contains(value.key) && !mark.may_lack_key_changed_at(*value.newest))
       return WaitStatus{WaitStatus::kApplied};
     // If no result can have been dropped, the program has yet to run it.

@@ -31,6 +31,11 @@ struct AwaitedValue {
   std::optional<std::string> key_text{};  // unless only its hash is known
   // If it is set, this stands for all messages from that seq up to `seq`, whose keys are unknown.
   std::optional<Seq> unknown_from{};
+  // The first seq of the keeper's present term. An earlier mark says nothing of what has gone
+  // since.
+  Seq term_first{};
+  // A later value of the source that is known to have this key, if `newest` is not known.
+  Seq replaced_at{};
 };
 
 }  // namespace toruscast::results
