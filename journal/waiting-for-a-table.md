@@ -63,7 +63,7 @@ That also ends a fourth case. One failing key used to stop the mark, and a job w
 The price is a job that fails though its table was installed. Its seq must have been replaced and trimmed, and some key that has changed since must be lacking.
 The first draft counted the keys that rollouts and approvals reserve as lacking, since the node gave the same answer for those as for a withheld key. It now says which it is.
 
-An independent test then found five more on real daemons, all where a key passes to another controller. Each again took a proof for granted.
+An independent test then found six more on real daemons, all where a key leaves its controller. Each again took a proof for granted.
 
 | fault | what was taken for granted |
 |---|---|
@@ -71,6 +71,7 @@ An independent test then found five more on real daemons, all where a key passes
 | It ran on a trial that a take-over had ended. | A later success was a kept value, unless the node knew better. It now counts only if the node knows so. |
 | It ran after a deletion that `apply` had declined. | A key that had left the queue was installed. It is now set aside, like a withheld one. |
 | It ran on an older table, in two ways. | The present owner's keys descend from the named message. The node now asks the lineage, as `apply` does. |
+| It ran on a table that had been dropped and trimmed. | A result on a topic that is no longer state is an order's. The node now asks when the topic was dropped. |
 
 ## What it costs
 

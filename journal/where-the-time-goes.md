@@ -7,6 +7,7 @@ A run on 32 cores holds at most a few hundred nodes, and has neither a network n
 1. Now that challenges cause no flood, where does the time of an order go at the peak on 4,096 nodes, and what do the machines spend their cores on?
 2. What is the least that these machines could need?
 3. After each large change to the data path: does the peak hold, and if not, what ran out?
+4. With seals that follow the orders, writes in two waves and cheaper lagging nodes, what do the wait and the CPU come to on real machines? And what do three failing machines add to the calm of the same run?
 
 ## How it was counted
 

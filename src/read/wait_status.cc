@@ -81,6 +81,18 @@ KnownMessage known_from_state(MessageName name, bool needs_transaction, state::K
   return known_value(deletion->second.topic, deletion->second.key, deletion->second.index);
 }
 
+// A result does not say whether it is an order's, which counts for good, or a value's.
+bool may_have_been_state(MessageName name, const std::string& topic, const Parts& parts) {
+  const auto [source, seq] = name;
+  if (parts.keeper.table(source).topics().contains(topic)) return true;
+  const Controller* controller = parts.settings.controller(source);
+  if (!controller) return false;
+  const ManifestVersion dropped_in = controller->state_dropped_in(topic);
+  return controller->right(topic) >= TopicRight::kState ||
+         (dropped_in > ManifestVersion() &&
+          seq <= parts.version_marks.last_seq_before(source, dropped_in).value_or(seq));
+}
+
 KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& parts, Time now) {
   const auto [source, seq] = name;
   const Cursor cursor{source, seq};
@@ -91,10 +103,9 @@ KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& p
   KnownMessage known = known_from_state(name, needs_transaction, parts.keeper);
   if (known.kind != KnownMessage::kLost) return known;
 
-  const state::Table& table = parts.keeper.table(source);
   const results::ResultStore& store = parts.results;
   if (const auto result = store.find_message(source, seq)) {
-    if (!table.topics().contains(result->topic))
+    if (!may_have_been_state(name, result->topic, parts))
       return {KnownMessage::kOrder, result->topic, result->key};
     // A prefix can be held only against the key itself, which the value that replaced it has too.
     const Seq last = store.last_with_key_of(*result);

@@ -115,6 +115,18 @@ class Trimmed(WaitingTest):
         self.launch("job", "0:1", "0:2")
         self.assert_released("job")
 
+    def test_the_result_of_a_dropped_value_is_not_taken_for_that_of_an_order(self):
+        self.TABLES = "tables"
+        self.begin_with_a_short_log()
+        change_manifest(self, controller_setting(0, topics=["launch", "tables"], state_topics=["tables"]))
+        self.start_installer()
+        self.start_apply()
+        table = self.table()
+        self.assertEqual(self.result(self.launch("early", table)).outcome, "succeeded")
+        change_manifest(self, controller_setting(0, topics=["launch"], state_topics=[]))
+        self.trim(int(table[2:]))
+        self.assert_unmet(self.launch("job", table), "job", "dropped with its topic")
+
     def test_a_replaced_value_keeps_its_key_and_its_transaction(self):
         self.begin_with_a_short_log()
         self.start_installer("--prefix", "a/")
