@@ -38,6 +38,7 @@ The last of these got through 100 seeds while we only asked nodes that had just 
 The seeds found no false acknowledgement and no wrong value. They did find that a node sent a large value's receipts to a link whose queue was full, which it no longer does. Requests for chunks do so by design, and the check allows as many as can be under way.
 
 In 5,600 runs of this episode alone, one failed. A block of nodes had lost 13 of the 18 disks, which left too few sound sentinels to end the others' doubts, and the nodes rightly waited for `force-quorum`. The episode now keeps within that limit. The earlier storms of a seed can still pass it.
+A later run failed because the ledger took an offer for being on every node while it was still on its way. An offer has no seq, and the calm had waited only for seqs.
 
 ## `apply` is not in the simulator
 

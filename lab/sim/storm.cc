@@ -137,11 +137,11 @@ void Storm::clear_up() {
     calm({});
   }
   // The waits above go by seqs, and the entry that names a new version of the manifest may have
-  // none.
+  // none. Nor has one that offers large values.
   const auto lacks_last_entry = [this] {
     for (const Source source : world_.sources()) {
       const EntryPtr last = world_.ledger().last_entry(source);
-      if (!last || last->header().manifest == kFirstManifest) continue;
+      if (!last || (last->header().manifest == kFirstManifest && !last->offers())) continue;
       for (const NodeId node : world_.nodes()) {
         const Machine& machine = world_.machine(node);
         if (!machine.running() || machine.store().durable_next(source) <= last->index())
