@@ -328,9 +328,10 @@ Time BulkReceiver::judge_supplier() {
   Time wake = Time::max();
   for (const bool is_further : {false, true}) {
     std::optional<Trial>& trial = trials_[is_further];
-    if (trial &&
-        (run_.end() >= trial->goal ||
-         (run_.end() > trial->began_at && link_bytes >= trial->link_bytes + budget_bytes() / 2))) {
+    // While this node's own links are full, no other neighbour's entries would come sooner.
+    const bool is_busy =
+        trial && (context_.is_congested() || link_bytes >= trial->link_bytes + budget_bytes() / 2);
+    if (trial && (run_.end() >= trial->goal || (run_.end() > trial->began_at && is_busy))) {
       trial.reset();
       slow_suppliers_ = 0;
     }

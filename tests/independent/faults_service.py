@@ -319,7 +319,8 @@ class LongServiceFaults(ServiceFaults):
     def mended_beside_a_villain(self, kind):
         """While a controller equivocates, its neighbour is reimaged, or lies and is repaired. Then another node lies.
 
-        The controller then restarts honestly, which has to do, but for the one case in which the fault model asks for a revocation.
+        The controller then restarts honestly, which has to do, unless that neighbour has come back among rival locks.
+        The manual then asks for a revocation: see known issue 130.
         """
         villain = self._villain
         key = {villain.id: str(villain.folder / "signing.key")}
@@ -328,6 +329,10 @@ class LongServiceFaults(ServiceFaults):
         def forgot():
             status = self.cluster.nodes[beside[0]].status()
             return status and any(source["forgot"] for source in status["sources"])
+
+        def abstains():
+            status = self.cluster.nodes[beside[0]].status()
+            return status and any(source["abstains"] for source in status["sources"])
 
         with self._compromised([]):
             villain.act({"kind": "equivocate", "until_unix_ns": time.time_ns() + 120 * 10**9})
@@ -339,7 +344,7 @@ class LongServiceFaults(ServiceFaults):
             villain.end()
             villain.start()
             ready = self.cluster.wait_for([villain.id], {}, ready=True)
-            if not ready and kind == "wipe" and self._villain_names_locks() and forgot():
+            if not ready and self._villain_names_locks() and (forgot() if kind == "wipe" else abstains()):
                 print(time.strftime("%T"), f"  neighbours of {villain.id} are locked, so it is revoked", flush=True)
                 villain.end()
                 self._fence_and_replace([])

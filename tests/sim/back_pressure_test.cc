@@ -273,6 +273,36 @@ TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
   EXPECT_EQ(pulls_of_trimmed, 0);
 }
 
+// They take the bulk path. A node that blamed its own queue on its supplier would change that
+// several times a second, and throw away what was under way.
+TEST(LongTurns, NodesWithFullLinksKeepTheirSuppliers) {
+  World world(
+      {.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .long_turns_in_four = 4});
+  ASSERT_TRUE(world.settle(5s));
+  std::vector<NodeId> far = world.nodes();
+  std::erase_if(far, [&](NodeId node) {
+    return node == NodeId(0) || std::ranges::count(world.neighbours(NodeId(0)), node) > 0;
+  });
+  int changes = 0;
+  for (const NodeId node : far) {
+    world.network().set_receive_rate(node, 2 * kSlowBytesPerS);
+    world.machine(node).intercept({.on_send = [&](Port, const Frame& frame) {
+      const auto* request = std::get_if<BulkRequest>(&frame);
+      changes += request && request->credit == 0;
+      return true;
+    }});
+  }
+  for (int tick = 0; tick < 500; ++tick, world.run_for(10ms)) {
+    if (world.controller(kSource).publisher()->waiting() == 0)
+      world.publish(kSource, 3 * kMessageBytes, false, Content::kPooled);
+  }
+  uint64_t delivered = 0;
+  for (const NodeId node : far) delivered += world.machine(node).delivered(kSource).value;
+  EXPECT_GT(delivered * 3 * kMessageBytes / far.size() / 5, kSlowBytesPerS);
+  EXPECT_LT(changes, 130);
+  EXPECT_EQ(world.violation(), "");
+}
+
 // The disks of the controller's machine stall, while one far node is slower than the load for good.
 TEST(SlowDisks, BesideAControllerGiveASlowNodeNoHoldAfterwards) {
   World world({.shape = *Shape::parse("4x3x3"),
