@@ -465,3 +465,7 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 - It no longer destroys the disks of more sentinels than [can recover by themselves](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk), which one run of 5,600 did. The earlier storms are unchanged.
 - The check on sending to a full link allows six requests for chunks beside its two other frames. No seed sent such a request before.
+
+## A repaired neighbour among rival locks
+
+**Looser:** `mended_beside_a_villain lie` in the independent check now revokes the controller if it names locked neighbours with all its links up, and the repaired neighbour abstains. That is [known issue 130](bugs/restart-among-rival-locks.md), which has a test of its own. The form with a reimaged neighbour did so already.

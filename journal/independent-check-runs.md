@@ -451,5 +451,7 @@ All but the last of these played `all.py --small --seed 367662`.
 - **1726a31b,** on 32 cores with a load average of up to 245, was stopped after 15 runs. Five broke B5's bound of 30 s. In the three whose records we read, the first late node was `ready` within 40 s, and in one an `apply` was still handing over keys when the run ended.
   Four of the five held at a6d817a1 with a load average of about 50. The fifth is `service-long`.
 - **a6d817a1** is on [the page of promises](../docs/development/promises.md). Its three flags came from the manifest that the rogue had left in a node's folder. A revocation followed by `missing_state` showed all three in one run, and none once the check removed that file.
-  One more run of `service-long` on that seed, on four cores that other clusters shared, did not get that far. After `mended_beside_a_villain lie`, the compromised controller and one other node were not ready within 30 s. Its cause was not shown.
+  One more run of `service-long` on that seed, on four cores that other clusters shared, did not get that far. After `mended_beside_a_villain lie`, the compromised controller and one other node were not ready within 30 s. Its cause was not shown then.
+- **Shortly before 9e289ebc,** `service-long` held on that seed. That episode alone then stalled in three tries of three, and `status` showed [known issue 130](bugs/restart-among-rival-locks.md): the controller named two locked neighbours, and the repaired one abstained.
+  So the check was wrong to ask for a revocation only beside a reimaged neighbour. With the revocation, two of those tries held.
 - **daf4b940.** An independent test with a checker of its own judged a longer list of 127 promises, on four cores, with 202 faults and 21,400 writes. 125 held, about 15 of them only in part. R5 broke by [a known issue](bugs/log-passes-retain-bytes.md), and one was not exercised. One run of it at 2b3299b9 flagged nothing. That checker is not in this repository.

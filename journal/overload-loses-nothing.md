@@ -56,4 +56,8 @@ That was measured before the last two of them.
 Once more than a few nodes have reached their backstops, publishers get half of what those take until half of the window is free. Before, they got all of it, with no slack.
 
 Nine controllers that all began to flood in the same millisecond still lost messages on logs of 24 MiB, which is less than the 3.2 MiB for each that the promise asks for.
-With 48 MiB in segments of 2 MiB, *used* reached 0.9. Their neighbours' staged entries outgrow such segments.
+They did so with 32 MiB too, after 5 to 7 s, also with a quarter of the guaranteed rates. With 48 MiB *used* reached 0.9 in 3 s, and with 100 MiB 0.36. **This is still open,** as known issue 138.
+
+They sent 16 to 18 MB in the first second, in which the slow nodes held up their trees and so hid them from each other. The neighbours of several controllers logged up to 1.4 times that.
+Counting other streams for 3/4 in place of 4/7 still lost messages in one seed of two. Counting them in full left *used* at 0.95 and 0.97, and would cost the busiest controller its place as the first to wait.
+Equal shares, as in 0.3.0, should not have this race.

@@ -18,4 +18,4 @@ Such a statement takes a new level, and was not built: the controller could stil
 
 **What to do.** Revoke the controller, as after any compromise.
 
-**Test.** `KnownIssueOfARestartAmongRivalLocks` in `tests/sim/compromised_controller_test.cc` is expected to fail, and shows that a revocation ends the wait. The independent suite `service-long` can fail for it.
+**Test.** `KnownIssueOfARestartAmongRivalLocks` in `tests/sim/compromised_controller_test.cc` is expected to fail, and shows that a revocation ends the wait. The independent suite `service-long` often meets it, and then revokes the controller.

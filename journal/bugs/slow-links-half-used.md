@@ -18,6 +18,20 @@ The queue is mended. The rate has risen to about 72%, and is still **open** agai
 Two of these trials went too far. A path can really grow longer, so a link is now drained and timed anew after 256 slow answers. And only a batch that has been held back waits: a longer wait, for every batch of a pulled stream, delayed lone messages.
 As built, three seeds gave 71 to 74%. Since [lags are dated](quiet-source-looks-young.md), seeds 1 to 6 give 77, 74, 77, 72, 78 and 69%. Four shards with no pulls gave 85%, but [lose where several sources overload the links](../storms.md).
 
-**Test.** `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` plays seeds 1 to 6 with both answers. The worst is expected to miss 75%, and the best must reach it.
+**Where the rest goes.** With 64 KB messages and ample logs, distant nodes delivered 1.2 of their 2 MB/s while the controller's neighbours took 1.8. Their links were idle, and they got 1.8 once those neighbours had no cap.
+So the likely cause is the queue of proposals into each neighbour. Pulls and credit wait in it, and the neighbour takes that delay for a queue on its own way out. To tell the two apart takes one-way delays, which no frame carries.
+
+**On long turns.** 27 daemons with `pace_us = 10000` were capped at 5 MB/s, and three controllers offered 6.3 MB/s in messages of 64 KB. Nothing was missing in any run.
+
+| build | MB/s delivered, in each run | bytes on the wire for each |
+|---|---|--:|
+| 0.3.0 | 4.27, 4.21, 4.07 | 1.02 |
+| with the bulk path | 3.25, 3.21, 3.35 | 1.16 to 1.20 |
+| a congested node leaves that path, unless it lacks cores; not kept | 2.89 | 1.34 |
+| **a congested node keeps its supplier while entries come** | 3.56, 3.72 | 1.07 to 1.08 |
+
+A node took its own queue for a slow supplier, and changed it several times a second. Leaving the path did best in the simulator, but not on real daemons. The 13% that remain are open.
+
+**Test.** `NodesWithFullLinksKeepTheirSuppliers` in `tests/sim/back_pressure_test.cc`. `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` plays seeds 1 to 6 with both answers. The worst is expected to miss 75%, and the best must reach it.
 
 That asks less than the test before it, in which seed 1 had to reach 75%. Since orders wait to settle, the six give 72, 71, 73, 68, 68 and 71%. With the early answer they give 74, 71, 71, 86, 71 and 76%.
