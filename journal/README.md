@@ -128,6 +128,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [runs-of-616cdb1.md](runs-of-616cdb1.md): The runs on 4,096 nodes before the data path was rebuilt
 - [where-the-time-goes.md](where-the-time-goes.md): Where the time goes at full size, and what stands in the way
 - [bulk-path.md](bulk-path.md): votes from six trees, and bytes from one neighbour
+- [cheaper-when-behind.md](cheaper-when-behind.md): what a starved node leaves out, and the roofline of catching up
 - [flow-control.md](flow-control.md): a scheduler for each link, and pulling when behind. It ends the collapse
 - [capping-nodes.md](capping-nodes.md): a bottleneck for the lab, and how a9480c5 collapses behind it
 - [fleet-report.md](fleet-report.md): a report that names the machines behind the tail, from small summaries
