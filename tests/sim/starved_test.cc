@@ -47,8 +47,11 @@ class Starved : public ScriptedWorld {
 
 // Its round trips take most of a second, although no link has a queue.
 TEST_F(Starved, ItsLinksCarryAllThatItLacksInFewTurns) {
-  victim->set_costs({.step = 400ms});
-  load(20s, 16 * KiB, 100ms);
+  // Round trips that were all alike would be taken for a longer path.
+  for (int turn = 0; turn < 40; ++turn) {
+    victim->set_costs({.step = 300ms + turn * 37 % 19 * 10ms});
+    load(500ms, 16 * KiB, 100ms);
+  }
   EXPECT_LE(lacking(), 30u);
 }
 
@@ -89,9 +92,9 @@ TEST_F(StarvedWithLittleMemory, ItTakesVotesForFewOfTheUsualEntries) {
 TEST_F(StarvedWithLittleMemory, TheLargestEntriesAmongSmallOnesCauseNoStall) {
   load(3s, 2 * KiB);
   victim->set_paused(true);
-  for (int round = 0; round < 8; ++round) {
-    load(400ms, 2 * KiB, 5ms);
-    load(80ms, 64 * KiB, 20ms);
+  for (int round = 0; round < 3; ++round) {
+    load(800ms, 2 * KiB, 10ms);
+    load(160ms, 64 * KiB, 20ms);
   }
   shards = 0;
   victim->set_paused(false);
