@@ -28,6 +28,8 @@ A flood that turns the logs over can also carry them past a late node, whose `lo
 
 **A push is taken for one seq.** The controller publishes a change again every 2 s until it is in force. Tests now read the seq, or leave the repeats out.
 
+**A change that is in force is taken to be everywhere.** That too needs only a quorum. `change_manifest` waits for the nodes, and a bare `push` does not.
+
 **A wait is for a state that passes.** One test waited for version 7 on 25 nodes in turn, though a fence made it 8 three seconds later. It had passed for as long as the test was quick.
 
 **Two sites draw the same addresses.** Sites that `init` has written all listen on port 7400, and drew one of 46,500 subnets. We saw one collision in about 6,000 cases. `reserve_subnet` now binds an abstract socket for each subnet, which ends with its process.

@@ -6,7 +6,7 @@ import unittest
 import test_fence
 from faults import FaultTest
 from harness import PATIENCE_S, wait_until
-from manifests import controller_setting, push, sign
+from manifests import change_manifest, controller_setting
 
 LOCK = ("--topic", "routes", "--key", "lock", "--id", "mine", "--timeout", str(PATIENCE_S))
 
@@ -16,7 +16,8 @@ class CutOffKeeper(FaultTest):
 
     def give_topic_to(self, keeper, other):
         keeps = controller_setting(keeper, topics=["launch", "routes"], state_topics=["routes"])
-        push(self.nodes[0], sign(self, keeps, controller_setting(other, topics=["launch"], state_topics=[])))
+        gives_it_up = controller_setting(other, topics=["launch"], state_topics=[])
+        change_manifest(self, keeps, gives_it_up, nodes=self.at(keeper))
 
     def test_it_acknowledges_neither_that_publish_nor_its_retry(self):
         self.plane, keeper = self.nodes[18:], self.nodes[26]

@@ -105,6 +105,7 @@ class Push(ManifestTest):
         push(self.controller, second)
         self.assertEqual(json.loads(self.try_push(second, "--json").stdout)["changed"], False)
         self.assert_fails(self.try_push(rival), "second draft of version 2")
+        wait_until(lambda: manifest_version(self.nodes[26]) == 2, "the other controller has the second version")
         push(self.nodes[26], third)
         wait_until(lambda: manifest_version(self.controller) == 3, "it has the third version")
         self.assert_fails(self.try_push(second), "it is old")
