@@ -273,6 +273,7 @@ Time BulkReceiver::step(Situation situation) {
       set_supplier(std::nullopt);
       restart_timers();
       stride_ = 0;
+      context_.overdrawn_runs -= std::exchange(is_overdrawn_, false);
       slow_suppliers_ = 0;
       awaits_bytes_ = false;
     }

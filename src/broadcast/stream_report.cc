@@ -32,7 +32,8 @@ void Stream::report(Time now, bool tick) {
     in_full |= std::exchange(floor_at_report_, floor) != floor;
   }
   if (has_moved || in_full) bulk_sender_.reserve_cache();
-  if (bulk_.awaits_bytes() || waits_for_disk_) {
+  // A node whose disk hangs has time to spare, and nothing to gain by saving work.
+  if (waits_for_disk_ ? has_moved_since(now - NodeLag::kMemory) : bulk_.awaits_bytes()) {
     context_.lag.note_held_up(source(), lag_balancer_.lag(), now);
   } else if (kept_up_) {
     context_.lag.note_level(source());

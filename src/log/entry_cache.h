@@ -57,7 +57,7 @@ class EntryCache {
       const auto [recent, location, size] = durable_.front();
       durable_.pop_front();
       durable_bytes_ -= size;
-      if (recent->entries[recent->spared].index < recent->wanted_from) {
+      if (recent->spared == 0 && recent->entries.front().index < recent->wanted_from) {
         recent->entries.pop_front();
         continue;
       }
