@@ -26,6 +26,8 @@ bool EntryRun::append(Bytes bytes) {
   if (!empty() && entry->header().previous != entries_.back()->digest()) return false;
   // planted: the-bodies-of-a-run-are-not-checked
   if (!entry->body_matches()) return false;
+  // By the time it is decided, the body will have left the processor's caches.
+  std::ignore = entry->ids_after();
   bytes_ += bulk_cost(entry->bytes().size());
   entries_.push_back(std::move(entry));
   return true;

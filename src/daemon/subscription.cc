@@ -1,3 +1,4 @@
+#include "base/prefetch.h"
 #include "daemon/subscription.h"
 
 #include <algorithm>
@@ -148,6 +149,9 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
     return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
            is_state(message.topic);
   };
+  // Each message is found from the one before, so the walk would wait for memory at every step.
+  if (with_data_ && !topics_ && seq >= position.next)
+    prefetch(entry.body().data(), entry.body().data() + entry.body().size());
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
     if (seq >= position.next && wants(message.topic) && !is_hidden(message)) {
