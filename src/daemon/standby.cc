@@ -31,8 +31,9 @@ bool Standby::attempt(const std::function<void()>& call, bool will_block) {
   if (attempts_ == 0) second_ = std::thread([this] { lead_and_follow(/*leads=*/false); });
   const uint64_t number = under_way_ = ++attempts_;
   // A long turn may end one commit and begin the next, so two calls in a row are still rare.
-  const bool is_rare = now - std::exchange(attempt_before_last_, last_attempt_) > 2 * kPatience ||
-                       now - last_attempt_ > kPatience;
+  const bool is_rare =
+      now - std::exchange(attempt_before_the_last_, last_attempt_) > 2 * kPatience ||
+      now - last_attempt_ > kPatience;
   last_attempt_ = now;
   if (will_block) {
     under_way_ = kGivenUp;

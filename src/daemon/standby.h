@@ -37,7 +37,7 @@ class Standby {
   std::mutex mutex_;
   Time alarm_at_;
   Time last_attempt_;
-  Time attempt_before_last_;
+  Time attempt_before_the_last_;
   uint64_t attempts_ = 0;
   uint64_t under_way_ = 0;  // the number of the attempt that the loop is waiting for, or 0
   bool finished_ = false;
