@@ -65,3 +65,10 @@ The simulator has the wave's turns, but holds no link back, which to the protoco
 The variants ran side by side on the relays of one cluster, the first two with 24 relays each and the others with six, on a busy host.
 **We expected much from light turns,** since the profile looks like cold code, and the model gave deciding late a cost of only 2 ms. But the cost of a turn is in its packets and in receiving them.
 The last row suggests that daemons on one core evict each other's branch predictions. It would help only where nodes share a machine, and would give up a defence, so we did not pursue it.
+
+## Beside it
+
+A node with one turn in a period ends one commit and begins the next in that turn. The standby thread took the second call for one of many, and left its alarm set.
+On a real disk it then woke in vain 36 times in a second of `strace`. It now wakes once.
+
+A relay also hashes an entry's publish ids while the body is still in the caches, and fetches a body at once before it walks it for a subscriber. The two walks had about 2 and 1.5% of the profile. **What these changes gain is not measured.**

@@ -39,4 +39,4 @@ The rule needs no estimate of that rate: the spacing is 200 ms, and passes half 
 
 **We expected more from the skew.** But the busiest controller already sealed sooner, because its entries are full, and the other 39 differ only sixfold. Each further 3 ms would cost about 0.001 core on every node, so we kept the number of entries.
 
-The rule at first applied to turns of 2.5 and 5 ms too. Behind slow links many orders always wait, so the entries shrank, and `SlowLinks` found less than half of the bytes to be payload. Short turns keep their fixed spacing.
+Turns under 10 ms keep their fixed spacing. Behind slow links many orders always wait, so by reading the rule would shrink the entries just where their votes cost most.

@@ -1,5 +1,5 @@
-#include "base/prefetch.h"
 #include "daemon/subscription.h"
+#include "base/prefetch.h"
 
 #include <algorithm>
 #include <set>
