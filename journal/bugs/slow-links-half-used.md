@@ -32,6 +32,9 @@ So the likely cause is the queue of proposals into each neighbour. Pulls and cre
 
 A node took its own queue for a slow supplier, and changed it several times a second. Leaving the path did best in the simulator, but not on real daemons. The 13% that remain are open.
 
+Without a cap, one controller was offered 59 MB/s. 0.3.0 took all of it in three runs, and this release 47 to 50, with most seconds at 51 to 53. That is 512 KiB in each turn, which is what one link may queue, and the bulk path uses one link.
+Leaving that path in a storm was not built, since a starved node that catches up looks like one. On a crowded machine both builds varied by a third, and an earlier build took only 11 to 13 MB/s in runs of 2 s, where 0.3.0 took 28 to 36. That was not traced.
+
 **Test.** `NodesWithFullLinksKeepTheirSuppliers` in `tests/sim/back_pressure_test.cc`. `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` plays seeds 1 to 6 with both answers. The worst is expected to miss 75%, and the best must reach it.
 
 That asks less than the test before it, in which seed 1 had to reach 75%. Since orders wait to settle, the six give 72, 71, 73, 68, 68 and 71%. With the early answer they give 74, 71, 71, 86, 71 and 76%.
