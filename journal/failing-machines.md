@@ -67,3 +67,22 @@ Taking the bulk path for the first entry after a gap gained nothing either.
 The run now stays. It was dropped so that nobody is blamed for another's entries, but only a session of decided entries leads to blame, and such a session still begins afresh.
 
 In `EmptiedMachine`, 18 nodes return on links of three times the load. After 10 s, 10 of them had caught up behind one gap with the margin alone, 7 with the kept run alone, and all 18 with both. Such a node still changes its supplier three times a second.
+
+## On real daemons
+
+`bench/failing-machines.toml` has 512 daemons on turns of 10 ms, and 1,500 orders a second from 40 controllers. One block of 32 is paused, one is killed and one is emptied. It ran on one quiet machine of 32 cores, with the logs on tmpfs.
+The runs alternated between 32d0a27c and the same commit without the changes above, three times each. The table gives the range of each figure. Every promise held in all six.
+
+| | without | with |
+|---|--:|--:|
+| p99 to the last healthy node while calm, ms | 296 to 331 | 295 to 303 |
+| the same while blocks fail and return | 563 to 579 | 355 to 369 |
+| their ratio | 1.74 to 1.96 | **1.18 to 1.22** |
+| that ratio for all nodes' waits together | 1.13 to 1.17 | 1.12 to 1.15 |
+| gaps on the emptied nodes, which have 1,280 streams | 2,259 to 2,462 | **1,280** |
+| their skips | 3,166 to 4,130 | 1,466 to 1,502 |
+| the youngest message that they gave up, s | 13.3 to 13.4 | 10.4 to 10.5 |
+| the last of them had caught up after, s | 3.3 to 3.9 | 2.7 to 2.9 |
+| cores a node | 0.049 to 0.051 | 0.049 to 0.050 |
+
+So the margin costs an emptied node about 3 s of its oldest history here. These runs have no disk, no network and no starved machine, and they do not show what each change gains alone.
