@@ -71,4 +71,4 @@ The last row suggests that daemons on one core evict each other's branch predict
 A node with one turn in a period ends one commit and begins the next in that turn. The standby thread took the second call for one of many, and left its alarm set.
 On a real disk it then woke in vain 36 times in a second of `strace`. It now wakes once.
 
-A relay also hashes an entry's publish ids while the body is still in the caches, and fetches a body at once before it walks it for a subscriber. The two walks had about 2 and 1.5% of the profile. **What these changes gain is not measured.**
+A relay also hashes an entry's publish ids while the body is still in the caches, and fetches a body at once before it walks it for a subscriber. The two walks had about 2 and 1.5% of the profile. Beside the old programs in one cluster on a busy host, the new ones took +0.9, -2.4, +0.3 and -2.4% of CPU, **which is within the noise.**
