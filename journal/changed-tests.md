@@ -457,7 +457,7 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 ## Failing machines
 
-- **The simulator's check of a gap's width allows the margin of a skip** (`SupplyTracker::advertised`). An honest node's floor now counts up to a quarter of its log past its true floor, but only once that log has been trimming for 2 s. A liar's floor still counts for nothing, and the tests of `gap_test.cc` are unchanged.
+- **`EmptiedMachine` tested the margin of a skip, which is gone again.** `SlowMachine` tests its other half, the kept run. The simulator's check of a gap's width is as strict as before the margin.
 - **The lab lets an emptied node skip without `allow_skips`,** if logs are trimmed at all. In return it fails a run in which such a node gives up a message younger than two thirds of what the logs keep. It also charges any message that was shown and lies in a hole or a skip of the log.
 
 ## The seeds' last episode

@@ -49,7 +49,7 @@ The 32 emptied nodes skipped 5,303 times, which is four times for each source. T
 The simulator did the same only once the logs were trimmed at different times, and the block's links were capped to stand for a busy machine. There were two causes.
 
 **A node began at the very floor.** It needs four trees for its first entry, some of which lead through nodes that are skipping too. By then the next trim had come, and each node's skip drew its neighbours after it.
-A neighbour whose log is being trimmed steadily now leaves [a margin](../docs/design/protocol.md#gaps-gap_policy) out of what it offers to such a node. The margin is the honest neighbour's word. One that the node added by itself would let two liars widen a gap.
+We tried a margin, which is **not in the product**: a neighbour whose log is being trimmed steadily leaves its oldest 6 s, and at most a quarter, out of what it offers to such a node. The margin is the honest neighbour's word. One that the node added by itself would let two liars widen a gap.
 
 | 32 nodes and three sources; single runs | links | skips | gaps | entries absent from a stream | ready after, s |
 |---|---|--:|--:|--:|--:|
@@ -60,18 +60,18 @@ A neighbour whose log is being trimmed steadily now leaves [a margin](../docs/de
 | **a margin** | | 125 | 107 | 109 | over 6 |
 | a margin, rounded | | 116 | 114 | 107 | over 6 |
 
-The torus was 8x6x4 for the first three rows, and 8x8x4 for the rest. One gap for each stream would be 96. The rounding gained nothing clear. The early leap made the nodes fill their holes from six neighbours at once. One liar could have kept the spares shut with a false floor. So only the plain margin is built.
+The torus was 8x6x4 for the first three rows, and 8x8x4 for the rest. One gap for each stream would be 96. The rounding gained nothing clear. The early leap made the nodes fill their holes from six neighbours at once. One liar could have kept the spares shut with a false floor. So we went on with the plain margin.
 Taking the bulk path for the first entry after a gap gained nothing either.
 
 **A slow node never reached a vote.** With the margin, some nodes still stood for 3.5 s at one entry. They took a vote for every sixteenth entry, and their own slow link made each supplier fail its trial before sixteen had come. Each change of supplier dropped the unproven run.
 The run now stays. It was dropped so that nobody is blamed for another's entries, but only a session of decided entries leads to blame, and such a session still begins afresh.
 
-In `EmptiedMachine`, 18 nodes return on links of three times the load. After 10 s, 10 of them had caught up behind one gap with the margin alone, 7 with the kept run alone, and all 18 with both. Such a node still changes its supplier three times a second.
+In another simulation, 18 emptied nodes returned on links of three times the load. After 10 s, 10 of them had caught up behind one gap with the margin alone, 7 with the kept run alone, and all 18 with both. Such a node still changes its supplier three times a second.
 
 ## On real daemons
 
 `bench/failing-machines.toml` has 512 daemons on turns of 10 ms, and 1,500 orders a second from 40 controllers. One block of 32 is paused, one is killed and one is emptied. It ran on one quiet machine of 32 cores, with the logs on tmpfs.
-The runs alternated between 32d0a27c and the same commit without the changes above, three times each. The table gives the range of each figure. Every promise held in all six.
+The runs alternated between 32d0a27c, which had the margin, and the same commit without the changes above, three times each. The table gives the range of each figure. Every promise held in all six.
 
 | | without | with |
 |---|--:|--:|
@@ -86,3 +86,11 @@ The runs alternated between 32d0a27c and the same commit without the changes abo
 | cores a node | 0.049 to 0.051 | 0.049 to 0.050 |
 
 So the margin costs an emptied node about 3 s of its oldest history here. These runs have no disk, no network and no starved machine, and they do not show what each change gains alone.
+
+## The margin was taken back
+
+The independent check then found that it broke promise D7 in 5 of 27 cases: a node had skipped about 100 messages that four neighbours still kept. That is what a margin does, and we had loosened the simulator's check for it without looking at the promises.
+A margin only for a node that has been overtaken once would break the promise less often, and no less. So it is now [a patch](patches/skip-margin.patch), and an emptied node beside short logs may again have several gaps for a source.
+The gains above in gaps, skips and the time to catch up are probably mostly the margin's. We have not measured real daemons without it.
+
+A way that keeps the promise is for the neighbours to put their trims off while such a node begins. They do that only within a share for each source, which on these short logs is about a second of the busiest.

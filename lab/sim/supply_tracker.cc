@@ -14,7 +14,7 @@ void SupplyTracker::stopped(const Settings& settings) {
 void SupplyTracker::disclaimed(NodeId node, Source source, Index floor, bool passes_on) {
   if (floor <= Index(1)) return;
   const Range now = held(node, source);
-  auto& [trimmed_before, not_reached, has_trimmed_since] = disclaimers_[{node, source}];
+  auto& [trimmed_before, not_reached] = disclaimers_[{node, source}];
   // If the entry is in its own hole, it says what it would say once it had given that hole up.
   const auto store = running_.find(node);
   const bool in_hole = passes_on && store != running_.end() &&
@@ -25,16 +25,6 @@ void SupplyTracker::disclaimed(NodeId node, Source source, Index floor, bool pas
   if (floor > now.to) {
     not_reached = {std::min(not_reached.from, now.to), std::max(not_reached.to, floor)};
   }
-}
-
-void SupplyTracker::advertised(NodeId node, Source source, Index floor, Time now) {
-  disclaimed(node, source, floor);
-  const Range kept = held(node, source);
-  if (kept.from <= Index(1) || kept.to < kept.from) return;
-  Disclaimer& its = disclaimers_[{node, source}];
-  if (!its.has_trimmed_since) its.has_trimmed_since = now;
-  if (now >= *its.has_trimmed_since + 2s && floor <= kept.from + (kept.to - kept.from) / 4)
-    its.trimmed_before = std::max(its.trimmed_before, floor);
 }
 
 size_t SupplyTracker::trees_that_can_supply(const Settings& settings, const Controller& root,

@@ -21,9 +21,6 @@ class SupplyTracker {
   // the neighbour may act on it even after the node has come by those entries. A node whose
   // open hole holds the entry is believed only if it `passes_on` the refusal of its own parent.
   void disclaimed(NodeId node, Source source, Index floor, bool passes_on = false);
-  // The same for the floor of an extent. A log that has been trimming for seconds may leave its
-  // oldest quarter out of that, as the margin of a skip.
-  void advertised(NodeId node, Source source, Index floor, Time now);
 
   // How many of the node's trees lead, through honest nodes only, to a log that holds the entry.
   size_t trees_that_can_supply(const Settings& settings, const Controller& root, Index index,
@@ -39,7 +36,6 @@ class SupplyTracker {
   struct Disclaimer {
     Index trimmed_before;
     Range not_reached;
-    std::optional<Time> has_trimmed_since;
   };
   using Key = std::pair<NodeId, Source>;
 

@@ -153,7 +153,7 @@ void Witness::send(Port port, const Frame& frame) {
     }
   }
   if (const auto* range = std::get_if<RangeAdvert>(&frame)) {
-    ledger_.supply().advertised(settings_.self, range->source, range->floor, clock_.now());
+    ledger_.supply().disclaimed(settings_.self, range->source, range->floor);
   }
   if (const auto* reply = std::get_if<BackfillReply>(&frame); reply && reply->entries.empty()) {
     ledger_.supply().disclaimed(settings_.self, reply->source, reply->last + 1,

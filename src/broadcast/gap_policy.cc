@@ -18,9 +18,6 @@ constexpr Duration kReadingTime = 300ms;
 // The heads that the parents have named may be this old, and a gap may end right at them. If
 // reaching them ended the consent, it would end while the floors still move.
 constexpr Duration kHeadsRenewal = 300ms;
-// The margin of a skip is what the log trims in two such periods, and at most this part of it.
-constexpr Duration kTrimPeriod = 3s;
-constexpr uint64_t kMostMarginPart = 4;
 
 }  // namespace
 
@@ -124,28 +121,6 @@ Time GapPolicy::note_level(Time now) {
   if (!may_skip_ || !is_in_touch()) return Time::max();
   may_skip_ = now < keeps_consent_until_;
   return may_skip_ ? keeps_consent_until_ : Time::max();
-}
-
-// A floor that has risen by a skip says nothing of the trims to come.
-void GapPolicy::track_floor(Time now) {
-  if (now < period_began_ + kTrimPeriod) return;
-  const Index floor = context_.store.floor(controller_.source);
-  const bool counts =
-      !may_skip_ && now < period_began_ + 2 * kTrimPeriod && floor > floor_at_period_;
-  const uint64_t trimmed = counts ? std::min<uint64_t>(floor - floor_at_period_, UINT32_MAX) : 0;
-  trimmed_ = {trimmed_[1], static_cast<uint32_t>(trimmed)};
-  period_began_ = now;
-  floor_at_period_ = floor;
-}
-
-// A child that began at the very floor of a log that keeps being trimmed would be overtaken before
-// it had got going, again and again. So one that has a gap here in any case is not offered what is
-// about to go. The margin is this node's own word, so liars still cannot widen a gap.
-Index GapPolicy::floor_for(Index child_next, Time now) const {
-  const Index floor = context_.store.floor(controller_.source);
-  if (child_next >= floor || may_skip_ || now >= period_began_ + 2 * kTrimPeriod) return floor;
-  const uint64_t soon_trimmed = 2 * uint64_t{std::ranges::min(trimmed_)};
-  return floor + std::min(soon_trimmed, (next() - std::min(floor, next())) / kMostMarginPart);
 }
 
 bool GapPolicy::consent() {

@@ -35,11 +35,6 @@ class GapPolicy {
   void note_decided() { undecided_since_.reset(); }
   void note_pause(Time now, Duration pause);
 
-  // Call this at each tick, so that it learns how fast this node's own log is trimmed.
-  void track_floor(Time now);
-  // The oldest entry that this node offers to a child which waits for `child_next`.
-  Index floor_for(Index child_next, Time now) const;
-
  private:
   Index next() const { return trees_.tally().next(); }
   bool is_short_leap(Index to) const;
@@ -55,10 +50,6 @@ class GapPolicy {
   std::optional<Time> undecided_since_;
   Time leap_wait_began_;      // at the last leap, or the first of several skips in a row
   Time keeps_consent_until_;  // whatever the heads say
-  // The floor when the present period began, and by how much it rose in each of the two before.
-  Time period_began_;
-  Index floor_at_period_{UINT64_MAX};
-  std::array<uint32_t, 2> trimmed_{};
   bool is_behind_retention_ = false;
   bool may_skip_ = false;
 };

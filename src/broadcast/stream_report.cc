@@ -85,7 +85,6 @@ bool Stream::keeps_up() const {
 void Stream::review(Time now, bool tick) {
   review_at_ = Time::max();
   if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
-  if (tick) gaps_.track_floor(now);
   track_head(now);
   stats_.date(now, is_owed());
   lag_balancer_.track(next(), heads_.head(), heads_.retention_used());
@@ -182,8 +181,8 @@ void Stream::report_range(Port port, bool tick) {
 }
 
 RangeAdvert Stream::range_for(Port port) const {
+  RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
   const Index child_next = own_.relay().child(port).next();
-  RangeAdvert extent{source(), gaps_.floor_for(child_next, context_.now), next() - 1};
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }

@@ -57,41 +57,28 @@ TEST_F(MachineOutage, NodesThatLoseThreeTreesWaitLessThanTwiceAsLongAsUsual) {
   EXPECT_LT(longest_wait(10, 100ms), 2 * calm);
 }
 
-// The logs last 8 s and are trimmed at different times. The block's links carry three times the
-// load.
-TEST(EmptiedMachine, EachNodeHasOneGapAndThenKeepsUp) {
+// The block's links carry three times the load, so its nodes keep turning to other suppliers.
+TEST(SlowMachine, CatchesUpAlthoughItsNodesChangeTheirSuppliers) {
   World world({.shape = *Shape::parse("5x5x4"),
                .controllers = {NodeId(0)},
                .machine = {.pace = 10ms, .pace_jitter = 2ms},
                .long_turns_in_four = 4,
-               .skip_gaps = true,
                .guaranteed_bytes_per_s = SourceRate::kUnlimited});
   const std::vector<NodeId> block = nodes_in_box(world.shape(), {2, 2, 1}, {3, 3, 2});
-  for (NodeId node : world.nodes()) {
-    Machine& machine = world.machine(node);
-    machine.kill();
-    if (std::ranges::count(block, node) > 0) continue;
-    machine.set_log_limits(
-        {.segment_bytes = (180 - node.value % 7 * 4) * KiB, .retain_bytes = 2 * MiB});
-    machine.start();
-  }
   const auto offer_for = [&](Duration time) {
     for (; time > 0s; time -= 70ms, world.run_for(70ms)) world.publish(kSource, 12'000, false);
   };
-  offer_for(16s);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  for (NodeId node : block) world.machine(node).kill();
+  offer_for(7s);
   for (NodeId node : block) {
     world.network().set_receive_rate(node, 520'000);
-    world.machine(node).wipe_disk();
     world.machine(node).start();
   }
   offer_for(12s);
-  const Seq last = world.ledger().last_seq(kSource);
-  for (NodeId node : block) {
-    const Store& store = world.machine(node).store();
-    const SeqRange first_run =
-        store.held_around(kSource, *store.first_message_from(kSource, Seq(1)));
-    EXPECT_GE(first_run.last + 5, last) << "n" << node.value;
-  }
+  const uint64_t last = world.ledger().last_seq(kSource).value;
+  for (NodeId node : block)
+    EXPECT_GE(world.machine(node).delivered(kSource).value + 5, last) << "n" << node.value;
   EXPECT_EQ(world.violation(), "");
 }
 
