@@ -457,7 +457,7 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 ## Failing machines
 
-- **`EmptiedMachine` tested the margin of a skip, which is gone again.** `SlowMachine` tests its other half, the kept run. The simulator's check of a gap's width is as strict as before the margin.
+- **`EmptiedMachine` tested the margin of a skip, which is gone again.** `ChangeOfSupplier` tests its other half, the kept run. The simulator's check of a gap's width is as strict as before the margin.
 - **The lab lets an emptied node skip without `allow_skips`,** if logs are trimmed at all. In return it fails a run in which such a node gives up a message younger than two thirds of what the logs keep. It also charges any message that was shown and lies in a hole or a skip of the log.
 
 ## The seeds' last episode

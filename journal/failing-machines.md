@@ -67,6 +67,7 @@ Taking the bulk path for the first entry after a gap gained nothing either.
 The run now stays. It was dropped so that nobody is blamed for another's entries, but only a session of decided entries leads to blame, and such a session still begins afresh.
 
 In another simulation, 18 emptied nodes returned on links of three times the load. After 10 s, 10 of them had caught up behind one gap with the margin alone, 7 with the kept run alone, and all 18 with both. Such a node still changes its supplier three times a second.
+Those runs predate the change that makes a node cheaper as it falls behind. After it, a block that was 7 s behind on such links, with no trims, caught up as soon without the kept run as with it.
 
 ## On real daemons
 

@@ -57,28 +57,26 @@ TEST_F(MachineOutage, NodesThatLoseThreeTreesWaitLessThanTwiceAsLongAsUsual) {
   EXPECT_LT(longest_wait(10, 100ms), 2 * calm);
 }
 
-// The block's links carry three times the load, so its nodes keep turning to other suppliers.
-TEST(SlowMachine, CatchesUpAlthoughItsNodesChangeTheirSuppliers) {
-  World world({.shape = *Shape::parse("5x5x4"),
-               .controllers = {NodeId(0)},
-               .machine = {.pace = 10ms, .pace_jitter = 2ms},
-               .long_turns_in_four = 4,
-               .guaranteed_bytes_per_s = SourceRate::kUnlimited});
-  const std::vector<NodeId> block = nodes_in_box(world.shape(), {2, 2, 1}, {3, 3, 2});
-  const auto offer_for = [&](Duration time) {
-    for (; time > 0s; time -= 70ms, world.run_for(70ms)) world.publish(kSource, 12'000, false);
-  };
+// The node is far behind, so it takes few votes. Each supplier falls silent after three entries.
+TEST(ChangeOfSupplier, KeepsTheEntriesThatAwaitTheirVote) {
+  World world(
+      {.shape = *Shape::parse("4x4x4"), .controllers = {NodeId(0)}, .long_turns_in_four = 4});
   ASSERT_TRUE(world.settle(kCatchUpBound));
-  for (NodeId node : block) world.machine(node).kill();
-  offer_for(7s);
-  for (NodeId node : block) {
-    world.network().set_receive_rate(node, 520'000);
-    world.machine(node).start();
-  }
-  offer_for(12s);
-  const uint64_t last = world.ledger().last_seq(kSource).value;
-  for (NodeId node : block)
-    EXPECT_GE(world.machine(node).delivered(kSource).value + 5, last) << "n" << node.value;
+  Machine& victim = world.machine(world.shape().node_at({2, 2, 2}));
+  victim.kill();
+  for (int i = 0; i < 200; ++i, world.run_for(2ms)) world.publish(kSource, 2 * KiB);
+  std::map<uint32_t, int> pieces_by_session;
+  std::vector<uint64_t> taken;
+  victim.intercept({.on_receive = [&](Port, const Frame& frame) {
+    const auto* piece = std::get_if<BulkPiece>(&frame);
+    if (piece && ++pieces_by_session[piece->session] > 3) return false;
+    if (piece) taken.push_back(piece->index.value);
+    return true;
+  }});
+  victim.start();
+  ASSERT_TRUE(world.run_until([&] { return taken.size() >= 9; }, 1s));
+  taken.resize(9);
+  EXPECT_EQ(std::set(taken.begin(), taken.end()).size(), 9u) << testing::PrintToString(taken);
   EXPECT_EQ(world.violation(), "");
 }
 
