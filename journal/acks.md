@@ -65,3 +65,9 @@ The later programs also have other changes of this release, of which the seal th
 | a lone order on a busy cluster, ms | 19, 77, 77 | 18, 12, 8 |
 | serial answers a second, busy | 17, 17, 17 | 56, 72, 58 |
 | cores a node, busy, without the serial publisher | 0.128, 0.123, 0.118 | 0.115, 0.126, 0.106 |
+
+## On slow links
+
+A simulated node that may receive 500 kB a second delivered only half of that in its first 4 s. Most of the first two went to shards, also of the spares, which it had asked for before it could know that it was slow. That is unchanged.
+After that it relayed about 600 packets of acks a second. They now gather while a link has a long queue, which leaves about 240.
+The mean share of four seeds rose from 0.51 to 0.56 with state, and from 0.56 to 0.615 with orders. The effect on the time to an answer on such links was not measured.

@@ -6,6 +6,7 @@ namespace toruscast::quorum {
 namespace {
 
 constexpr size_t kFullFrameBytes = 16 * KiB;
+constexpr Duration kLongestAckSpacing = 100ms;
 
 static_assert(kMaxLinks <= 8);
 uint8_t bit_of(Port port) { return static_cast<uint8_t>(1U << port.value); }
@@ -81,13 +82,22 @@ void AckRelay::link_down(Port port) {
   if (due_ == 0) waiting_.clear();
 }
 
-// A step follows when a full link drains.
-Time AckRelay::step(Time /*now*/) {
+// A step follows when a full link drains. On a slow link, a packet for each ack would take much of
+// the room. So they gather there for half as long as they would wait in its queue.
+Time AckRelay::step(Time now) {
   if (due_ == 0) return Time::max();
+  Time wake = Time::max();
   Bytes acks;
   for (Port port; port.value < settings_.shape.links(); ++port) {
     const uint8_t bit = bit_of(port);
     if ((due_ & bit) == 0 || !links_.has_room(port)) continue;
+    const Time due_at =
+        sent_at_[port.value] + std::min(queueing_[port.value] / 2, kLongestAckSpacing);
+    if (now < due_at) {
+      wake = std::min(wake, due_at);
+      continue;
+    }
+    sent_at_[port.value] = now;
     due_ &= ~bit;
     const auto flush = [&] {
       links_.send(port, ServiceFrame{encode_as_frame(Acks{acks})});
@@ -102,7 +112,7 @@ Time AckRelay::step(Time /*now*/) {
     flush();
   }
   if (due_ == 0) waiting_.clear();
-  return Time::max();
+  return wake;
 }
 
 }  // namespace toruscast::quorum

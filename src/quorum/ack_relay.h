@@ -25,6 +25,9 @@ class AckRelay final : public Service {
   // For this node's own ack, if it is a sentinel.
   void send(const Ack& ack);
 
+  // What is sent on this link waits about so long in a queue, or 0 if it does not.
+  void note_queueing(Port port, Duration wait) { queueing_[port.value] = wait; }
+
   FrameRange frames() const override { return AckFrames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override { up_.set(port.value); }
@@ -58,9 +61,11 @@ class AckRelay final : public Service {
   Links& links_;
   const std::function<void(const Ack&)> on_arrival_;
   PortSet up_;
-  SourceMap<Paths> paths_;        // worked out at a source's first ack
-  std::vector<Waiting> waiting_;  // at most one for each source and sentinel
-  uint8_t due_ = 0;               // the ports of all those
+  std::array<Duration, kMaxLinks> queueing_{};  // by port
+  std::array<Time, kMaxLinks> sent_at_{};       // by port
+  SourceMap<Paths> paths_;                      // worked out at a source's first ack
+  std::vector<Waiting> waiting_;                // at most one for each source and sentinel
+  uint8_t due_ = 0;                             // the ports of all those
 };
 
 }  // namespace toruscast::quorum

@@ -66,6 +66,7 @@ class QuorumService final : public Service, public Quorum {
 
   // It has frames of its own, and must be stepped after this.
   Service& ack_service() { return ack_relay_; }
+  void note_link_queueing(Port port, Duration wait) { ack_relay_.note_queueing(port, wait); }
   // On a controller: show it each entry that this run has sealed, before that leaves the node.
   void note_sealed(const Entry& entry, Time now);
 

@@ -343,7 +343,9 @@ void Replica::begin_turn(Time now, WallTime wall_time) {
   for (Port port; port.value < settings_.shape.links(); ++port) {
     pacer_.set_neighbours_interval(port, links.neighbours_interval(port));
     pacer_.note_sent(port, links.credit(port).sent(), now);
-    quorum_->note_link_wait(port, links.credit(port).longest_wait(now));
+    const LinkCredit& credit = links.credit(port);
+    quorum_->note_link_wait(port, credit.longest_wait(now));
+    quorum_->note_link_queueing(port, credit.has_long_queue() ? credit.last_round_trip() : 0s);
   }
   pacer_.begin_turn(now, wall_time, router_->frames_received());
   node_->set_busy(pacer_.next() > now);
