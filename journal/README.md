@@ -97,7 +97,7 @@ Some pages name commits that were rebased or dropped after they were measured. T
 - [idle-nodes.md](idle-nodes.md): An idle node wakes on a beat
 - [cheaper-turns.md](cheaper-turns.md): The floor of a turn, and five designs that did not lower it enough
 - [long-turns.md](long-turns.md): What follows the length of a turn
-- [wave.md](wave.md): The wave: half of the packets on long turns
+- [wave.md](wave.md): The wave: half of the packets on long turns, and why it was taken out
 - [where-an-order-waits.md](where-an-order-waits.md): The wait before an order enters the trees
 - [cost-of-a-turn.md](cost-of-a-turn.md): What a turn costs, and what did not make it cheaper
 - [data-path-bounds.md](data-path-bounds.md): where time and CPU go at peak, and the most that each redesign could gain

@@ -471,9 +471,6 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 **Looser:** `mended_beside_a_villain lie` in the independent check now revokes the controller if it names locked neighbours with all its links up, and the repaired neighbour abstains. That is [known issue 130](bugs/restart-among-rival-locks.md), which has a test of its own. The form with a reimaged neighbour did so already.
 
-## The wave
+## Seals on long turns
 
-Relays of 16x16x16 with long turns now follow [the wave](wave.md), whose own turns, writes and commits `wave_test.cc` pins.
-
-- Two cases that count a commit in every third turn use 16x16x15, which has no wave. The case of writes to a slower neighbour uses nodes beside a controller, which stay out of it. Their figures are unchanged.
 - The spacing of seals on long turns is now 200 ms, [less what the waiting orders take off](where-an-order-waits.md). Three new cases of `SealPacer` bound the resulting waits.

@@ -1,5 +1,8 @@
 # The wave: half of the packets on long turns
 
+**It was taken out again.** On 128 machines a hop took 7.4 ms in place of 5.2, so the median machine's p50 went from 191 to 235 ms, for 0.080 core in place of 0.088. That is one run of each, on other machines and with other changes between them.
+The model had promised 17 ms, and gives 38 with clocks that are off by 5 ms, as those may have been. The CPU was already within the goal of 0.1 core, and the wait is far from its own. [This patch](patches/wave-in-the-pacer.patch) puts it back.
+
 **The problem.** On 128 machines a healthy node took 0.08 core against a target of 0.06, and no function had 3% of it.
 So we priced its work by what it is done for. This is a plain relay at the peak with turns of 10 ms, on an AMD EPYC VM with logs on tmpfs, where it took 0.062 to 0.072 core.
 
@@ -11,7 +14,7 @@ So we priced its work by what it is done for. This is a plain relay at the peak 
 | entry: votes, MACs, deciding, windows, the log's index | about 28 | likewise |
 | commit | 4 | A commit in every turn added 6, 9 and 6%, which is about 80 µs each. |
 
-**The decision.** On a deep torus with turns of 10 or 20 ms, plain relays follow [a wave of four levels](../src/replica/wave.h). Each link is written in every other interval, and half of the nodes leave out every other turn.
+**The design.** On a deep torus with turns of 10 or 20 ms, plain relays follow a wave of four levels. Each link is written in every other interval, and half of the nodes leave out every other turn.
 That saves an eighth of a relay's CPU, and a message takes about 17 ms longer to cross. [Shorter waits at the controller](where-an-order-waits.md) more than make up for that.
 
 ## The model

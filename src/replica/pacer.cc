@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/limits.h"
-
 namespace toruscast {
 namespace {
 
@@ -43,10 +41,6 @@ constexpr Duration kStarvedLingers = 10s;
 constexpr Duration kHalvingTime = 8 * kCoreWaitPeriod;
 // However long the turns are, a commit is put off for no longer than this.
 constexpr Duration kLongestCommitDelay = 40ms;
-// A link carries at most one full queue for each write, so the wave would halve the rate of a storm
-// or of a node that catches up. A node leaves it for a while once a turn has brought this much.
-constexpr uint64_t kMostBytesInWave = kLinkQueueBytes / 2;
-constexpr Duration kAbsenceFromWave = 500ms;
 constexpr Duration kQuietSealSpacing = 500us;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kBusySealSpacing = 2ms;
@@ -66,13 +60,18 @@ double phase_of(const Shape& shape, NodeId node) {
   return phase - std::floor(phase);
 }
 
+// The first time after `now` at which a node of this phase has a turn.
+Time next_slot(Time now, WallTime wall_time, double phase, Duration interval) {
+  const auto ahead = std::chrono::duration_cast<Duration>((1 - phase) * interval);
+  return now + interval - (wall_time.time_since_epoch() + ahead) % interval;
+}
+
 }  // namespace
 
 Pacer::Pacer(const Shape& shape, NodeId self, std::optional<Duration> pace)
     : shortest_interval_(pace.value_or(kUsualInterval)),
       diameter_(shape.diameter()),
       phase_(phase_of(shape, self)),
-      wave_(diameter_ >= kDeepDiameter ? Wave::of(shape, self) : std::nullopt),
       interval_(shortest_interval_) {
   for (Port port; port.value < shape.links(); ++port)
     neighbours_.push_back({.phase = phase_of(shape, shape.neighbour(self, port))});
@@ -84,31 +83,20 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   entries_paid_until_ =
       std::min(std::max(entries_paid_until_, now - kMostSavings) + for_entries, now + kMostSavings);
   has_many_entries_ = entries_paid_until_ > now;
-  if (std::exchange(entry_bytes_, 0) > 2 * kMostBytesInWave) leave_wave(now);
-  is_in_wave_ = wave_ && has_many_entries_ && !is_near_controller_ && !has_slow_links_ &&
-                now >= out_of_wave_until_ && interval_ >= kStarvedInterval &&
-                interval_ <= kLongestInterval;
-  held_.reset();
-  if (interval_ == 0s) return;
-  if (is_in_wave_) held_ = ~wave_->begin_turn(now, wall_time, interval_);
-  const Time next_turn = is_in_wave_ ? wave_->next() : next_slot(now, wall_time, phase_, interval_);
-  if (has_many_entries_) hold_for_slower_neighbours(now, wall_time, next_turn);
+  choose_links(now, wall_time);
   if (std::exchange(frames_, frames) == frames && held_.none()) return;
   turns_paid_until_ = std::clamp(turns_paid_until_, now - kMostSavings, now) + interval_;
-  if (has_many_entries_ || turns_paid_until_ > now) next_ = next_turn;
+  if (interval_ == 0s || (!has_many_entries_ && turns_paid_until_ <= now)) return;
+  next_ = next_slot(now, wall_time, phase_, interval_);
 }
-
-void Pacer::note_sent(Port port, uint64_t bytes, Time now) {
-  const uint64_t before = std::exchange(neighbours_[port.value].sent_bytes, bytes);
-  if (bytes > before + kMostBytesInWave) leave_wave(now);
-}
-
-void Pacer::leave_wave(Time now) { out_of_wave_until_ = now + kAbsenceFromWave; }
 
 // A link is written in the last turn that leaves the packet a fifth of the neighbour's interval.
-void Pacer::hold_for_slower_neighbours(Time now, WallTime wall_time, Time next_turn) {
+void Pacer::choose_links(Time now, WallTime wall_time) {
+  held_.reset();
+  if (!has_many_entries_ || interval_ == 0s) return;
+  const Time next_turn = next_slot(now, wall_time, phase_, interval_);
   for (size_t port = 0; port < neighbours_.size(); ++port) {
-    auto& [phase, interval, write_by, sent_bytes] = neighbours_[port];
+    auto& [phase, interval, write_by] = neighbours_[port];
     if (interval <= interval_) continue;
     held_[port] = next_turn <= write_by && write_by <= now + interval + interval_;
     if (held_[port]) continue;
@@ -137,10 +125,9 @@ SealPacer::Spacing Pacer::seal_spacing(size_t entries) const {
 
 // A message waits for a turn at every hop, but for a commit only once. So on a deep torus a busy
 // node leaves out every other commit, which saves more for the same wait than longer turns would.
-// Where turns are long, it leaves out one more. In the wave it commits once in each period.
+// Where turns are long, it leaves out one more.
 void Pacer::note_commit() {
-  const int left_out = is_in_wave_ ? !wave_->has_one_turn()
-                                   : (diameter_ >= kDeepDiameter) + (interval_ >= kStarvedInterval);
+  const int left_out = (diameter_ >= kDeepDiameter) + (interval_ >= kStarvedInterval);
   if (has_many_entries_ && left_out > 0)
     next_commit_ = next_ + std::min(left_out * interval_ - interval_ / 4, kLongestCommitDelay);
 }
@@ -161,9 +148,8 @@ bool Pacer::allow_interruption() {
 // sum of the waits would slow the busiest nodes first, and those are the controllers. One long
 // stall counts for too little to change the interval, even on a node that seldom leaves its core.
 void Pacer::note_core_waits(CoreWaits waits, Time now) {
-  const Duration between_turns = interval_ * (is_in_wave_ && wave_->has_one_turn() ? 2 : 1);
-  const int64_t turns = (now - std::exchange(core_waits_noted_at_, now)) / between_turns;
-  const Duration mean = waits.time / std::max({waits.count, turns, int64_t{1}});
+  const int64_t intervals = (now - std::exchange(core_waits_noted_at_, now)) / interval_;
+  const Duration mean = waits.time / std::max({waits.count, intervals, int64_t{1}});
   const Duration most_counted = std::max(interval_, kUsualInterval) / 2;
   typical_core_wait_ += (std::min(mean, most_counted) - typical_core_wait_) / kCoreWaitSmoothing;
   const Duration tolerated = is_starved() ? Duration() : kUsualInterval;

@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "ports/links.h"
 #include "replica/seal_pacer.h"
-#include "replica/wave.h"
 #include "torus/shape.h"
 
 namespace toruscast {
@@ -27,8 +26,6 @@ struct CoreWaits {
 // and the wire inside it. A node's phase follows from its coordinates and its own wall clock, and
 // no neighbour has a say in it. Where the clocks disagree, a hop takes that half on average, and
 // the work and the wire besides. See journal/phased-turns.md.
-//
-// On a deep torus with long turns, a relay leaves out some of those turns and writes: see Wave.
 class Pacer {
  public:
   // `pace` is the interval while cores and links suffice. With zero the node never rests.
@@ -38,14 +35,7 @@ class Pacer {
   // local clients never make a node rest.
   void begin_turn(Time now, WallTime wall_time, uint64_t frames);
   // The node has decided an entry.
-  void note_entry(size_t bytes = 0) {
-    ++entries_;
-    entry_bytes_ += bytes;
-  }
-  // It has sent so many bytes on that link since the link came up.
-  void note_sent(Port port, uint64_t bytes, Time now);
-  // All nodes wait for a controller and its neighbours, so those stay out of the wave.
-  void set_near_controller(bool is_near) { is_near_controller_ = is_near; }
+  void note_entry() { ++entries_; }
   // A frame then waits in the links' queues for several intervals, so short turns gain little.
   void set_slow_links(bool are_slow);
   // A node that is this far behind gains nothing from short turns.
@@ -82,11 +72,9 @@ class Pacer {
     double phase = 0;
     Duration interval{};
     Time write_by;
-    uint64_t sent_bytes = 0;
   };
 
-  void leave_wave(Time now);
-  void hold_for_slower_neighbours(Time now, WallTime wall_time, Time next_turn);
+  void choose_links(Time now, WallTime wall_time);
   Duration interval_for_cores() const;
   bool is_short_of_cores() const;
   bool is_starved() const { return core_waits_noted_at_ < starved_until_; }
@@ -98,10 +86,6 @@ class Pacer {
   const double phase_;                 // where in each interval this node's turn lies, from 0 to 1
   std::vector<Neighbour> neighbours_;  // by port
   PortSet held_;                       // the links that this turn leaves unwritten
-  std::optional<Wave> wave_;           // if the torus is deep, and its sides allow one
-  bool is_in_wave_ = false;
-  bool is_near_controller_ = false;
-  Time out_of_wave_until_;
   Duration interval_;
   Duration typical_core_wait_{};
   Time core_waits_noted_at_;
@@ -116,8 +100,7 @@ class Pacer {
   // past, the more is saved up. Turns alone would not tell, because a node that waits for a core
   // takes few of them.
   uint64_t frames_ = 0;
-  int64_t entries_ = 0;       // since the last turn began
-  uint64_t entry_bytes_ = 0;  // likewise
+  int64_t entries_ = 0;  // since the last turn began
   Time turns_paid_until_;
   Time entries_paid_until_;
   bool has_many_entries_ = false;

@@ -17,12 +17,6 @@ namespace {
 // A node that is behind and has cores to spare takes its steps far more often.
 constexpr Duration kStarvedStepGap = 100ms;
 
-bool is_near_controller(const Settings& settings) {
-  return std::ranges::any_of(settings.controllers, [&](const Controller& each) {
-    return each.node == settings.self || settings.port_to(each.node);
-  });
-}
-
 uint8_t find_troubles(const state::Courier& courier, const results::ResultStore& results,
                       Time now) {
   using enum rollcall::Report::Trouble;
@@ -78,7 +72,7 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
       if (quorum_) quorum_->note_logged(entry);
       if (manifests_) manifests_->note_logged(entry);
       if (clerk_) clerk_->note_entry(entry);
-      if (node_) pacer_.note_entry(entry.bytes().size());
+      if (node_) pacer_.note_entry();
     };
   }
   options.keep_from = [this](Source source) {
@@ -154,7 +148,6 @@ Result<> Replica::own_up_to(const TailDamage& damage, LostDiskMark::Loss marked)
 
 void Replica::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
-  pacer_.set_near_controller(is_near_controller(settings_));
   own_up_to_lost_pledges(kFirstManifest);
   mark_queued_revocations();
   node_ = std::make_unique<Node>(settings_, store, links, now);
@@ -262,7 +255,6 @@ void Replica::adopt(Settings next, Time now) {
       large_values_->note_fence(controller.source);
   }
   settings_.adopt(std::move(next));
-  pacer_.set_near_controller(is_near_controller(settings_));
   if (manifests_) manifests_->adopt();
   mark_queued_revocations();
 
@@ -329,8 +321,11 @@ void Replica::give_up_retired_holes() {
 
 // All nodes would wait for a controller or its neighbours, so those go on as usual.
 void Replica::save_work_while_behind() {
+  const auto is_near = [this](const Controller& each) {
+    return each.node == settings_.self || settings_.port_to(each.node);
+  };
   Duration lag = node_->lag();
-  if (lag > 0s && is_near_controller(settings_)) lag = {};
+  if (lag > 0s && std::ranges::any_of(settings_.controllers, is_near)) lag = {};
   pacer_.set_lag(lag);
   quorum_->note_starved_lag(node_->link_scheduler().step_gap() >= kStarvedStepGap ? lag : 0s);
 }
@@ -342,7 +337,6 @@ void Replica::begin_turn(Time now, WallTime wall_time) {
   LinkScheduler& links = node_->link_scheduler();
   for (Port port; port.value < settings_.shape.links(); ++port) {
     pacer_.set_neighbours_interval(port, links.neighbours_interval(port));
-    pacer_.note_sent(port, links.credit(port).sent(), now);
     const LinkCredit& credit = links.credit(port);
     quorum_->note_link_wait(port, credit.longest_wait(now));
     quorum_->note_link_queueing(port, credit.has_long_queue() ? credit.last_round_trip() : 0s);

@@ -213,7 +213,7 @@ int commits_in_100_turns(Pacer pacer) {
 TEST(Pacer, LeavesOutCommitsOnADeepTorusAndWhereTurnsAreLong) {
   EXPECT_EQ(commits_in_100_turns(make_pacer()), 50);
   EXPECT_EQ(commits_in_100_turns(make_pacer(5ms)), 50);
-  EXPECT_EQ(commits_in_100_turns({*Shape::parse("16x16x15"), NodeId(0), 10ms}), 34);  // no wave
+  EXPECT_EQ(commits_in_100_turns(make_pacer(10ms)), 34);
   EXPECT_EQ(commits_in_100_turns(make_pacer(100ms)), 50);
   EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), {}}), 100);
   EXPECT_EQ(commits_in_100_turns({*Shape::parse("4x4x3"), NodeId(0), 10ms}), 50);
@@ -247,10 +247,8 @@ TEST(Pacer, TellsOfItsIntervalOnlyWhileThatIsLongAndItIsBusy) {
 std::vector<Duration> leads_of_writes(NodeId self, Duration own_interval) {
   const Port port(0);
   Pacer neighbour(kShape, kShape.neighbour(self, port), 20ms);
-  neighbour.set_near_controller(true);
   busy_interval(neighbour, 100us);
   Pacer pacer(kShape, self, own_interval);
-  pacer.set_near_controller(true);
   busy_interval(pacer, 100us);
   pacer.set_neighbours_interval(port, 20ms);
   std::vector<Duration> leads;

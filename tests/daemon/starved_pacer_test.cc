@@ -78,8 +78,8 @@ TEST(StarvedPacer, ComesBackByHalves) {
   EXPECT_EQ(intervals, (std::vector<Duration>{10ms, 5ms, 2500us, 1250us}));
 }
 
-TEST(StarvedPacer, CommitsInEveryThirdTurnOutsideTheWave) {
-  BusyNode node("16x16x15");
+TEST(StarvedPacer, CommitsInEveryThirdTurn) {
+  BusyNode node("16x16x16");
   node.run_for(2s, 1ms);
   node.run_for(3s, 1ms);
   EXPECT_EQ(node.turns, 300);
