@@ -4,6 +4,7 @@
 
 #include "wire/closing_entry.h"
 #include "wire/content_hash.h"
+#include "wire/counted_size.h"
 #include "wire/end_of_epoch.h"
 #include "wire/forced_jump.h"
 
@@ -23,11 +24,6 @@ size_t total_bytes(const std::deque<EntryPtr>& entries) {
   size_t bytes = 0;
   for (const EntryPtr& entry : entries) bytes += entry->bytes().size();
   return bytes;
-}
-
-size_t counted_size(const MessageView& message) {
-  const size_t hash_bytes = message.publish_id.empty() ? 0 : sizeof(StoredMessage::content_hash);
-  return std::max(encoded_size(uncompressed(message)) + hash_bytes, kLeastMessageBytes);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "wire/counted_size.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
@@ -130,6 +131,16 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     tree_.set(record->subject, record);
   }
   for (size_t i = 0; i < records.size(); ++i) tree_.set(records[i]->subject, replaced[i]);
+  // A value from before approvals may have filled its entry, and the takeover must go on without
+  // it.
+  if (records.size() == 1 && records[0]->is_unsigned()) {
+    const MessageView& change = changes.front();
+    const auto& [key, data] = written.back();
+    const MessageView approval{
+        .topic = change.topic, .key = key, .data = data, .origin = change.origin};
+    if (counted_size(change) + counted_size(approval) > Entry::kMaxBodyBytes)
+      return unapproved("it has no approvals, and no room for a record that says so");
+  }
   return written;
 }
 

@@ -245,6 +245,13 @@ class Readers(ApprovalTest):
 
 
 class Takeovers(ApprovalTest):
+    def test_a_value_from_before_that_has_filled_its_entry_does_not_hold_up_a_takeover(self) -> None:
+        self.owner.publish(os.urandom(65536), topic=TOPIC, key="k" * 1024)
+        change_manifest(self, self.policy())
+        self.put("good", b"v")
+        self.standby.command("take-over", TOPIC)
+        wait_until(lambda: self.standby.try_command("get", TOPIC, "good").stdout == b"v", "the topic is served")
+
     def test_older_large_values_that_it_may_not_delete_do_not_stop_one(self) -> None:
         begin_again(self, setting(max_state_value_bytes=1 << 20), self.policy())
         shared = os.urandom(700_000)
