@@ -8,6 +8,7 @@ A run on 32 cores holds at most a few hundred nodes, and has neither a network n
 2. What is the least that these machines could need?
 3. After each large change to the data path: does the peak hold, and if not, what ran out?
 4. With seals that follow the orders, writes in two waves and cheaper lagging nodes, what do the wait and the CPU come to on real machines? And what do three failing machines add to the calm of the same run?
+5. In that run one slow machine fell past retention. Did the new code do that, or the machine? Old and new must take turns on the same machines, one of them with two cores, and 16 are enough for that.
 
 ## How it was counted
 
