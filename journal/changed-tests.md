@@ -446,6 +446,7 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - `test_a_node_does_not_confirm_an_order_whose_value_it_has_given_up` starts its node only once every other has evicted that value.
 - `PowerCutBeforeTheFence` waits for version 2 or a later one on each holder, since the fence may come meanwhile.
 - **A change that is in force may not be on every controller yet.** `test_dropped_topic` and `test_each_refusal_gives_its_reason…` wait until the other controller has it.
+- `test_nor_do_the_other_neighbours_take_that_entry_over` looks for its phrase in the stream's `stall`, where it stays. The node's `reason` has it for only 3 s.
 - The canary of `test_so_it_does_if_its_daemon_and_apply_are_restarted…` must have the table before it is killed, and `test_origins` stops a node before it wipes it.
 
 ## Slack in an overload

@@ -15,6 +15,8 @@ Reading the harness and the newest test files found two races. The others came f
 | every daemon, by up to 1.1 s at random | all | 2 |
 | every synced write, by up to 250 ms | all | 2 |
 | the links of the node that the case asks most, apart from the last | about 1,000 | 2 |
+| the last node's links again, by 300 ms, on a later build | all | 1 |
+| the test, by 2 s before each kind of wait | 930 | 1 |
 | nothing, but each push published its change twice | the 439 that may push | 1, and 16 cases of a known kind |
 
 `tests/jitter` found one more. Its holds mostly meet a process that is idle, so it shows a race only now and then, where a node that is always late shows it in most runs.
@@ -30,7 +32,8 @@ A flood that turns the logs over can also carry them past a late node, whose `lo
 
 **A change that is in force is taken to be everywhere.** That too needs only a quorum. `change_manifest` waits for the nodes, and a bare `push` does not.
 
-**A wait is for a state that passes.** One test waited for version 7 on 25 nodes in turn, though a fence made it 8 three seconds later. It had passed for as long as the test was quick.
+**A wait is for a state that passes.** One test waited for version 7 on 25 nodes in turn, though a fence made it 8 three seconds later. Another waited for a `reason` that a node gives for only 3 s.
+Both had passed for as long as the test was quick.
 
 **Two sites draw the same addresses.** Sites that `init` has written all listen on port 7400, and drew one of 46,500 subnets. We saw one collision in about 6,000 cases. `reserve_subnet` now binds an abstract socket for each subnet, which ends with its process.
 
@@ -54,6 +57,8 @@ These failed in those runs too. Each takes a delay that CI should not have.
 
 - A node whose links lag by 400 ms all the time calls them slow now and then, as it should, and `get` refuses.
 - A recovering controller holds a publish for 5 s, within which `test_in_a_race_with_the_trees…` must start six neighbours. It failed once, when the test itself stood still for 4 s and then for 3 s.
+- `test_dropped_topic` must push a change and mend its cables within the 10 s for which a controller waits for a quorum. It failed twice, once with delays of 2 s in the test and once on starved cores.
+- The liar of `test_back_pressure` is given up if fewer than 100 messages are published in 10 s, as with a controller whose links lag.
 - `BesideSlowSentinels` needs its five large values to take under 10 s, and a rise of the level needs every node to answer a roll call within 3 s.
 - Under `tests/jitter` the known issue in `test_passed_descriptors` did not show once. Our guess is that the hold interrupted the `splice` that keeps the pipe locked, which a busy machine does not do.
 

@@ -135,7 +135,8 @@ class Forgery(FaultTest):
         stop(others)
         start(others)
         for node in others:
-            wait_status(node, lambda status: "is not valid" in status["reason"], "it refuses the entry")
+            # It is ready after 3 s without the controller, and then says this only of the stream.
+            wait_status(node, lambda status: "is not valid" in stream(status)["stall"], "it refuses the entry")
             self.assertFalse(any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")))
 
     def test_nor_can_it_with_the_help_of_all_its_neighbours(self):
