@@ -17,7 +17,8 @@ One node of 4x4x4 caught up on 10 MB/s of random bytes, on a VM without AVX-512.
 | receiving | 7 | the sentinels' statements | 4 |
 | the CRC, with the copy to the write buffer | 4 | all else: votes, windows, sends and turns | 21 |
 
-Catching up took 0.76 and 0.72 of keeping up there, for one node and for eight. So the bytes alone are about 0.38 of keeping up, and **a third is out of reach** while a node hashes with SHA-256 and keeps up this cheaply.
+Catching up took 0.76 and 0.72 of keeping up there, for one node and for eight. So the bytes alone are about 0.38 of keeping up, and **a third is out of reach** while a node hashes with SHA-256 and does anything besides.
+That host was noisy. One later run of bc9ebe6c on a quiet one gave 0.60 and 0.62, from which the same shares make 0.32 with nothing else left.
 Nothing is decompressed unless a subscriber asks. That benchmark does not show the fault either, since its node has all the cores that it wants.
 
 ## What a starved node did
@@ -54,6 +55,11 @@ On a quiet machine, old and new took turns three times with two blocks of 12 amo
 
 In the same runs, 12 of 128 nodes got 62% of their CPU time, under the peak of real orders from 40 controllers. Both builds kept up within 0.3 s, at 0.036 to 0.041 core in place of 0.058 to 0.067.
 So a node that waits for its core already saves a third by gathering, and these rules begin only past that. Hashing, decrypting, receiving, committing and feeding the lab's subscriber were then about 40% of its time.
+
+With 50% of their CPU time, three runs of each build gave no comparison. In all six, acknowledgements came 6 to 25 s late, and in several the cluster was disturbed before the block was starved. We did not find out why.
+One run of each build failed the lab's checks, and we did not keep the reason. Both had delays of over 22 s, and the drain was 20 s.
+
+The other three cases of starved blocks hurt nobody, in one run each. The healthy nodes' p99 was 0.99, 1.04 and 1.03 times calm for one block, a controller inside it, and a block beside the busiest controller.
 
 ## What failed
 
