@@ -71,3 +71,25 @@ The later programs also have other changes of this release, of which the seal th
 A simulated node that may receive 500 kB a second delivered only half of that in its first 4 s. Most of the first two went to shards, also of the spares, which it had asked for before it could know that it was slow. That is unchanged.
 After that it relayed about 600 packets of acks a second. They now gather while a link has a long queue, which leaves about 240.
 The mean share of four seeds rose from 0.51 to 0.56 with state, and from 0.56 to 0.615 with orders. The effect on the time to an answer on such links was not measured.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Acks (`ack_relay`, `ack_tally`)
+
+Only its controller waits for an order. The other nodes learn within a second that it has settled.
+
+1. After each commit, a sentinel makes one ack for each stream that has gained an awaited entry. It names the newest entry on disk and where the run begins, under a MAC that only the controller can check.
+2. The ack goes up all six of that controller's trees. A relay takes it only from its child on that path, and neither checks nor repeats it. So two liars spoil two paths. On a link with a long queue, acks gather for up to 100 ms.
+3. The controller counts an ack only under its own version of the manifest, and only for an entry that it has sealed in this run, less than 2.5 s ago. That entry serves as the nonce, so an ack needs no date.
+4. No statement, heartbeat or response says less than an earlier ack. A node that is fresh therefore has every entry that was acknowledged before.
+
+Where acks are lost, the next statements bring the answer within a second. That happens beside a dead plane, while a change of the manifest spreads, and while many nodes still run 0.3.0.
+A topic with [standbys](../docs/guide/standby.md) always waits for statements, since only they order a write against another controller's claim.
+
+### What it costs
+
+[The results](../bench/RESULTS.md#answers) say how soon a publisher is answered.
+On 16x16x16 the mean node passes on one ack of about 16 bytes for every three entries.
+An idle relay beside 40 controllers uses about 0.002 core. The journal has [every run, and the other designs](acks.md).

@@ -53,3 +53,47 @@ Three smaller choices:
 - **Each approver's own time, and not a shared serial number as in TUF.** Approvers then need not agree on anything but the file. The rank is the oldest time, so one approver with a wrong clock cannot lock a key.
 - **A message of its own, and not an attribute of the value.** A deletion's approval must outlast the value, and a tree must be rebuilt without reading 64 KiB for each key. It costs a row and a seq for each key.
 - **An approval for each key, and not for a transaction.** A takeover copies only the keys that are left of a transaction, so no rule could require the whole.
+
+## Formats and rules in detail
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The rules of validity (`broadcast/approval_rules`)
+
+A controller has a **tree of approvals** for each such topic: a Merkle tree with a leaf for each key that it has ever changed. The leaf has the key's **record**, which is the content's hash and the signatures, and its **rank**, which is the time of the oldest signature.
+Every stamp has the tree's root. Ahead of each change, the same entry has a message under a reserved key with the new record and the path to the old leaf.
+
+An entry is valid only if all of these hold under its own version of the manifest:
+
+1. Each change of a user's key follows a record with its content, has no expiry, targets or waits, and each record is followed by its change.
+2. Each record either repeats its leaf exactly, or has a higher rank and enough good signatures. The one exception is an **unsigned** record, of a key that has no signed leaf. With that a takeover copies or clears the rows from before approvals were required, which may have an expiry. The gate counts no such record.
+3. The first path leads to the root in the previous entry's stamp, and the last change gives the root in this one.
+4. While the tree is not empty, the stamp keeps the topic as the previous one did.
+
+The rules need no table, so a node that has just skipped a gap judges as every other does. An entry takes the word of four acceptors, so one compromised neighbour changes nothing, and every other node checks the entry again before it logs it.
+By induction, **the root in a logged entry names the newest approved change of every key of that stream.** A tree begins empty when approvals are first required, when the manifest drops the keys, and when a successor cannot fetch the table.
+
+### The gate (`state/approval_gate`)
+
+The records are rows of the table, so they outlive the log and are fetched after a gap like all state. A node answers for the topic only while its records give the root in the newest stamp. So a false fingerprint can stop it, but cannot give it an older table or a part of one.
+
+| a thief could try | the gate |
+|---|---|
+| to name a version from before approvals were required | counts no root and no message of such an entry |
+| to take the topic over, and copy older values or leave keys out | withholds a value if another controller's tree has a higher rank for its key. It denies a key, or reports a deletion, only if the highest rank is a deletion's |
+| to put a value on trial, since the rules do not read a rollout's copies | gives a copy only with good signatures that outrank the key's value. `history` and `rollback` also get older ones that were once approved |
+| to sign with the keys of former approvers | counts such an **inherited** record, which a takeover needs, only while another tree has the same content from when those approvers were in office |
+
+### Formats
+
+In the notation of [the wire format](../docs/reference/wire-format.md). A subject is the key's [slot](../docs/guide/current-state.md#formats).
+
+| | |
+|---|---|
+| statement | "toruscast approval 1" as bytes, the cluster's id, subject, content, u64 microseconds since 1970. The content is the value's SHA-256, or zeros for a deletion |
+| signature | the approver's 32 bytes, that u64, and 64 bytes of Ed25519 |
+| file | for each approval, `toruscast-approval:` and the base64 of: the cluster's name, topic and key as bytes, content, signature. From a `#` on, a line is a comment |
+| record | the u32 version in which the tree began, subject, content, the key as bytes if it is deleted, a u8 that is 1 if it is inherited, a list of signatures |
+| message | under `\0rollout\0!` and the subject: record, a list of the path's siblings from the root down, and the leaf at which it ends, or zeros. A copy's is under `\0rollout\0"`, with an empty path |
+| leaf | subject, rank u64, the record's digest. It is hashed after a 0 byte, and two children after a 1 byte. A subtree with one leaf has that leaf's digest, and an empty one has zeros |
+| in a stamp | an empty name and a u64 3, and then for each tree its root as bytes, and the first eight bytes of the digest of its topic as bytes and its version |

@@ -54,3 +54,24 @@ A controller on a starved machine still delays its own stream. Serving that stre
 
 `StormBesideSlowLiars` fell to 312 messages in 500 ms, against 398 beside dead nodes. A trace showed why. Forty nodes heard of the head at one tick and left the trees, six did not, and nothing moved until the next tick, 200 ms later. After that the rate was twice as high as by shards.
 Letting a node join when it supplies a neighbour and lacks shards changed nothing. It now joins when three neighbours have and it is eight entries behind, and the test passes. Two nodes still joined a tick late in that trace, and we have not found out why.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The bulk path (`bulk_receiver`, `bulk_sender`, `entry_run`)
+
+One neighbour, the **supplier**, sends the node each entry whole, unasked, within a credit of 137 KiB to 2 MiB for each source. The node passes these entries on to those that it supplies, and holds them as a **run**.
+Each entry names the hash of the one before, so once four trees of one family have voted for any entry of the run, all up to there are decided. Each is still checked for validity.
+
+A bare vote takes no room for a shard on this path, so a node that is behind still passes on the votes for up to 256 later entries. One that lacks 64 entries, or [is behind as a whole](../docs/design/flow-control.md#a-node-that-is-behind-node_lag), takes votes only for every second to sixteenth entry, as the usual size of the entries allows. Its parents remember the votes for their latest 128 entries, so only the supplier needs those. The log's cache drops last what a supplier has yet to send.
+It opens no [spares](../docs/design/spare-trees.md) while it has votes and lacks bytes.
+
+The supplier is a neighbour that is nearer to the source. The node prefers the links with the shortest round trip as the kernel measures it, so a machine with many nodes takes each byte from outside about once.
+
+| if the supplier | the node |
+|---|---|
+| trails another neighbour by two round trips, or by eight if that one is on a longer link | turns to that neighbour, and returns later. A congested node stays while entries come |
+| sends a false entry | asks it for decided entries only, since it may have passed on a liar's. After a second one, it passes that supplier over for at least 10 s |
+| exceeds its credit | passes it over for at least 10 s |
+| and all others bring nothing for over a second | leaves the bulk path for 3 s, so no delivery depends on a supplier |

@@ -88,3 +88,47 @@ The repository had no record of which tests had failed, because the harness dele
 - A test of a known issue fails when its bug does not show. We read those on real daemons that no fix was about to replace, and judged that each waits for its event. One passed on any failure, and now names its symptom.
 - That judgement was wrong for `cluster/full_successor`, which failed in 2 of 18 runs on busy cores. Its command's `--timeout` of 5 s raced the 5 s for which the daemon holds a publish. It now waits for the daemon's refusal, and passed 18 of 18.
 - The package's source was copied with `tar`, which fails if another stage makes its build folder meanwhile. It is now copied with `cp`.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Testing
+
+| command | runs |
+|---|---|
+| `make check` | The unit tests and scripted simulations, but for [the slow cases](../tests/slow.txt). Once built, it takes under a minute on two cores. |
+| `make test` | Every test: those, [the simulator's seeds](../docs/development/testing.md#the-simulator), [the model](../docs/development/testing.md#the-model) and real clusters. |
+| `make lint` | clang-tidy on C++, flake8 on Python, and `mypy --strict` on Python outside `tests/`. It leaves out [the files that are older than these checks](../.ci/lint-exempt.txt). `.ci/lint PATH...` checks only the given files or folders. |
+| `make sanitize` | The unit tests under AddressSanitizer and UndefinedBehaviorSanitizer. It leaves out [the slow cases that reach no new line or branch](../tests/sanitize/cases.txt). |
+| `make races` | [The tests of the daemon's threads](../tests/races/run) under ThreadSanitizer, with real daemons [under load](../tests/cluster/test_threads.py). A report from any process fails it. |
+| `make fuzz` | [The fuzzers](../tests/fuzz/README.md), each from a fixed seed and for a fixed count of inputs. |
+| `.ci/run` | All that is above, `make format-check`, `make peers` and a sample of [the planted bugs](../docs/development/testing.md#planted-bugs). It goes on past a failure, and ends with each stage's time and a list of all that failed. |
+| `make soak` | What is too slow or too random for CI: every unit test under the sanitizers, the fuzzers from fresh seeds for `FUZZ_S` seconds, every planted bug, the package compiled from source, and the cluster tests `REPEATS` times. Run it before a release. |
+
+To run one test, use `ctest --test-dir build --output-on-failure -R NAME`. A test of real daemons that fails keeps its folder, with their logs, and prints where it is.
+No test is ever retried, so a test that fails by chance has a bug, or has found one.
+
+### Adding a test
+
+CMake finds new tests by their file names.
+
+- Put a unit test in `tests/FOLDER/NAME_test.cc`. Each folder becomes the program `FOLDER_test`, which is linked with the simulator, or with the targets in the folder's `libraries.txt`.
+- Put a test of real daemons in `tests/cluster/test_NAME.py`. If [CMakeLists.txt](../tests/cluster/CMakeLists.txt) splits that file into groups, only the listed groups run.
+- Put a [scenario](../docs/development/lab.md#scenarios) in `tests/scenarios/NAME.toml`. Its `# check:` lines must be true of the report, so that a fault which does nothing fails the test.
+
+A test of a new thread also belongs in the pattern in `tests/races/run`. A test waits for events, and never for a fixed time, since CI keeps every core busy.
+Try it a few times under [`tests/jitter COMMAND`](../tests/jitter), which holds up its processes at random.
+To make one node late in every run, set `LD_PRELOAD=$PWD/build/bin/liblagging.so LAG=links LAG_IN=/nodes/8/`. [That library](../tests/cluster/lagging.cc) also slows commands and disks.
+Mark a cluster test of an open bug with `@known_issue(SYMPTOM)`. It must bring the bug about in every run, because it fails when the symptom does not show.
+
+### Keeping CI quick
+
+Two generated lists save CI most of its time. A test that they lack still runs everywhere, so a stale list costs only time, except that a new branch may be reached by a repeat alone. Renew both before a release.
+
+| list | what it says | to renew it |
+|---|---|---|
+| [costs.txt](../tests/costs/costs.txt) | How long each test takes, and how many cores CTest reserves for it. A cluster test that it lacks gets two cores and an early start. | Run `make test` on an idle machine, and then `tests/costs/record`. |
+| [cases.txt](../tests/sanitize/cases.txt) | Which [slow cases](../tests/slow.txt) are repeats. A memory error that needs a long run, and no new branch, shows only in `make soak`. | Run `tests/sanitize/choose`. |
+
+[The journal](continuous-integration.md) has the order of CI's stages, and the reasons for it.

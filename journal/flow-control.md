@@ -200,3 +200,51 @@ So on such a node, and only there, a controller that floods also delays the othe
 - For a second after an overload, a large message beside a fault may wait for a timeout at several hops.
 - The spares still have timers of their own.
 - A control frame still asks whether the link's queue is full, since a neighbour that never reads could otherwise be owed any number of them.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The scheduler (`link_scheduler`)
+
+Small control frames are sent at once. Copies, pulled entries and proposals belong to **flows**, one for each source. A flow keeps no queue: the scheduler asks it for a frame when the link can take one.
+The flows share a full link by start-time fair queueing, in proportion to each controller's `weight`. Repair of old history and state gets up to a quarter.
+
+### Credit (`link_credit`)
+
+A frame that has entered a socket can no longer be overtaken, so a sender keeps only a window of bytes under way on each link. It sends a `Ping` after each quarter of that, and the `Pong` returns the credit.
+As in TCP Vegas, the window follows the delay. It aims for 3 ms more than the link's least round trip, and lies between 32 KiB and 2 MiB. A node's windows together hold at most a second of `site_bytes_per_s`, so it stays in touch if its links turn that slow. If either end has long turns, it allows two of those more. A neighbour that lies about credit affects only its own link.
+
+### What a node asks of its parents (`puller`, `bulk_receiver`)
+
+A link is **full** if its round trips spend over 6 ms in queues. A node is **congested** for a second after three of its links were full together. For each source, a node is in one of four states:
+
+| state | when | takes | bytes for each byte of an entry | a new fault costs |
+|---|---|---|--:|---|
+| keeping up | otherwise | six shards | 1.5 | no time |
+| short of room | the node is congested; or the source storms, with 4 MiB in 128 ms | the four data shards, and six votes | 1.0 | a timeout of up to 35 ms |
+| behind | the controller is being held back, or the node lags behind three neighbours | six votes, and it pulls the entry | 1.0 | a timeout, if it was the supplier |
+| on the bulk path, from level 3 on | its turns last 10 ms or more; or it is 64 entries behind and not congested; or a neighbour has such turns and the trees bring no shards | votes, and whole entries from one neighbour | 1.0 | a timeout of at least 20 ms, if it was the supplier |
+
+A shard of at most 216 bytes always travels with its vote, so a small order never waits for a pull. `prefer_pull` in the config keeps a node pulling.
+
+### A node that is behind (`node_lag`)
+
+A node is **behind** once most of its moving streams have lacked a decided entry for 0.4 s. It then does what costs least.
+
+- The time between its steps does not count as a queue on its links, so their windows grow until one turn brings all that it can take.
+- If it waits for cores, its turns grow to an eighth of its lag, up to 80 ms.
+- If it is 1.5 s behind on such turns, it [takes few statements](../docs/design/quorum.md#spreading-them-gossip).
+
+Controllers and their neighbours do only the first, since all nodes would wait for them.
+
+### Pulling (`puller`, `pull_server`)
+
+Only votes need independent paths. Once four trees have named an entry's hash, the node can **pull** its bytes from any one neighbour that has decided it and still keeps it. That about doubles the latency.
+If the answer takes four times as long as usual, the node asks another. After a second it takes all six shards again, so no delivery depends on a pull.
+
+### A node that cannot keep up (`lag_balancer`)
+
+Back-pressure [does not always wait](../docs/design/back-pressure.md#the-rule) for a slow node. Such a node falls behind on all busy sources alike, while quiet ones stay up to date.
+It takes first what its neighbours say that they will trim first. Sources of a higher weight, and its neighbouring controllers, go ahead only until half of another's retention has passed.
+Once its lag has grown for 3 s, `check`, `status` and the metrics estimate when retention will pass it. It then stops, or [skips](../docs/design/protocol.md#gaps-gap_policy) if it may.

@@ -178,3 +178,29 @@ that has waited 10 s and most of whose neighbours lack the entry too.
 If a start finds a source's newest entries damaged, there is nothing to check them against, so they come by majority as
 they first did. If the neighbours have trimmed them, the node leaps over those that its log knows it
 had, without waiting for consent.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Gaps (`gap_policy`)
+
+Logs are trimmed, so a node that has been away for long may need entries that its neighbours no longer keep. Five times a second, each tree reports the oldest entry that it can supply, and where the stream ends.
+
+If three trees no longer have the node's next entry, no majority is left for it. The node then **skips**: it gives those entries up for good, says so in its log and its metrics,
+and tells its subscribers of the **gap**. With `skip_gaps = false` it first says `behind-retention`, and waits for `toruscast skip-gap`. It skips only what three trees say that they lack, and silence is no evidence, so two liars can neither cause a gap nor widen one.
+A compromised controller and one liar can cause gaps in its own stream.
+
+Where it is not certain that the entries are gone, the node **leaps** instead: it goes on at a later entry, and still tries to fill the hole. There are two cases:
+
+- The entries have not [settled](../docs/design/quorum.md#retention), so the acceptors may have their last copies.
+- Only one or two trees have trimmed them, but others are down, so no majority comes. The node leaps after 3.5 s of that. If too few trees know where the stream ends, the sentinels say so.
+
+### Holes (`backfill`)
+
+A **hole** is a run of entries that is missing from the middle of a log, after a leap or [damage](../docs/reference/log-format.md#damage-while-the-node-runs). The entry after it was decided, and names the hash of the one before.
+So the node fetches the missing entries from its neighbours, newest first, and checks each against the next. One neighbour that has them is enough.
+
+Meanwhile the node is `catching-up`. New messages are delivered as usual, but a subscriber that comes to the hole waits there.
+The hole becomes a gap once three neighbours say that they no longer keep the entries, and the others have not supplied them within 2 s. Unsettled entries usually take five neighbours.
+If every node that is up has the same hole, it stays open while any node is away, or until `skip-gap` gives it up.

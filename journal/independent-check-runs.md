@@ -450,8 +450,128 @@ All but the last of these played `all.py --small --seed 367662`.
 - **55af1fc4,** stopped after eight runs, broke B5 twice. They are [a slow start after a power cut](bugs/slow-start-after-a-power-cut.md) and [a restart among rival locks](bugs/restart-among-rival-locks.md). On starved cores a flood of frames once failed to overdraw its sender's account, and the cause was not shown.
 - **1726a31b,** on 32 cores with a load average of up to 245, was stopped after 15 runs. Five broke B5's bound of 30 s. In the three whose records we read, the first late node was `ready` within 40 s, and in one an `apply` was still handing over keys when the run ended.
   Four of the five held at a6d817a1 with a load average of about 50. The fifth is `service-long`.
-- **a6d817a1** is on [the page of promises](../docs/development/promises.md). Its three flags came from the manifest that the rogue had left in a node's folder. A revocation followed by `missing_state` showed all three in one run, and none once the check removed that file.
+- **a6d817a1** is [below](#the-table-of-promises-at-a6d817a1-and-later-runs). Its three flags came from the manifest that the rogue had left in a node's folder. A revocation followed by `missing_state` showed all three in one run, and none once the check removed that file.
   One more run of `service-long` on that seed, on four cores that other clusters shared, did not get that far. After `mended_beside_a_villain lie`, the compromised controller and one other node were not ready within 30 s. Its cause was not shown then.
 - **Shortly before 9e289ebc,** `service-long` held on that seed. That episode alone then stalled in three tries of three, and `status` showed [known issue 130](bugs/restart-among-rival-locks.md): the controller named two locked neighbours, and the repaired one abstained.
   So the check was wrong to ask for a revocation only beside a reimaged neighbour. With the revocation, two of those tries held.
 - **daf4b940.** An independent test with a checker of its own judged a longer list of 127 promises, on four cores, with 202 faults and 21,400 writes. 125 held, about 15 of them only in part. R5 broke by [a known issue](bugs/log-passes-retain-bytes.md), and one was not exercised. One run of it at 2b3299b9 flagged nothing. That checker is not in this repository.
+
+## The table of promises at a6d817a1, and later runs
+
+D7 broke after this run. It holds again since the skip's margin was taken back, as a rerun of the `history` suite with the same seed showed. P1 and P2 have not been checked since back-pressure changed, so their rows describe the earlier code.
+
+This is the run of `all.py --bin build/bin --dir /dev/shm --small --seed 367662` at commit a6d817a1. It took 13 minutes on 32 busy cores, with 27 nodes, and 216 in one suite.
+**All 86 promises held in 16 of the 17 runs. The other ended early for a fault of the check, and held when it was [played again](#the-run-that-was-played-again).** Other tests have shown [the known issues](../docs/known-issues.md), some of which break these promises.
+
+D3 does not cover a forced start, which needs an operator and, from level 3 on, [leaves out seqs](../docs/guide/runbook.md).
+
+*Held* means that no case in this run broke the promise. A case is one delivery, answer or episode that a judge has examined.
+
+| | promise | result |
+|---|---|---|
+| U1 | Killing, pausing, cutting off or restarting a node makes no answer wrong | held in 8,118,033 cases |
+| U2 | A node on an old or empty disk catches up before it votes or answers | held in 207,838 cases |
+| U3 | An acknowledged message is never lost | held in those 16 runs, and in 364,959 cases of the repeat |
+| B1 | A node delivers only what the source sent | held in 7,674,008 cases |
+| B2 | What is delivered is in the node's durable log | held in 3,408 cases |
+| B3 | Each source's messages come in order, or after a reported gap | held in 7,514,548 cases |
+| B4 | No seq has two contents | held in 7,860,208 cases |
+| B5 | Every connected node delivers everything within 30 s after faults end | held in those 16 runs and in the repeat, but see the known issue below |
+| B6 | Nothing is delivered without a majority, and a stalled node names what is undecided | held in 470 cases |
+| B7 | Two faults hold no message up | held in 11,068 cases |
+| B8 | A spray of invented ids costs neither memory nor messages | held in 15,945 cases |
+| B9 | A source's trees are independent, and wrong wiring gets no link | held in 6,585 cases |
+| B10 | A rack, ring or plane that is off stalls no other node | held in 65,512 cases |
+| D1 | An acknowledged message spreads while its controller and one more node are down | held in 300 cases |
+| D2 | An acknowledgement takes the disks of the controller and four neighbours | held in 2,257 cases |
+| D3 | A killed controller goes on by itself, on any disk | held in 23 cases |
+| D4 | Damage to old history holds up no live delivery | held in 4 cases |
+| D5 | A damaged entry is fetched again or becomes a gap, and is never served | held in 1 case |
+| D6 | With `skip_gaps = false`, a node behind retention stops until it is told | held in 9 cases |
+| D7 | A skip gives up nothing that a majority of the trees has | held in 82 cases, and again since [a later fault](#later-runs) was mended |
+| D8 | Compressed messages come out as they were sent | held in 1,896,675 cases |
+| C1 | A retry gets its first seq or *unknown*, and is not delivered twice | held in 239,665 cases |
+| C2 | What is refused is never delivered, and a ready controller refuses nothing valid | held in 249,107 cases |
+| C3 | Publish ids belong to their topic, and to their content | held in 20 cases |
+| C4 | Pipelined publishes get one answer each, in order | held in 300 cases |
+| C5 | Overload blocks publishers, and disconnects none | held in 2 cases |
+| C6 | A subscription begins where it asked to, and has just its topics | held in 197 cases |
+| C7 | A gap counts exactly what is missing | held in 58 cases |
+| C8 | A prompt subscriber keeps up with its node | held in 1 case |
+| C9 | No client can crash the daemon or lock others out | held in 9 cases |
+| S1 | `get` gives the newest message that its node has delivered, or refuses | held in 8,989 cases |
+| S2 | `get` is at most 1.25 s behind, and denies no key that was acknowledged | held in 8,514 cases |
+| S3 | State outlives retention, lost disks and its controller | held in 1,243 cases |
+| S4 | No winner is chosen for a key of two controllers | held in 9 cases |
+| S5 | `apply` converges on each key's newest value, and never goes back | held in 30,982 cases |
+| S6 | `apply` hands over an ordered topic whole and in order | held in 700 cases |
+| S7 | `apply` hands over nothing that has expired | held in 280 cases |
+| M1 | `publish --wait` confirms no node that lacks the message | held in 214,490 cases |
+| M2 | `publish --wait` hides no healthy node that has it | held in 31 cases |
+| M3 | A node that is behind is neither `ready` nor OK | held in 99,929 cases |
+| M4 | `check` reports a dead, stuck or missing node | held in 12 cases |
+| M5 | No healthy node is blamed, and no alarm is false | held in 109,876 cases |
+| M6 | `check --without` names the nodes that would stall | held in 3,424 cases |
+| R1 | A daemon ends only when told to, or for a wrong config or a log that it cannot write | held in those 16 runs, and in 83 cases of the repeat |
+| R2 | A failed write stops the daemon with advice, and it starts again on a full disk | held in 4 cases |
+| R3 | On a hung disk a node relays and answers, and delivers nothing new | held in 2,268 cases |
+| R4 | A node whose log vanishes stops | held in 12 cases |
+| R5 | The log keeps within its limit on size | held in 11,465 cases |
+| R6 | Memory keeps within its bound | held in 328,884 cases |
+| R7 | The documented procedures lose and change nothing | held in 1,026 cases |
+| R8 | A controller on a history that the cluster has left says so, or takes the true one | held in 1 case |
+| X1 | A compromised controller cannot split the nodes | held in 14,425 cases |
+| X2 | No node delivers a topic that its controller may not publish | held in 27 cases |
+| X3 | A controller is held to its rate, and starves no other | held in 27 cases |
+| X4 | Nothing that a revoked controller left is delivered | held in 832 cases |
+| X5 | A local user does only what is granted | held in 22 cases |
+| X6 | A stranger gets no link, and a neighbour's flood is held back | held in 62 cases |
+| Q1 | A message is acknowledged only with a quorum, unless it asks for the early answer | held in 381 cases |
+| Q2 | A controller that is cut off with its plane leaves the others `ready` and answering | held in 36 cases |
+| P1 | Below the declared rate a slow liar holds no publisher back, even past its backstop | held in 3 cases |
+| P2 | Above that rate a slow node is waited for and named, and the rate still flows | held in 2 cases |
+| A1 | `--wait applied` gives each target's true result, and exits 0 only if all succeeded | held in 2,664 cases |
+| A2 | Two faults hide no healthy node's result | held in 231 cases |
+| A3 | Results outlast a restart of the daemon or of `apply` | held in 27 cases |
+| A4 | An order with `--to` runs only on its targets | held in 2,677 cases |
+| A5 | A host that is restored from a backup runs no order again | held in 3 cases |
+| L1 | A large value is handed over whole or not at all | held in 463 cases |
+| L2 | An acknowledged large value reaches every node, also without its controller | held in 79 cases |
+| T1 | A transaction shows whole or not at all, and no deleted key comes back | held in 2,444 cases |
+| T2 | Of transactions that test the same value, at most one takes effect | held in 1,307 cases |
+| T3 | A reading of many keys has all that was acknowledged before it | held in 2,444 cases |
+| H1 | A take-over loses no value, and only the new owner then acknowledges | held in 72 cases |
+| O1 | A rollout keeps a value only if it succeeded everywhere, and stops at a failed canary | held in 52 cases |
+| O2 | A value on trial is not the key's value | held in 4 cases |
+| O3 | Nodes go back from a failed rollout, by themselves if they are cut off | held in 164 cases |
+| F1 | `config push` exits 0 only for a change in force, and takes none without the site's keys | held in 28 cases |
+| F2 | Each version of the manifest is the same on every node | held in 18,454 cases |
+| F3 | A node without the version in force is not `ready` | held in 2,084 cases |
+| K1 | Keys are replaced while delivery goes on | held in 146 cases |
+| K2 | A replaced node key gets no link | held in 48 cases |
+| V1 | All nodes stop at one fence, which leaves out nothing that was honestly acknowledged | held in 344 cases |
+| V2 | A revoked controller's state is withheld | held in 26 cases |
+| G1 | A rolling upgrade, its way back, and a rise of the level lose nothing | held in 2,838 cases |
+| G2 | After the level has risen, a release that is too old does not run | held in 1 case |
+| E1 | MACs spare signature checks, and pulled entries come once | held in 533 cases |
+| E2 | Commits are asynchronous, the index is paged, and a start reads only the log's end | held in 97 cases |
+
+### The run that was played again
+
+In `service-long`, the check had left a false manifest in one node's folder, and the daemon refused to start there, [as it must](../docs/guide/signing.md#if-a-daemon-refuses-the-file). That flagged U3, B5 and R1.
+The check is mended. On the same seed, with a build from shortly before 9e289ebc, all 44 checks that this suite tries held.
+
+One of its episodes often meets [a known issue](bugs/restart-among-rival-locks.md): a compromised controller stays `recovering` after an honest restart, which breaks B5 for it and one neighbour.
+If `status` shows just that case, the check now revokes the controller, as the manual says. It judges B5 after that. [The journal](independent-check-runs.md#after-the-fixes-to-020) has the other runs.
+
+### Later runs
+
+Three more runs were repeated on that seed, with builds from shortly before 133de96d. `controllers` held in all its 36 checks. `backstop` was stopped after four minutes on a shared disk, with no verdict.
+
+**`history` broke D7 in 5 of 27 cases,** and held in its other 31 checks. A node skipped about 100 messages of a source that four neighbours still kept. The likely cause was [a margin](failing-machines.md#the-margin-was-taken-back) that a skip then left, and which is gone again. Without it the same seed held in all 32 checks, with 40 cases of D7.
+
+### Where the design differs from the wording
+
+A controller that is cut off with its plane still sends orders, but acknowledges only those that ask for the early answer. Its trouble must not make other nodes unready, which is Q2.
+
+- **M3.** The other nodes stay `ready` without those orders, since that speaks only of [what is settled](../docs/design/readiness.md#what-ready-does-not-say). A run fails if a `ready` node lacks any other message that was acknowledged 2 s before.

@@ -118,3 +118,57 @@ CPU turns into waiting at every hop.
   the controller's, and from then on the neighbours confirmed it to each other. A borrowed claim is now marked as hearsay.
 - **Five answers with one lost disk are enough.** The old rule asked for five that remember. That was slack beyond
   the documented budget, and it kept a controller down beside one dead and one reimaged neighbour.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Why it is safe
+
+No two committed entries conflict. There are two arguments, one for each way to spend two faults.
+
+**The controller is honest, and two acceptors lie or forget.** Two of the four that vouched for a
+committed entry are honest and remember it, and any five answers include one of them. The best chain is
+at least as good as that acceptor's. If it ends in the same incarnation it is that chain or longer. If
+it ends in a later one, that incarnation's chain held the entry, by induction. A liar can offer only
+chains that the controller signed, and this is true of all of them. So the controller never proposes
+a rival, however old its own disk is.
+
+**The controller lies, and so does one acceptor.** Three of the five honest acceptors vouched for a
+committed entry. A rival's certificate needs three of them too, so one would have to drop its lock.
+A `Release` also needs three of the five, so one of those that vouched would have to disown the entry.
+It had vouched before it promised a later incarnation, so it would have to have dropped the entry
+first. None can be the first.
+
+An acceptor that has lost its disk counts as the liar here until it has caught up. A liar counts until it has a new node key, and has caught up after that.
+In general a lying controller may have 2 × majority − links − 1 accomplices: one with six or eight links, and none with four or an odd number.
+
+### When the controller dies (`termination`)
+
+The acceptors finish its last entries without it. Two acceptors on different axes have a second common neighbour, which forwards `Detour` frames between them. Two on one axis catch up with each other by way of a third.
+
+- Each sends the others its highest certificate once a second. One that lacks those entries fetches them, and votes.
+- If its last entry has no certificate, it sends its own `Accepted` round until there are four.
+- One that sees three such statements fetches the chain and joins them, just as if the proposal had come late. It first checks the countersignature, and that a quorum of the sentinels hold nothing outside that chain.
+- One that restarts votes again for the entries that its log notes as committed.
+
+Four acceptors vouched for whatever was acknowledged or delivered. If one of them has crashed or lies, three are left, and the others join them.
+The last entries [can stay undecided](../docs/design/fault-model.md#what-is-not-promised) only if the controller is compromised, or died again in the middle of a restart.
+
+### What is not promised
+
+- **A compromised controller** can have anything delivered within its topics, stop its own stream, and drop its own state, until it is revoked. A topic with [approvals](../docs/guide/approvals.md#what-a-thief-can-still-do) it can only stop.
+  While its stream is stuck, a node that restarts may refuse other controllers' keys too, unless `get` names their `--source`.
+- **With a lying acceptor** it can have an entry delivered at only some nodes, until it is revoked. With two, which is three faults, it can split the nodes. With four links, or an odd number, one is enough.
+  Several acceptors that are on old or empty disks at once count as such liars.
+- **A liar that merely stops lying** counts as a fault until [its node key is replaced](../docs/guide/runbook.md#replacing-a-node-key), and it has caught up on a disk that the attacker could not write to.
+  No protocol that survives two dead acceptors can do better: two that lie in turn can show each half of the other four a sound controller and two dead peers.
+  A machine that is resumed from a snapshot of its memory is such a liar. So is an acceptor that was forced to go on with an old or empty disk.
+- **A stolen signing key** forges once four nodes use it. Together with the controller's node key, it is a compromised controller.
+- **Past two faults** there is no progress beyond what [spare trees](../docs/design/tail-stalls.md) reach. Three beside a controller stop its stream everywhere.
+- **No node is `ready` without [a quorum of the sentinels](../docs/design/readiness.md#without-a-quorum).** A smaller part of the torus cannot tell that the rest has not gone on.
+- **A dead controller's last messages** may stay undecided until it is back, if it died again in the middle of a restart. That holds up no settled order, and loses none that had the early answer. A seq that was neither acknowledged nor delivered may be used again.
+- **Under overload** every source is delayed, and publishers are [held back](../docs/design/back-pressure.md). A node that cannot take `site_bytes_per_s` counts as faulty.
+- **A node cannot catch up beyond retention,** and floods can cut that to under a second unless [the rates are set](../docs/guide/rate-limits.md).
+- **A rolled-back disk** shows subscribers less than it once did, until its node has caught up. It never shows anything different, and meanwhile the node is not `ready` and answers no `get`.
+- **There is no order between sources, and no secrecy from nodes,** all of which read every message. Nor is there a defence against [floods of connections](../docs/reference/links.md#what-a-hostile-peer-can-cost).

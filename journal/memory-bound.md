@@ -118,3 +118,42 @@ them out again before it has tallies or links.
 
 In `bench/storm.toml` the largest resident size was 37 MiB. In `bench/outage.toml` it was 41 MiB, although most of those 48 nodes
 are controllers with five or six more beside them. Such short runs fill neither the index nor the histories of ids.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Memory
+
+Everything that a peer, a client or a slow disk can make grow has a bound. **With the defaults and 40 controllers, those in the table add up to less than `memory_bytes`, which is 64 MiB.** [Some more](../docs/design/memory.md#outside-the-sum) come on top.
+Each further controller beside a node adds 12 MiB, so place controllers three or more hops apart where memory is short. Whatever you add to `memory_bytes` goes to the tallies.
+
+[`daemon/memory_bounds.cc`](../src/daemon/memory_bounds.cc) computes a node's sum, and `status --json` gives it as `memory_bound_bytes`. These figures are for 16x16x16:
+
+| | MiB |
+|---|--:|
+| the program, as measured while idle | 14 |
+| the tallies | 12.8 |
+| the log's index, backlog, cache and write buffer | 11.0 |
+| links | 6.0 |
+| [clients](../docs/reference/client-protocol.md#limits) | 4.4 |
+| all else | 2.3 |
+| **a relay,** with 2 MiB that it [shares with subscribers](../docs/reference/client-protocol.md#the-shared-buffer) | **52.5** |
+| **an acceptor,** with staged entries and publish ids | **63.5** |
+| **a controller** | **63.0** |
+| a controller with the fingerprints of its latest 900,000 publish ids, which are [outside the sum](../docs/design/memory.md#outside-the-sum) | 72.0 |
+
+### Outside the sum
+
+A hard limit, such as a cgroup's, needs room for these too. That is why the systemd unit sets none.
+
+- The kernel's socket buffers grow to 10 MiB for each link, and up to 4 MiB for a quick subscriber. The page cache comes on top.
+- A relay that becomes a controller or an acceptor keeps its shared buffer until it restarts.
+- Entries that are being [pulled, or copied in bulk](../docs/design/flow-control.md), can exceed the tallies by about two thirds and 1 MiB, and usually do not.
+- An acceptor that has [leapt](../docs/design/protocol.md#gaps-gap_policy) keeps up to 9 MiB of staged entries until its hole is filled.
+- [Results](../docs/guide/results.md#limits) take a few MiB on each node, and more on a controller that asks for them.
+- [Large values](../docs/guide/large-values.md) take up to 5.6 MiB, and 0.1 MiB more on a controller that sends them.
+- [Current state](../docs/guide/current-state.md#limits) takes about 1 MiB for each 4,096 keys, twice that while a table is mended after a gap, and 2 MiB for values.
+- A controller needs 1 MiB for each 100,000 [publish ids](../docs/guide/publish-ids.md#the-limits) that it has taken, up to 9 MiB.
+- A start with every index page damaged takes 85 MiB for a moment.
+- The allocator, the threads' stacks and [some small buffers](memory-bound.md#every-bound) are not counted.

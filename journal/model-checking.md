@@ -202,3 +202,20 @@ It must also find these limits of the protocol as it is.
 | `locked-after-forced-recovery` | It waits likewise if the two that a forced recovery left out are locked, and another dies. |
 
 In the last three, only three acceptors can vouch and only three can disown, until a dead one returns.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The model
+
+    tests/model/run                       # part of `make test`: under a minute on two cores, 200 MB each
+    tests/model/run release-by-three      # one check, with its counterexample
+    tests/model/run --large               # about half an hour of CPU, and up to 7 GB for each job
+
+[The model](../tests/model/consensus.pml) is [the consensus protocol](../docs/design/consensus.md) written again in Promela, and Spin visits every state of it.
+It has the real six acceptors, but only a few entries and restarts. **Nothing ties the model to the code, so change both together.**
+
+Amid liars and lost disks, it checks that no two nodes deliver different entries, that nothing acknowledged is lost, and that a restart finishes.
+Switches put known errors back, and the run fails unless Spin finds each. It leaves out windows, retention, rates, renumbering, and the trees beyond the acceptors.
+[checks.py](../tests/model/checks.py) lists the searches, and [the journal](model-checking.md#the-searches-in-full) has their sizes and assumptions.

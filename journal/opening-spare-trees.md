@@ -137,3 +137,27 @@ ends, the source's own trees are the shorter way again, and the spares close by 
   depends during an outage can use the same margin.
 - A liar that invents copies makes the nodes below it open their spares about once in 2 s for each source.
   For a source that publishes less often than that, they receive each entry four times.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Opening (`spare_trees`, `overdue_timer`)
+
+No copy travels in a spare until an entry is **overdue**, that is, until one of its copies has waited too long for a majority. The node then asks all its parents in the spares for that entry.
+A parent that lacks it asks its own parent in that one tree, so a request does not spread.
+
+The timeout is twice the longest recent wait, or two to six [round trips](../docs/design/protocol.md#round-trips-round_trips) for each hop across the torus if that is longer. It lies between 10 ms and 2 s.
+On [the bulk path](../docs/design/flow-control.md) the spares bring only votes. A node that keeps up there lets the second figure fall to four round trips in all, and at least 40 ms, as entries are decided in time.
+The timer stops while the node waits for its disk, or for the bytes of the entry that is timed. A wait for an earlier entry's bytes does not stop it, so a node does not follow a slow block.
+A spare closes only once entries are decided without it. So an outage costs one delay, however rarely the source publishes.
+
+### Bounds
+
+The spares use the memory that the sources' own lanes leave empty, and 512 KiB more. A liar that asks for every spare is sent each entry once in each family.
+
+### Limits
+
+- The [roll call](../docs/design/roll-call.md) has no spares. During an outage, `publish --wait` and `torus` may report nodes as unconfirmed or silent, although they deliver.
+- A block that grows slow by degrees is taken for the usual wait, up to 100 ms, or 400 ms where round trips are long.
+- A torus with a side below 6 has little room round a box. [Some boxes](../docs/design/tail-stalls.md) stall nodes there.

@@ -154,3 +154,91 @@ That timeout then doubles, and halves again only after a response that took unde
 That a statement was made after this node's start follows from the nonce alone. How much later follows from the sentinel's clock, on the assumption that
 two monotonic clocks differ in rate by less than 0.05%. No wall clock is trusted. A node challenges a sentinel again when it restarts, every few minutes, within a ration when its news keeps seeming 0.4 s old on arrival,
 and at once when it seems to come from the future. So while a time daemon slows a controller's clock by more than that, settling can take one more round trip.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Watching it
+
+`status` shows each source's settled seq, and names the sentinels that do not work:
+
+| state | |
+|---|---|
+| `unheard` | this node has had no word from it in 2.5 s |
+| `lost-disk` | it is [catching up](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk) |
+| `behind` | it lacks what six others had 5 to 10 s ago, as when it is past retention |
+
+While fewer work than a quorum and the fault budget, which is 13, `check --torus` is WARNING, and `check` says so on standard error. Without a quorum the first is CRITICAL, and the second at least WARNING.
+
+`status --json` also counts the node's `statements_checked` and its own `challenges`, one for each sentinel asked. Under a steady load it checks one statement of each sentinel a second, and more while state is published.
+
+### When the quorum is lost
+
+Running controllers go on with orders, and every node that their trees reach delivers them. Nothing settles, and no node is fresh. If the missing nodes are off and will stay so, let the rest go on:
+
+    clush -w "$LEFT" toruscast force-quorum --accept-risk
+
+Each node then takes the sentinels that it hears for all there are, and needs all of them but the fault budget. That lasts until it hears a true quorum, or restarts.
+It takes effect once a majority of the node's links have been up for 2.5 s, and the number that it needs grows as sentinels come back.
+The command acts only on its own node, so that no compromised node can lower another's quorum.
+If the missing nodes are merely cut off, a forced node may give values that they have replaced. What settles meanwhile is on fewer disks.
+
+If nine or more sentinels have lost their disks together, wait until they have caught up, and run it on those.
+
+### The sentinels
+
+The shape determines them (`torus/sentinels.h`). On 16x16x16 they lie at (i, 3i, 9i) mod 16, one in each plane.
+
+| shape | sentinels | quorum |
+|---|---|---|
+| usually | 16 | 11 |
+| with a side of 3 | 24 | 15 |
+| with no more nodes than that | all nodes | a majority, and enough that two quorums share more than the fault budget |
+
+With three sides of at least 3, a quorum is left when a whole plane and one more node are off.
+
+### Statements (`issuer`)
+
+Once a second, a sentinel signs a new statement if its disk has more. Otherwise it sends a **heartbeat**, the next link of a hash chain, which costs each node a hash in place of a signature check.
+After an entry that any node may wait for, as a reader does for state, it speaks at once, up to 50 times a second. A statement also names the sentinel's version of [the manifest](../docs/guide/manifest.md).
+
+### Spreading them (`gossip`)
+
+A node checks each sentinel's news before it passes that on. It takes the news from the one neighbour that last brought it first, and asks all its neighbours when it is late. So one honest path is enough.
+A liar that withholds news costs up to 0.4 s of age, or 60 ms of settling for state.
+
+Statements must not take the room that a slow node needs for entries. So a node gets only one a second of each sentinel from the neighbours that it has merely asked, and over a link whose bytes have gone unread for 0.2 s.
+The same goes while it lacks an entry that a quorum held 0.5 s ago. It then sees state settle up to a second late.
+A node that is [1.5 s behind for lack of cores](../docs/design/flow-control.md#a-node-that-is-behind-node_lag) listens for only one second in nine, and passes on no challenges. It shows the sentinels as `unheard` meanwhile.
+
+### Settled and fresh (`stream_tracker`)
+
+A node counts a sentinel's position only once its own log has that entry, by digest. The settled entry is the highest that 11 such positions hold, each [known](../docs/design/quorum.md#dating-challenge_relay-sentinel_dating) to have stood within the last 2.5 s, under a version of the manifest that this node has.
+The node is fresh as of the time at which 11 sentinels had stated no entry and no version of the manifest that it lacks. Both are kept in memory, and are learnt anew after a start.
+
+### Dating (`challenge_relay`, `sentinel_dating`)
+
+A replayed statement must not pass for a new one. So at its start a node **challenges** each sentinel with a nonce, which the sentinel signs together with its clock's reading.
+Nodes on the way hash their nonces together, as in a Merkle proof, so that one signature serves many.
+
+The response goes back along the challenge's path. If the sentinel's disk has gained something, the response encloses an **interim** statement, which only the challenger checks. If that has gone missing, the challenger asks its neighbour for it.
+So a challenge costs one signature check on each node of its path, and nothing elsewhere. A node sends at most 20 a second towards a sentinel, for itself and its neighbours together, and each of them has a place in every one.
+
+Later statements are dated by the sentinel's clock, on the assumption that two monotonic clocks differ in rate by less than 0.05%. No wall clock is trusted. A node challenges a sentinel again:
+
+| when | because |
+|---|---|
+| the sentinel has restarted, or this host has slept | The old date is void. |
+| a `get`, a condition or the end of a doubt needs a word from after now | It saves the wait for the next statement. |
+| three to four minutes have passed | The allowance for drift makes the dates ever earlier. |
+| its news seems to come from the future | One of the clocks is being slewed. |
+| its news has seemed over 0.4 s old for 2.5 s | The first date was loose, or a clock has jumped. Challenges that correct nothing are limited to three, and then one in 30 s, so a slow node sends few. |
+
+### A sentinel that has lost its disk
+
+It marks every stream as **in doubt**, and keeps a file `catching-up` in its data folder so that a restart does not hide that. Its word then helps to settle entries, but makes nobody fresh.
+The doubt about a stream ends once its log has all that a quorum have stated, of which eight are not in doubt. They must have spoken at least 2.5 s after the loss, since until then its old word can still settle an entry. It is not `ready` before that.
+So eight sentinels can be reimaged at once. It does not end while they have a version of the manifest that it lacks, or old images could make them all forget that version. Damage that may have taken the end of a stream puts that stream in doubt, in the same way.
+If the log has kept some entries, the file is `catching-up-after-damage`, and the doubt also ends once it has all that every sentinel has stated, sound or not.
+A [first boot](../docs/reference/configuration.md#first-boot) causes none.

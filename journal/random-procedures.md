@@ -45,3 +45,21 @@ No loss and no wrong answer. Five seeds have passed 36 steps each, and four have
 - Under a lowered limit it accepts the refusal of a takeover or a rollout, since it does not count their reserved keys.
 - It names a good seq whenever a revoked controller's topic has changed hands, and plays no good seq that fails.
 - A program may go on holding a key that was withheld, or went with its topic.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Random procedures
+
+    tests/procedures/run.py --seed 7 --steps 100                  # any seed, for as long as you like
+    tests/procedures/run.py --seed 7 --only revoke roll_back      # the steps that you name
+    tests/procedures/run.py --seed 7 --level 2 --keep             # at level 2, and the hosts' folders stay
+    tests/procedures/run.py --seed 7 --approvals                  # two of the topics need approvals
+
+[This test](../tests/procedures) looks for bugs where two features meet. It drives 27 real daemons through a random sequence of steps: deletions, transactions, rollouts and rollbacks; restarts, reimages and restores;
+and revocations, takeovers, removals, renumberings and lowered limits. Some values are large, the logs turn over, and one node stays down across steps.
+After each step it compares `get`, `list`, `history`, subscribers and `apply` with [a model](../tests/procedures/model.py) of what the guides promise. A wrong answer fails at once, and a refusal if it lasts.
+
+`make test` plays [a few fixed seeds](../tests/procedures/CMakeLists.txt). A seed fixes the steps and the values, but not the daemons' timing. One step ends before the next begins, and no node lies.
+To add a kind of step, write a function that changes both the cluster and the model, and list it in `run.py`. That changes what each seed plays. [The journal](random-procedures.md) has what the test has found.

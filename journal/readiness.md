@@ -59,3 +59,54 @@ Leaps stay as they are. The quorum says what may be skipped, but a node with one
 - No node is ready without a quorum, where half a torus around a controller used to be. Ordered topics go on.
 - If more than eight sentinels lose their disks at once, no node is ready until the operator forces it. A reimaged block of 26 nodes of 48 used to come back by itself.
 - While a change of controllers or topics is rolled out, the smaller side denies no key without `--source`.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The rule
+
+A node is ready on a stream while all of these hold. `status` names the first that does not.
+
+| | why |
+|---|---|
+| It is [fresh](../docs/design/quorum.md#settled-and-fresh-stream_tracker) as of 2 s ago | It then has all that was settled by that time. Any two quorums share an honest sentinel, so no liar and no partition can feign this, on any number of links. |
+| It has not for 1 s lacked on disk an entry that three sentinels outside any one plane through the controller name | That entry has spread, though it may not be settled yet. It may never come, so it counts only for 2 s. What the trees name does not count, since three of them may be seconds ahead of the fourth. |
+| Entries do not reach it more than 1 s after three sentinels had them | Behind slow links the news of an entry comes no sooner than the entry, so only its date shows the lag. |
+| A majority of its links are up, and have answered a ping within 1 s | With fewer it cannot deliver, and this shows sooner than the first rule. |
+| It is not behind retention, past a fence, at the end of a gap or short of an earlier epoch's end | The sentinels know nothing of these. |
+
+The node as a whole is `ready` when it is ready on every stream, and has no hole in its log, no missing [state](../docs/guide/current-state.md), no [doubt as a sentinel](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk), no [old manifest](../docs/guide/manifest.md) and no write that has waited a second.
+A controller must also have ended its recovery, and be followed by a majority of its neighbours.
+
+A node that has just started may have come back from a backup together with a whole quorum. So it waits for all that any three running sentinels have, unless eight that have caught up since their own starts confirm its log.
+
+So a node that is cut off stops being ready within 2 s, and one whose own links or disk turn slow within about 1 s. Sentinels speak once a second, and a healthy node's age is below 1.25 s.
+
+### What `ready` does not say
+
+It says nothing of an order that has not settled, and that has either stopped spreading or not reached three sentinels beyond its controller's plane. Such a message can be held up near its controller for any time, by dead or slow nodes
+or by a partition. It is not acknowledged meanwhile, unless its publisher has asked for [the early answer](../docs/design/quorum.md#the-early-answer).
+
+A stream that still moves, but seconds late, **crawls**. That happens beside a slow neighbour of the controller when two others are bad. `status` and `check` on the controller say so within 3 s, and name its slow neighbours.
+
+A stream that has stopped is **stalled**. Its controller raises the alarm once an entry has not settled for 5 s, or says that it hears no quorum. Its neighbours name it in `status` once they have held a committed entry for 2 s,
+and `check --torus` collects both. Every other node stays ready, and answers for all of that controller's settled keys. It passes `check`, unless so many trees name the entry that [it is stuck there](../docs/guide/monitoring.md#nagios-check).
+
+A controller's neighbour that has restarted is not ready before it has [caught up with the other neighbours](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll), because an operator takes that for leave to restart the next.
+If the controller is down, and the others have not answered within 3 s, it is ready without them. It then names the stream as stalled.
+
+### `get`
+
+| answer | takes |
+|---|---|
+| a value | The node is ready on each stream that may hold the topic, and fresh on it as of 1.25 s ago. The value is settled and on this node's disk. |
+| | No later version of the manifest was in force at that time. |
+| "not published" | Both of those, on statements that were made after the question. So no denial follows an acknowledgement, and each costs a round trip to the sentinels. |
+
+The node challenges the sentinels whose statements are too old, and waits for up to 3 s. With `--source`, only that stream counts.
+`get --json` gives the value's `age_ms`, and `Delivery::age` does in C++: no newer value had been acknowledged that long before the answer.
+
+### Without a quorum
+
+No node is ready, and the state topics stop. Publishing, subscribing and `apply` go on for ordered topics, though the publisher's answer is [*unknown*](../docs/design/quorum.md#publishing). A controller that restarts needs [`force-recovery`](../docs/guide/runbook.md#restarting-without-a-quorum). An `apply` that starts needs [six sentinels](../docs/design/cursors.md#the-check) within reach. A new cursor begins once the node lacks nothing that the sentinels within its reach have, of which there must be three.

@@ -34,3 +34,23 @@ Its 27 nodes can decide by themselves, and see just what they would after a powe
 A controller that restarts without a quorum now takes a command, where it used to go on. One that is running is not affected. A start takes the round trip of a challenge and one flood of statements, and no longer waits 0.7 s for its neighbours.
 
 **Tests.** `tests/restart/restored_block_test.cc`, `RestoredRack` in `tests/sim/crashed_controller_test.cc`, and `RestoredBlock` and `RestoredRack` in `tests/cluster/test_consensus.py`.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The sentinels' word (`restart_check`)
+
+The acceptors may have come back from one backup with their controller, which to them looks like a power cut. So every start also asks the [quorum](../docs/design/quorum.md), twice.
+
+- The controller seals nothing until 11 sentinels have stated, since this start, that they hold nothing outside its chain. A block from a backup therefore catches up first.
+- It takes no publishes until 11 hold its closing entry. After that, too few are left for an entry of an earlier run to settle.
+
+It also waits while three sentinels have a longer or another history, since one of them is honest. After a revocation that takes more of them, because they may be naming void entries.
+After 2.5 s without a quorum, [`force-recovery`](../docs/guide/runbook.md#restarting-without-a-quorum) can waive both checks. It is refused while three sentinels have more, also after a revocation.
+From level 3 on, a controller whose start was forced in any way leaves out at least 2^40 seqs, so it uses none that a lost history has used.
+
+### A forked stream
+
+A controller that comes back from one backup with all its acceptors may adopt a chain that the rest of the torus has left, if it is forced, or if the rest has entries that had not settled.
+It is `forked` once three acceptors or three sentinels have another history, or the sentinels a longer one. It then takes no publishes, and answers *unknown* to those that it had admitted.

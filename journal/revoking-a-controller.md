@@ -45,3 +45,26 @@ the clean controller has started. Either wrong guess forks nodes, so the operato
    that one stream for those 256 entries.
 
 **Later.** The roll has given way to [one signed change](fence-agreement.md).
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Revocation
+
+An incarnation's top 16 bits are its **generation**. A [revocation](../docs/guide/revocation.md) begins the next generation after the fence.
+
+- An entry is valid only under the keys of the generation to which its index belongs. Statements name their generation too. So the old controller's entries past the fence, its locks and its certificates are void.
+- The new controller adopts only a chain that contains the fence. It begins with no [publish ids](../docs/guide/publish-ids.md), and with [no state unless it is told otherwise](../docs/guide/current-state.md#after-a-revocation).
+- The fence commits the entries up to it, so the acceptors finish them as they do when a controller dies.
+- The new controller's first entry leaves out 100,000 seqs, in case a node has delivered past a fence that an operator has forced.
+- A node that had skipped over void entries takes that gap back. One that has delivered past the fence is `forked`, and never decides in that stream again.
+
+### A revocation
+
+A revoked controller counts as one of the two faults, whether or not it has lied. Beside it and one liar (none with four links, or an odd number), no pause, crash or partition lets a healthy node deliver past [the fence](../docs/guide/revocation.md).
+The stream stops and its state is withheld at once, but the fence [waits](../docs/guide/revocation.md#if-the-fence-waits) for four of the six acceptors.
+
+No protocol that delivers on four trees can do with fewer: three that are out of reach and one liar may have given a node beyond the cut any number of entries.
+Nor can one that goes on without two dead acceptors allow for a second liar, since two that are out of reach and two liars look just the same.
+Two liars cannot invent a fence, or void a settled entry. They can make the fence wait for an operator, by getting honest acceptors to vote for rivals.

@@ -112,3 +112,52 @@ The controller takes the newest round that three versions reach, and of those ve
 They can make it look quicker, but only if fewer than three true versions have come.
 
 A late report climbs only one level with each round. So while many are late or missing, the controller doubles the time for each level, up to 80 ms. It shortens that again while rounds take under half of what they may, but not below twice its least round trip to its neighbours.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Down and up (`branch`, `clerk`)
+
+The controller sends a **call** down each of its six trees. Each node answers its parent with its own **report**, followed by those of its children's subtrees, by port.
+A report's place says whose it is, so a liar can write only the reports of the nodes below it. The controller thus gets six versions of each report, and two liars can alter only two.
+
+- That a node holds a message takes **four** versions, a majority, because a publisher acts on it. So not even three liars can vouch for a node.
+- Of a node's health the controller believes what **three** versions say, one more than the budget. That shows more of a damaged torus, but three liars can mislead it.
+
+Answers are not healed as copies are, so past the budget a healthy node may go unheard.
+
+A node waits for a child 10 ms for each level of its subtree. What comes late goes up with the next round. Rounds go on while any client asks.
+Each costs two frames on every edge of every tree, and a node takes at most 25 calls a second for one source from one link.
+
+### The report (`report`)
+
+| field | type | |
+|---|---|---|
+| round | u32 | in which it was made |
+| answered | u8 | 1, or 0 for a place that nobody has filled. Towards a client, how many trees spoke |
+| stalled | u8 | a bit for each port whose controller has [a stream that cannot go on](../docs/design/readiness.md#what-ready-does-not-say) |
+| delivered, held | u64, u32 | of the caller's stream, the disk has `held` messages up to seq `delivered`. A log with gaps has several such ranges. The node reports the one with the seq that the call names, or else the last. Publishers that wait for different seqs take turns at naming theirs |
+| state | u8 | ready, catching up, recovering, behind retention, forked |
+| manifest | u8 | the low bits of its version |
+| stuck | u8 | seconds, for the worst source. A disk that hangs counts as stuck |
+| release | u8 | a checksum of its number |
+| links down, bad frames | u8, u8 | a bit for each port |
+| forged | u8 | the ports on which the caller's stream was outvoted in the last five minutes |
+| other forged, other root | u8, u24 | the same for one other controller, and its node. If there is none, and with the trouble 32: the ports with damaged records, and the node itself |
+| level | u8 | the highest [level](../docs/guide/upgrades.md) of its release, less one |
+| troubles | u8 | bits. 1: it has yet to fetch part of the current state. 2: an `apply` is failing. 4: one is stuck or dead. 8: it has an alarm. 16: it lacks the sentinels' manifest. 128, only if the call names no seq: `held` has 8 bits, below 24 of the wall time of the delivery in units of 100 µs. Towards a client, `held` is then [the latency](../docs/guide/monitoring.md#the-whole-torus) in µs |
+| generation | u8 | the low bits of that of its newest entry. A node holds the caller's message only if this is the caller's |
+
+### Positions
+
+Back-pressure asks for a shorter report of 8 bytes: the round, and the low 32 bits of the first seq that the node has not decided.
+A node that is further behind on another stream reports its **low watermark** instead: where the caller's stream stood when the quorum had the oldest entry that the node lacks. So all controllers wait together.
+The controller takes the third lowest version, so two liars cannot make a node look slower than it is.
+
+Behind a plane that is off, fewer than three trees may reach a node. The call then names the controller's key, and each node puts 16 bits of a [MAC](../docs/design/seal-macs.md) in the upper half of the round. One version with a good MAC is believed.
+A node that sends none is waited for only above the declared rate.
+
+### Would anyone stall? (`outage`)
+
+`check --without` follows one entry of each controller through the trees and spares that would remain. It takes out the nodes that never decide, and repeats that until no more stall.

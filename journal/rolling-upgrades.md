@@ -58,3 +58,35 @@ A hard limit of 64 nodes gave 65 batches, since the last nodes fitted none that 
 ## The test's next release
 
 A second build of the project would take 45 CPU-minutes. `toruscastd-next` is the shipped libraries with another `release.cc` and one more file. That file uses the layers through which the lab embeds a node, and the linker's `--wrap` to add a service, so the shipped daemon has no hook for it.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Adding a format
+
+What an older release may safely pass over needs no level: use an [extension or an ignorable frame](../docs/reference/wire-format.md#extensions). For any other change to a frame, an entry or a file:
+
+1. Raise the newest level in [`supported_levels()`](../src/wire/release.cc), unless that has been done since the last release. Raise that of [`tests/cluster/next_release`](../tests/cluster/next_release/daemon.cc), of its tests and of `bench/upgrade` with it.
+2. **Write** the new format only if `Settings::level` has reached that level. A client, such as `apply` with its cursor, finds it under `manifest.level` in the status.
+3. **Read** both formats at any level. A neighbour may adopt the rise first, and a node that has lost a file of the manifest starts at a lower level than its data.
+4. Judge an entry's format by the level of the version that the entry names, and a change's fields by the level of its parent. Otherwise two releases would disagree on what is valid. Only a renumbering, in which no node runs, may bring the rise that its own fields need.
+
+Three things must stay readable by every release, since they tell an old node that it has been left behind: the [Hello](../docs/reference/links.md#handshake), the certified change that raises the level, and the name `level-N`.
+
+### Dropping a level
+
+Raise the oldest level in `supported_levels()`, and delete the code that writes or sends the dropped formats. Keep all that reads them, since entries are signed and cannot be rewritten.
+Keep the rules by which a version of that level is applied too, because each start replays the manifest's history.
+
+A node may still have a manifest of the dropped level, as a reimaged one does. It then works at the oldest supported level, and links only with releases that support that.
+If the whole cluster has that manifest, it takes no change but the rise, and marks its data so that no older release opens it. [The journal](dropping-level-1.md) gives the reasons.
+
+### The tests
+
+| test | what it shows |
+|---|---|
+| `tests/cluster/test_samples.py` | Sites that the programs of 0.2.0 and 0.3.0 wrote open whole, with their state, large values, publish ids, cursors, a revocation and a take-over. |
+| `tests/cluster/test_upgrade.py` | So do three sites of 0.1.0, after the changelog's steps. |
+| `tests/cluster/test_levels.py` | A cluster rolls to `toruscastd-next`, whose level 4 has another frame and other names for its segments. |
+| `make upgrade-test` | A cluster of the last release's programs, which it builds from Git's history, rolls forward under load, back, forward again and through the rise. CI does not run it. |

@@ -44,3 +44,19 @@ no MACs. So RSA is the default again.
 - We expected a MAC never to be overtaken without a fault. But the trees go round a node that is late for its turn, and the MAC cannot. The share that is checked grows with distance, and
   [an independent check fails on it](independent-check.md). Late MACs are now passed on all the same; we have not measured what that gains. A second tree, which takes the axes in the opposite order, should help with this and with faults.
 - We have not run it on 4,096 daemons, where a controller computes and sends 32 KiB of MACs for each seal.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Keys (`wire/signing`, `config/host_keys`)
+
+An exchange key is derived from each signing key, and is the part of its public key after the comma. The key for MACs is the hash of the cluster's name and of the X25519 secret between that and the node's own key.
+The MAC is the 64 bits of SipHash-2-4 of the seal's digest. A forger can test a guess only together with a majority of the trees, and the first wrong guess raises an alarm.
+
+### The way to the nodes (`broadcast/mac_tree`, `torus/shortest_paths`)
+
+The MACs leave the controller with the proposal, on two trees of shortest paths. A node keeps the frame's first eight bytes, and gives each child the part for its subtree.
+On 16x16x16 a controller sends 64 KiB for each seal, and a node receives 200 bytes on average. A torus of over 16,384 nodes does without MACs.
+
+`signature_checks` in `status --json` counts the entries whose MACs were lost, wrong or late. A node that catches up gets no MACs, and checks one signature for up to 64 entries, since the hash chain covers the rest.

@@ -385,3 +385,58 @@ commit e6eea04. In [a later full run](changed-tests.md#planted-bugs-that-got-thr
 A node whose work has a cost also rests between turns when its pacer says so. The costs are round guesses, and the
 [journal](simulating-overload.md) compares the results with real daemons. No packet is lost, there is no congestion window,
 and a disk has no rate. A link has room while less than its socket buffer is under way.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The simulator
+
+    build/bin/toruscast-lab sim                       # 2,000 seeds, on all cores
+    build/bin/toruscast-lab sim --early-answers       # the same, with orders acknowledged before they settle
+    build/bin/toruscast-lab sim --level 2             # the same, before the rise to level 3
+    build/bin/toruscast-lab sim --seed 321 --trace    # one seed, every event
+    build/bin/toruscast-lab sim --seeds-from tests/sim/failed_seeds.txt    # the seeds that once failed
+    build/bin/toruscast-lab sim --seed 1000000000000 --seeds 2000          # from there on, every seed has a short retention
+    build/bin/toruscast-lab sim --seeds 400 | grep fingerprint             # the same before and after a change that only moves code
+    build/bin/toruscast-lab sim --pairs               # every pair of faulty nodes and cables on 3x3x3
+    build/bin/toruscast-lab sim --full-size           # 16x16x16 with 40 sources; needs 4.0 GB
+
+The simulator runs the daemon's own protocol and log, with a whole cluster in one thread, over a simulated network, clock and disk.
+A seed picks the shape, the traffic and the faults, and replays exactly on the same commit. It leaves out TLS, sockets, threads and the client protocol,
+which [the lab](../docs/development/lab.md) tests. For a question of your own, script a [`World`](../lab/sim/world.h), as `tests/sim` does.
+
+A seed plays one or two storms of faults, each followed by a calm. Nodes pause, die and lose power. Disks tear writes, fill, rot and are rolled back. Links and whole racks are cut off or overloaded.
+Liars [change any field of any frame](../lab/sim/mutator.h), and controllers are [compromised](../lab/sim/byzantine_schemes.cc) and revoked. [budget.h](../lab/sim/budget.h) keeps all this within [the fault model](../docs/design/fault-model.md). Each seed ends by publishing large values among such faults. If it keeps state, every node is then asked for a key.
+
+- **At every step** it checks that nodes decide only what a client sent, in order, by a majority, and alike. Whatever is acknowledged must be on a quorum, with its large value. It also checks durability, publish ids, the bounds on memory, skips, `ready` and the manifest.
+- **In a calm** every healthy node must be ready and have everything within 5 s of simulated time, and must then get a new message within 100 ms.
+
+[The journal](simulator.md#what-the-seeds-do-and-past-sweeps) has every fault, check and exemption, and the past sweeps.
+
+### Rates and costs
+
+By default a simulated link has no limit on its rate, and work takes no time. `WorldOptions` and `replay` can limit each link, each node's network card, and its cores:
+
+    toruscast-lab replay bench/overload/steady.toml --without-faults --mbit 100 --rate-scale 1.5 --from-s 1
+    toruscast-lab replay bench/overload/steady.toml --without-faults --duration-s 3 --cores 1 --nodes-per-computer 16
+
+These play a scenario's traffic, and print the goodput, the bytes on the wire and the latency. Their costs are [round guesses](simulating-overload.md). No packet is lost, and a disk has no rate.
+
+### Limits that it found
+
+- **Retention must outlast a difference between a controller's acceptors.** If the few that had its last entries have trimmed them, the stream is *stranded* until an operator [seeds the others](../docs/guide/runbook.md#toruscastcontrollerrecovering).
+- **About one in a thousand of the seeds with a short retention misses a bound on time.** Changes of timing move this from seed to seed. The test `sim_known_issue` plays one, and is expected to fail.
+- **To a node that is behind, a neighbour that has trimmed is a fault.** Past the budget, the node [asks to leap](../docs/design/protocol.md#gaps-gap_policy) after 3.5 s.
+- **Some restarts [wait for an operator](../docs/design/fault-model.md#when-a-restart-waits).** The simulator forces or seeds the node as an operator would, and lists the seed apart from those that recovered by themselves. With `--unaided` such a run fails, which the test `sim_known_waits` expects.
+
+### Planted bugs
+
+`tests/planted/run` makes each of [these small changes](../tests/planted/bugs.py) in a copy of the source, and reports a seed that catches it. It starts from the programs in `build/`.
+It tries [the recorded seed](../tests/planted/seeds.txt) first, and then searches 2,000. `--record` notes the seeds that it finds.
+A bug that needs an exact order of events names a test in `SCRIPTED` instead. CI runs a few with `--sample`.
+
+A comment `// planted: NAME` marks the statement that a bug changes. Keep it directly above that statement, which may move to any file in `src/`.
+If the statement's shape changes, `tests/planted/run --fit` fails in `make test`, and the bug needs a new pattern.
+
+`tests/standby` hands a topic from one controller to another amid faults, and checks that all writes which were acknowledged or read follow from one another. `TORUSCAST_TAKEOVER_SEEDS` gives it more than its 16 seeds.

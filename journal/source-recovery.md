@@ -184,3 +184,130 @@ Two cases are left, in which the last entries may stay undecided, at all nodes o
   after the fence an outvoted copy is not counted against its tree.
 - The new controller's first entry leaves out seqs, as no other may, so that those which a node has delivered past the fence are not used again. Three honest acceptors
   had staged any such entry, at most 512 entries past their logs, so 100,000 are enough.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Publishing (`replicator`, `acceptor`)
+
+    controller             acceptors                      trees
+        |---- Accept -------->|  whole entry; write, sync
+        |<--- Accepted -------|  authenticated
+        |---- Certificate --->|  four Accepted
+        |                     |------- Copy ------------->  majority, log, deliver
+        |<--- Progress -------|  "committed"; note it, sync
+        |  four: log, sync    |
+        |<--- Progress -------|  "synced"
+        |  four: early answer |
+
+1. The controller packs messages into entries, and seals up to 16 of them with [one signature](../docs/reference/wire-format.md#stretches).
+2. An acceptor **stages** an entry, that is, stores it undecided, if it continues its chain and has a good signature. If the leading incarnation sealed it, the acceptor also **vouches** for it with `Accepted`. From then on it is **locked** on that entry.
+3. An entry with a certificate is **committed**, and so are all before it. An acceptor puts only committed entries into its tree, so its vote is final.
+4. The controller can give [the early answer](../docs/design/quorum.md#the-early-answer) once its own log is synced, and four acceptors have noted on disk that the entry is committed. An acknowledgement also waits for the entry to settle. No delivery waits for either.
+
+An acceptor that is far behind gets plain copies from the controller, and passes one on only when two other trees agree with it. If the controller lies, at most one of those two trees does.
+
+### Restarting (`recovery`)
+
+A controller cannot tell that its disk is old, so at every start it asks the acceptors. Its `status` says which step it waits in.
+
+1. It **bids** for a higher incarnation, and four acceptors note the number on disk. A bid stops no leader. It only ensures that a start which dies leaves no acceptor bound to a number above the next start's.
+2. The acceptors **promise**, on disk, to stage nothing for an earlier incarnation. Each names the last entry that it holds.
+3. With five promises, it adopts the best chain: that of the highest incarnation, and then the longest. The decided part comes back by majority, and the undecided **tail** from whoever has it.
+4. It seals an empty **closing entry** on top, and proposes the chain. Entries of older incarnations are committed only along with that one, as in Raft.
+5. It takes publishes once four acceptors have delivered the closing entry, and that has settled.
+
+An acceptor may be locked on an entry that the new chain lacks. Each acceptor that has neither vouched for that entry nor decided it then **disowns** it, and four such statements are a **release**.
+An acceptor drops a lock only for a release, for another entry that it decides, or for a revocation. It cannot simply yield, since the controller may be a liar that wants to take back a committed entry.
+
+### Promises of one moment
+
+The budget limits the faults at each moment, so answers from different times must not be added up. An acceptor could promise, lose its disk, and catch up with peers that have not promised yet.
+So the controller counts five promises only if each author has answered a `Recheck` that was sent after all five had come. Every later run of an acceptor then inherits the promise from its peers.
+
+### A stolen signing key
+
+A restart takes a tail from a single acceptor, which may lie, so the signing key alone must not be enough to make one. Each seal therefore also has a **countersignature** by the controller's node key.
+The controller adopts only a chain whose last entry has one, or is the fence. Whoever has both keys is a compromised controller.
+
+The countersignature also fixes [which signature the entry has](../docs/reference/wire-format.md#the-entry), so a thief cannot give a true entry another digest by signing it again.
+
+### An acceptor that restarts (`catch_up`, `peer_poll`)
+
+An acceptor cannot tell that its disk is old either. So after every start it **abstains**: it relays and delivers, but vouches for nothing until it has caught up with the other acceptors, its **peers**.
+If it knows that its disk is empty or damaged, it also says that it **forgot**.
+
+1. It draws a nonce for this run, and sends it to each peer in a `Poll`. A challenge keeps an earlier run's `Poll` from being replayed.
+2. Each peer answers with its promise and its last lock. It does so even while it abstains itself, so a power cut ends without help.
+3. The acceptor **inherits** what it lacks: a promise that three peers have, or fewer if its bid is known and the controller is gone, and the entries on which its peers are locked. It **covers** an answer once it has promised as much, and has decided that entry or is locked on it.
+4. It has caught up once it covers four of its five peers at one moment. A peer that forgot counts only if all five are covered, and either at most two forgot or a controller is leading.
+
+Every statement lists the nonces that its author knows, and statements make a certificate only if their nonces agree.
+Now suppose that an acceptor has forgotten a statement which later goes into a certificate. It has covered two of the other three authors, and one of those is honest.
+If that one made its statement before it answered the `Poll`, the acceptor has inherited the lock. If afterwards, it listed the new nonce, and the statements do not add up.
+So any number of acceptors may lose their disks, one after another.
+
+An acceptor whose promise refuses the leader drops it if all five peers have caught up, and none knows of that promise or of its bid. So [one that a thief of its key has planted](bugs/promise-outlasts-a-stolen-key.md) does not last.
+
+The price is that an acceptor which restarts beside two dead ones abstains until one is back. The fault model lists [all such waits](../docs/design/fault-model.md#when-a-restart-waits).
+
+### Fetching by the hash chain (`src/fetch`)
+
+Recovery and repair fetch entries downwards from one that they trust. `ChainWalk` takes an entry only if the one above names its digest, so any peer may supply it.
+
+### What is promised
+
+[Promises and limits](../docs/limits.md#what-it-promises) lists what holds with two faults, and [the promises' check](../docs/development/promises.md) how each is tested. Some hold further:
+
+| promise | holds with |
+|---|---|
+| A node delivers only the bytes that the controller sent. | any number of faults; three if they have its signing key, or [this node's own key](../docs/design/seal-macs.md) |
+| Each source's messages come in order, and none that was acknowledged is lost. | any crashes and any damage to disks, within [a controller's memory](../docs/design/fault-model.md#a-controllers-memory) |
+| Delivery resumes by itself once the faults are back within the budget. | any faults, within retention, unless [a restart waits](../docs/design/fault-model.md#when-a-restart-waits) |
+| `publish --wait` confirms no healthy node that lacks the message. | three liars |
+| A stranger gets no link, and nor does a [miswired](../docs/reference/links.md#refusals) neighbour. | any faults |
+
+### A controller's memory
+
+A controller's six acceptors [remember its stream for it](../docs/design/consensus.md). Its own disk may be old or empty, and all seven may lose power together.
+But at most two acceptors may be on a wiped, rolled-back or damaged disk at one time, and a liar anywhere that replays the controller's entries counts among those two.
+An acceptor stops counting once it is `ready` and names no stalled stream, so any number may be replaced one after another.
+
+Past that limit, as when a whole block comes back from one backup, [the sentinels](../docs/design/consensus.md#the-sentinels-word-restart_check) remember all that has settled.
+The seq of a message that had not settled, usually one of the last second, may be used again. A node that had delivered it raises an alarm, and must be emptied.
+
+**The one assumption about backups** is that at most five sentinels lie or are rolled back at a time. On a torus of fewer than 16 nodes, they must be fewer than two quorums share. An empty disk does not count, since its node knows of the loss.
+No protocol can do better, because a whole quorum that is restored holds exactly what it would after a power cut.
+
+If two processes run as one controller, the one that recovered first is fenced off, and says `forked`. If the second is at an address that the neighbours do not dial, it is the one that says so, and the first goes on.
+
+### When a restart waits
+
+A restarted controller is `recovering` until five acceptors have answered, and a quorum of the sentinels have its closing entry. At most two acceptors may be silent or have lost their disks.
+In these cases the stream waits, `status` says why, and [the runbook](../docs/guide/runbook.md#toruscastcontrollerrecovering) has the remedy:
+
+| it waits | because |
+|---|---|
+| without a quorum of the sentinels | The controller and its acceptors may have come back from a backup. |
+| beside two dead acceptors, if the controller or a third acceptor restarts | Those two and two liars could be all that held a committed message. With an odd number of links, one dead acceptor is enough. On a ring, an acceptor needs the controller. |
+| if acceptors are locked on an entry of a start that died, and fewer than four can release them | The controller may be a liar that wants to take back a committed entry. |
+
+[The known issues](../docs/known-issues.md#one-controllers-stream-waits) list the rarer cases.
+
+### When more than two have lost their disks
+
+Then nobody can prove where the stream ended, and the controller waits for an operator to **seed** its neighbours.
+
+1. Find a node whose `delivered` for that source is the highest in the cluster. Bring up the nodes
+   that are down first: one of them may have more.
+2. Stop it, and a neighbour that lost its disk. Replace the neighbour's data folder with a copy of
+   that node's. The folder holds no keys. Start both.
+3. Repeat until two neighbours are left that lost theirs, **and no further**. All six must then
+   answer, so whatever is staged on a surviving disk is found. With one more seeded, five answers
+   would do, and could leave out the only neighbour that has a committed message.
+
+If the controller alone still has its stream, leave it running, and its neighbours catch up from it. If it has restarted before that, seed four of them from it.
+
+A seeded node says that it forgot nothing. So to every other controller beside it, it is a rolled-back disk until it has caught up. Do step 1 for those too, and never seed a node just to save time.
+Setting [`resume_after`](../docs/reference/configuration.md) to the highest known seq guards against a copy that is not up to date. An order that had only [the early answer](../docs/design/quorum.md#the-early-answer), and was delivered nowhere, and staged only on the lost disks is gone.

@@ -33,3 +33,18 @@ A leap alone would not do. Its hole was given up on three refusals, which two li
 - A controller that fills its window within 2.5 s of losing the quorum waits out those 2.5 s, once.
 - Nodes that come back from a time without a quorum report their gap as a lost hole, where they used to skip.
 - While nothing settles, up to 5/16 of a log is written again in each pass through it. That figure is computed, and the time was not measured.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Retention
+
+An order that has not settled may be on only five disks. Three rules keep it until it has.
+
+- **No node skips it.** A node that is [behind retention](../docs/design/protocol.md#gaps-gap_policy) skips what has settled, and leaps over the rest, which it then fetches. It gives such an entry up only when five of its six neighbours say that they lack it, or when three do and [three sentinels have trimmed it](bugs/unsettled-hole-beside-a-dead-node.md).
+- **A controller stays within half a log of the quorum** (`settle_window`), whatever rate it is guaranteed. Its publishers wait once its log has written half its history since an entry of its own that has not settled.
+- **A stream that is stuck loses nothing to the others' traffic.** A log [writes its unsettled entries again](../docs/reference/log-format.md#retention), up to 64 MiB for each source, and less in a small log.
+
+So that half a torus still carries orders, a controller stops waiting once nothing has settled for 2.5 s. It then goes on for as long as four of its neighbours deliver, and what they have delivered is trimmed as usual.
+A node that was away for all of that gets a reported gap. What the neighbours have only staged is never trimmed there, even where a log is too small for the other two rules: the second takes 26 MiB, and the third 9.

@@ -33,3 +33,35 @@ The simulator could find none of them. Its client had a rule of its own for ackn
 **What is left.** The simulator's client sends no large values, so its check does not cover their receipts. Readers such as `get` still go by what is settled, and not by what a quorum have whole.
 
 **Tests.** `Runs` in `tests/quorum`, `WholeOnAQuorum` in `tests/sim` and `SkippedCopy` in `tests/standby`, with five planted bugs, and `tests/cluster/test_trimmed_unsettled.py` at both levels.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Publishing
+
+A publish is acknowledged once it is settled, and [a quorum have it whole](../docs/design/quorum.md#what-a-sentinel-vouches-for-publish), on every topic. Delivery does not wait for that. The controller learns it from [the acks](../docs/design/quorum.md#acks-ack_relay-ack_tally), one crossing of the torus after the quorum's disks have the entry.
+
+Without a quorum an order is still sent and delivered. Its answer is *unknown*, and it settles when the sentinels get it. A retry with [the same id](../docs/guide/publish-ids.md) is then acknowledged. `--wait` for nodes still prints them, and then fails too. With `--json`, the *unknown* follows them as the last line. [`--wait applied`](../docs/guide/results.md#without-a-quorum) can succeed.
+
+| the answer is *unknown* once | |
+|---|---|
+| the controller has heard no quorum for 10 s | Later publishes then get that answer at once. Time in which it was itself paused, or cut off from its neighbours, does not count. |
+| it has heard none for 2.5 s, or a large order has lacked receipts for that long, and answers are in the way | A connection has 4,096 publishes or 8 MiB unanswered, or its next publish waits for them, as one does that is to be refused. |
+| nothing has settled for 10 to 15 s | The stream is [stalled](../docs/design/readiness.md#what-ready-does-not-say). |
+| an order of 13 s ago has not settled | The sentinels are far behind, as after an outage. Later publishes get that answer at once, until they have caught up. |
+| the logs have trimmed the order before a quorum had it | The sentinels skip it, so a retry is *unknown* too. The stream records that, so it outlasts the controller's disk. |
+| an order settled 2 s ago, or state 10 s ago, and too few sentinels have it whole | They have skipped the order, or have yet to fetch the state. A retry is acknowledged once enough have it. |
+| the controller stopped before it had recorded that a quorum had the order, and the logs have trimmed it since | At level 3 that takes restarts of six sentinels too. Nobody can then tell whether they had it. |
+
+### What a sentinel vouches for (`publish`)
+
+A sentinel that has been away skips what the logs have trimmed, so a stream can settle past a message that few nodes ever had. `PublishTracker` therefore asks for more:
+
+- **An order** must lie in the runs of a quorum. A sentinel's *run* is the messages that it has logged without a break, up to its position. A skip or a hole begins a new run, and trimming does not. After a restart the run is the last unbroken range on its disk.
+- **State** needs a quorum that have all of that controller's state on disk, as of that message or a later one. A sentinel that has skipped the message counts once it has fetched and saved the state.
+- **A large value** also needs a quorum's receipts for its bytes.
+
+At level 2 a statement names no run. Any order or state that was trimmed before it had settled is then *unknown*. With logs of a few MiB, that can happen in a burst without any fault.
+
+The controller records which orders a quorum have had in a file, and in the note of each entry. If an idle stream's last note doubts orders that its log has trimmed, an empty entry brings the note up to date.

@@ -178,3 +178,86 @@ that more nodes stall then.
 
 All agreed. The first message of an outage took at most 31 ms of simulated time to reach every node that could have
 it. The tests in `tests/stalls` do the same on 6x6x6 and 8x8x8, with a case that stalls only in the long run.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The trees: numbering
+
+A shape has one to four sides, and node (x, y, z) of XxYxZ has the id x + X(y + Yz). Ports go in
+the order +x -x +y -y and so on; a side of 2 has only its + port, and a side of 1 none. Tree t
+leaves the source by port t. Below, coordinates are counted from the source, modulo the shape.
+
+### The trees: the rule
+
+Take the tree that leaves along axis i in direction s. On each axis a node lies on the + or the -
+side of the source (the middle of an even side counts as +). A step *in* goes towards 0 and a step
+*out* away from it. *Next* and *previous* are the nearest axes after and before i, cyclically, on
+which the node is not at 0; with no other, i itself.
+
+The **plain rule** gives the step to the parent in three lines:
+
+| the node | steps |
+|---|---|
+| is at 0 on axis i | along i in direction s |
+| is on side s of axis i | in, on the next axis |
+| is on the other side | out, on axis i |
+
+That makes the trees of 16x16x16 31 hops high, since a path from the wrong side goes the long way round.
+
+The **woven rule** lets that path cut straight through 0 instead. It replaces the last two lines
+where the node is off 0 on three axes or more, and every side above 1 is at least 5. On a side of
+k, let r be the node's distance from 0, and L = (k - 3)/2, rounded down. The node is *far* on that
+axis if r > L. It is in a *lane* if r is 1, or L, or odd and below L - 1: for k = 16, at 1, 3 and 6.
+Of an axis's two trees, the one on the node's side is the *turner* and the other the *runner*;
+where the node is far on that axis, they change roles.
+
+| tree | in a lane | otherwise |
+|---|---|---|
+| turner (lanes of axis i) | in, on the next axis | out, on axis i |
+| runner (lanes of the previous axis) | out, on the previous axis | in, on axis i |
+
+One axis's turner and the next axis's runner have the same two links to choose from. The lanes make
+them choose differently, and keep their paths in different layers.
+
+| shape | 4x4x4 | 8x8x8 | 16x16x16 | 32x32x32 | 8x16x32 | 16x16 |
+|---|---|---|---|---|---|---|
+| height | 7 | 14 | 25 | 49 | 39 | 23 |
+
+No rule does better on 16x16x16: the node opposite the source is 24 hops away, and is a parent in some tree.
+
+### The trees: spare families
+
+A source's own trees are its family 0. Its three spares are the same trees with other roots, which lie
+at these fractions of each side from the source, rounded down. A fourth axis repeats x.
+
+| family | x | y | z |
+|---|---|---|---|
+| 1 | 1/4 | 1/2 | 3/4 |
+| 2 | 1/2 | 3/4 | 1/4 |
+| 3 | 3/4 | 1/4 | 1/2 |
+
+A root that falls on the source or on an earlier root is left out, so a tiny torus has fewer spares.
+
+### The trees: literature
+
+Independent trees for reliable broadcast go back to Itai and Rodeh, *The multi-tree approach to
+reliability in distributed networks* (1988). For products and tori see Obokata, Iwasaki, Bao and
+Igarashi (1996), and Tang, Yang, Wang and Chang (IEEE TC, 2010). The rules here were derived for
+this project, not taken from those papers.
+
+### The model
+
+    build/bin/toruscast-lab stalls                        # the first three tables
+    build/bin/toruscast-lab stalls --tables liars         # the fourth; about ten minutes of CPU
+    build/bin/toruscast-lab stalls --shape 8x8x8 --tables boxes,liars --confirm 0    # no simulator
+
+These commands run [the model](../src/rollcall/outage.h) behind `toruscast check --without`. It knows the trees and the majority rule, and treats every fault as a missing vote.
+They also play a sample of the cases on [the simulator](../docs/development/testing.md), where exactly the same nodes must stall.
+
+- Three faults stall a node only if all three are its own neighbours, or the controller's.
+- With 27 dead nodes and two liars at random, 2.5% of 20,000 placements stalled anybody.
+- A torus with a side below 6 has little room round a dead box. On 4x4x3, 19 of 128 placements of a box stall somebody.
+
+[The journal](where-the-spare-roots-lie.md#who-stalls-in-full) has the whole tables.

@@ -124,3 +124,31 @@ A compromised controller can take shared memory only by having entries decided, 
 
 **`Progress`** goes out at once when an entry is committed, and carries the rest of its news along. Otherwise it waits
 for eight entries, which is an eighth of the window in the storm.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### What the windows allow
+
+A window is freed by news from a neighbour, so it limits a stream to its size in each such loop. A node that has decided an entry feeds all its children afresh, so no loop spans the torus,
+and the same sizes serve 3 hops and 24. Only two faults beside a controller can stretch its loops round a whole ring.
+
+What counts is the time of one **hop**: the link's delay, the work of a turn, and the wait for the next turn. The hardest load is a storm of 3,000 messages of 64 KiB a second from one controller.
+
+| window | size | the storm needs |
+|---|---|---|
+| a controller's entries under way | 4 MiB | hops of at most 2.2 ms |
+| a lane | up to 1 MiB | hops of at most 3 ms |
+| a link, in one turn | 512 KiB | turns of at most 2.7 ms at the controller and its acceptors |
+| one source's backlog for the disk | 3 MiB | commits of at most 8 ms |
+
+With slower hops the storm's rate falls in proportion, and its publisher waits. The other controllers have windows of their own.
+
+Lanes follow the load (`window_allocator`). With 40 controllers each has 34 KiB for good, and 683 KiB are shared in proportion to what each has lately had decided.
+
+### Trying other delays
+
+    toruscast-lab replay bench/storm-others.toml --duration-s 0.3 --hop-us 1000 --pace-us 2000
+
+This plays a scenario's traffic on [the simulator](../docs/development/testing.md#rates-and-costs), and gives the time to the last node's disk. [The journal](windows.md) has figures.

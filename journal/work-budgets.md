@@ -138,3 +138,46 @@ These costs are left:
 - Three reads on the loop's thread can still wait for the disk, and no neighbour can repeat them at
   will: the entries whose state values are saved, the oldest entry once after each trim for the roll
   call, and the entry after a hole. Opening a file waits too, if its inode has left the cache.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### Work budgets
+
+One thread serves all of a node's neighbours, and any of them may be hostile. This page says how much
+of that thread one neighbour or one controller can take. Three budgets do it:
+
+| budget | bounds | for each | in a turn | in a second |
+|---|---|---|---|---|
+| [the work account](../docs/design/work-budgets.md#the-work-account) | the frames that are read | neighbour | 0.6 ms | a tenth, and what decided entries earn |
+| [the read budget](../docs/design/work-budgets.md#the-read-budget) | the log that is read on its behalf | neighbour | 1 MiB, and the entries that the turn decides | 1 GB until its allowance is gone; then 4 MiB and three times the live traffic |
+| [the source's rate](../docs/guide/rate-limits.md) | the entries that every node must take | controller | | as configured |
+
+A neighbour that has used up a budget is not read, or not served, until later. Nothing is dropped and
+no link is closed, so a budget can cost an honest neighbour time but never a message.
+
+### The work account
+
+`net/work_account` gives each frame a price in nanoseconds, from its kind and size alone. A link is read until its share of the turn is used up, and not at all while its account is overdrawn. TCP then holds the neighbour back.
+
+An account holds at most 50 ms, and gains a tenth of the time that passes. Each entry that the node decides adds more than an honest neighbour's frames for it cost, so real traffic pays for itself.
+`status --json` counts each link's `overdrafts`. If they keep rising, that neighbour floods.
+
+### The read budget
+
+A neighbour is charged for each entry that is read from the log for it. Its allowance is 16 GiB or twice the retention, because one that asks for all of history cannot be told from one that has lost its disk. No such read waits for the disk.
+
+### Each frame in its dearest form
+
+A frame's price is about what its most expensive form costs. [The journal](work-budgets.md#every-frames-price) lists each form, with its price and its other bounds.
+`bench/frame-floods` floods real daemons with each. Before there was flow control, the worst raised the others' p99 to [about 1.4 times calm](past-results.md#floods-of-each-kind-of-frame).
+
+### Limits
+
+- A liar that floods also relays late. The nodes below it then wait for another tree,
+  as they do below any slow neighbour, and no budget prevents that.
+
+- The default rates let one controller use most of a core on every node. Set each controller's rate.
+- A flood of bare TCP connections is [not charged to anybody](../docs/reference/links.md#what-a-hostile-peer-can-cost).
+- Someone who copies a link's knock from its cable can spend that link's account.
