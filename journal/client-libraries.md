@@ -53,3 +53,34 @@ The two decoders gave the same verdict on 20,000 random strings, of which 5,568 
 
 The largest ratio is still there. The command takes 7 ms to start, against 1.1 for `true`, and Python's `history` pays that too. A profile puts 84% of it in the kernel and the dynamic loader.
 Static linking was not tried, since the package should get OpenSSL's fixes from Debian.
+
+## Notes on the rarer frames
+
+These add to [the client protocol](../docs/reference/client-protocol.md) and to the headers that it names.
+
+| request | type | fields | reply |
+|---|---|---|---|
+| Publish | 1 | message. Extension 1: the byte 1, and bytes hostlist of [its targets](../docs/guide/clients.md). Extension 5: a [transaction](../docs/guide/transactions.md), as a list of (bool deletes, bytes key, bytes data), a list of conditions (bytes key, u64 seq), and a bool. If that is true, the first list is empty and the conditions are the message's. Otherwise the message has only a topic and an id. Extension 6: the byte 1, and the u32 source whose seqs the conditions name. Extension 7: the byte 1, and a u64 seq that the stream had reached before the first try, as in [an `after:` id](../docs/guide/publish-ids.md). Extension 8: up to 16 of (u32 source, u64 seq), sorted and end to end, [for which an order waits](../docs/guide/waiting-for-a-table.md). Extension 12: the text of its [approvals](../docs/guide/approvals.md)' files, joined. Extension 13: bool, to send nothing and be acknowledged with the seq 0 unless it lacks approvals | Acknowledged, Refused or Unknown |
+| SkipGaps | 4 | | Done, or Refused if there is no gap |
+| GetSlot | 8 | bytes topic, u32 source, slot. Extension 9: bool, to be given a rollout's record too. Extension 10, to be given the key's deletion: the byte 1, and the u64 seq of a value that the client holds and the u64 `kept_from` of its topic, or zeros. A deletion that the node only infers from those has neither seq nor key. Extension 14: the byte 1, and the u64 index of a fence after which the client has seen the key, or 0. If that is not the source's latest, an inferred deletion that an attacker may have made has the flag 16; without the extension it is not given | as for Get, but Done for a [reserved key](../docs/guide/rollouts.md) |
+| ForgetIds | 9 | | Done, or Refused unless the controller waits only for its [publish ids](../docs/guide/publish-ids.md) |
+| ForceRecovery | 10 | | Done, or Refused unless a restarting controller has the answers of a bare majority of its neighbours and lacks the rest, or [asks for it over a receipt](../docs/guide/renumbering.md), or a controller's restarted neighbour waits to catch up. It has [a risk](../docs/guide/runbook.md) |
+| RegisterCursor | 16 | 32 bytes that name a [cursor](../docs/guide/clients.md); 32 bytes of its secret, or zeros; its [version and generation](../docs/design/cursors.md), u64 each; three bools: a quorum has stored it, they are to store it now, and the client is about to exit. Extension 1: a list of up to five former names, as earlier replies have given them, each with the version u64 to store under it | CursorRegistered |
+| ReportResult | 21 | u32 source, u64 seq, bytes topic, bytes key, u8 outcome (0, 1, 2 or 5), i16 exit code, bool will_retry, bool holds_up_others, bytes error. Extension 1, for deletions whose seqs the node has forgotten: u8 1 if it is about all of that key up to seq, or 2 for those of all other keys. A success with the error `nothing to undo` counts as no command. Seq 0, the outcome 2 and the error `FIRST-LAST` say that the program has passed over those seqs. Seq 0 and the outcome 5 carry [three more notes](../src/wire/report_notes.h). In a final report, holds_up_others marks [a copy](../docs/guide/failing-over.md), which counts as no command | Saved, or Refused |
+| KeepAlive | 22 | bool waits_until_saved, bool leaves | Saved. Send it once a second |
+| ForceQuorum | 36 | | Done, or Refused if the node hears a quorum of the sentinels, or none of them |
+| ForceFence | 37 | | Done, or Refused unless a revocation waits for its fence |
+
+When [the cluster is slower](../docs/design/back-pressure.md) than a publisher, the client's send blocks. Connections that wait share the controller equally by bytes, so a small order on a connection of its own passes large ones.
+
+A controller empties busy publishers' sockets every 2.5 ms. Where it is short of cores, a larger `SO_SNDBUF` helps, and the C++ library asks for one.
+
+A subscription with extension 6, a bool, may be sent its replies through shared memory, which costs the daemon less. The C++ library asks for that. Controllers and their neighbours do not offer it.
+
+A subscription is sent the Delivery once the node has the value. If the node cannot give it, or the subscriber wants data without option 64, that message is a gap.
+
+**Connections.** A node keeps 1,024, if it may open 1,136 files. A newcomer is never turned away. Instead the daemon says Goodbye to an idle connection of the user with the most, and to publishers last.
+
+**Descriptors.** A client may not pass any to the daemon. A user whose descriptors cannot be closed is barred from the socket until they can, and idle clients may be dropped meanwhile. If [they take every place all the same](../docs/known-issues.md), the daemon opens a second socket for root and its own user, whose name has `operator.` in front. The operator's commands find it by themselves.
+
+A connection that closes before its large value's message is admitted publishes nothing. LimitWait also counts the time in which the value spreads.

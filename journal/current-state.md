@@ -116,3 +116,10 @@ rest on no common node. They must also stand at the same time, so that [liars in
   table, it holds one more copy of the rows that it lacks for each neighbour, and one for each table that waits for a witness.
 - Every node hashes one path of the Merkle tree for each key that an entry changes, and each
   state message once more. Without state topics there is no stamp, file or frame.
+
+## Rare limits
+
+These hold in 0.4.0, beside [the main limits](../docs/limits.md).
+
+- [A removed controller](../docs/guide/live-changes.md) keeps its share of each node's memory, and its state files, for good. After a renumbering it can be neither added again under its number nor revoked.
+- Each key of state can take a file of 4 KB on every node, however small its value.

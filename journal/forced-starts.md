@@ -49,3 +49,12 @@ A delivery's `gap` still counts the jump. A zero would tell a reader that nothin
 ## Tests
 
 tests/cluster/test_forced_jump.py, `RestoredBlock`, `Restart` and `PowerCutBesideTwoDeadNeighbours` in tests/cluster/test_consensus.py, `Block` in tests/restart, and `Entry.LeavesOutSeqsOnlyInAMarkedJumpOfAValidLength`.
+
+## Rare limits
+
+These hold in 0.4.0, beside [the main limits](../docs/limits.md).
+
+- A controller that restarts needs five of its six neighbours, and a neighbour that restarts needs four of the other five. Beside two dead ones that takes
+  `force-recovery --source N --everywhere`, which states its risk, and logs in to those hosts with your own ssh. With an odd number of links, one dead neighbour is enough. [There are rarer waits.](../docs/design/fault-model.md)
+- A block that is forced while it is cut off has its own history, and must be seeded. Its controller leaves out seqs so that none gets two contents, but not at level 2, and not if only its neighbours are forced.
+- An entry that 0cfc4eb left undecided can be signed again by a thief of its key, which can stall that controller's first start after the upgrade.

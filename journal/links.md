@@ -53,3 +53,23 @@ With seven of 27 nodes on the wrong draft, the next message raised alarms, and `
 We listed each source's host in the Hello, and refused a link if one source had two. That was worse. We gave each half of a 3x3x6 torus its own draft, with the source's host in its middle.
 With the refusal, both hosts acknowledged seqs 3 and 4, and each half was `ready` with its own value. Without it, in seven runs of seven, one host stopped as `forked` before it had acknowledged anything, and the other's messages stood.
 The links between the halves are how it finds out. So we took the refusal out again. Those runs are no proof: give every host the final config before you start any.
+
+## Times and bounds
+
+These are the details of 0.4.0 that [the reference](../docs/reference/links.md) leaves out.
+
+TLS uses X25519 and AES-128-GCM, with no resumption. The Hello names link protocol 19, which is meant to stay, since new formats take a level. The end with the later manifest sends up to 16 certified changes, until they pass 32 KiB. When the level rises, a link to a release that lacks it ends at once.
+
+If a run that was replaced calls again, the node runs twice. The link then goes to the copy that more neighbours have dialled, and the other is refused. A controller says `forked` for as long as it is so refused.
+
+An idle link has a heartbeat every second, and is down after 4 to 5 s without a sound record. It is dialled again after 50 ms, which doubles up to 500 ms. While dials fail, host names are resolved again every 5 s.
+
+The dialler sends a **knock** as its TLS server name: a hash of the secret that the two node keys share. It grants only that port's own budget of handshakes, so nobody can use up another's.
+
+| | bound |
+|---|---|
+| callers yet to send a whole record | 32, of 2 KiB and 5 s each; the oldest gives way |
+| handshakes with a port's knock | 1 at a time, 10 a second |
+| handshakes without one | 4 at a time, 5 a second |
+| reading a link, and reading the log for it | its [work budgets](../docs/design/work-budgets.md) |
+| bytes queued for one link | 804 KiB, and then the link is dropped |

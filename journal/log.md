@@ -148,3 +148,94 @@ Only if the disk could not even take that empty file does the next start find ho
 the node appends nothing until it has copied that value to its file, which it does at once. If such a value keeps a start on a full disk from deleting anything,
 the start copies the values of all surplus segments first. For room it deletes surplus segments that have none. No mark covers those, so if it dies before its opening,
 the next start reports them as missing. If the disk has no room at all and every surplus segment has such a value, the start fails until some room is freed.
+
+## The rules in full
+
+These are the details of 0.4.0 that [the log's format](../docs/reference/log-format.md) leaves out.
+
+| file | |
+|---|---|
+| `trimmed-N` | an empty file, which says that a start on a full disk deleted segments before N on purpose. The log removes it once it has trimmed all of those |
+| `publish-ids-N` | the latest [publish ids](../docs/guide/publish-ids.md) of source N, on its controller and that one's neighbours. It is made of pieces, each padded to a block: a SHA-256 of the content, and the content as bytes, which is the first record's number as u64, with its top bit set, and then up to 2,048 records. Up to format 14 that bit was clear, and the records had no content hash. It is replaced by renaming `publish-ids-N.new` |
+| `publish-ids-N.older-K` | on the controller of source N, the fingerprints of table T, where K is T modulo 9. Table T has the ids numbered from 100,000 T + 1 on. Its pieces are framed in the same way. Each has the seq after which the chain begins as u64, T as u64, and then the first eight bytes of some ids' hashes |
+| `results` | no part of the log: what `apply` has [reported](../docs/guide/results.md). It is made of batches, each padded to a block: u32 format, a SHA-256, and the records. Those of gaps and interruptions come last in a batch, where 0.3.0 passes over them. A node runs without it |
+| `cursor-versions`, `version-marks`, `unsettled-trims` | in the same batches: [other nodes' cursors](../docs/design/cursors.md), the seq at which each stream passed to each version of the manifest, and a controller's orders that were [trimmed before they settled](../docs/design/quorum.md), with how far it has seen its stream settle |
+| `level-N` | empty. The cluster has reached that [level](../docs/guide/upgrades.md), and a release that lacks it does not open the folder. Under a manifest of level 1 it is `level-2`, and `level-3` once a quorum runs this release |
+| `manifest-N`, `manifest-ballot` | no part of the log: each certified version of [the manifest](../docs/guide/manifest.md) as its frame, and a sentinel's choice and vote for the next. Each is u32 format, a SHA-256, and the content as bytes. A damaged version is fetched again |
+| `sure-choice` | in the same form: the id of that choice, or zeros if the sentinel took it over in doubt |
+| `queued-revocations` | in the same form: the revocations that [wait for an earlier one's fence](../docs/guide/revocation.md), each as bytes |
+| `installed-manifest` | in the same form: the text of the manifest file on which the node last ran. It [refuses a file](../docs/guide/signing.md) that contradicts it |
+
+The tag is four bytes of a digest of the node's public key, so that a [new key](../docs/guide/keys.md) voids the notes that a thief of the old one may have left. A seal record follows the last group at a clean stop, or after a quiet second. An opening repeats the staged entries that a leap has passed, and the records of certified entries.
+
+### Running a commit
+
+A commit is one write for each 2 MiB, which is direct and synchronous (`O_DIRECT | O_DSYNC`) where the file system allows. Another thread prepares the next segment and recycles old ones, and no commit waits for that.
+
+A second thread takes the loop over within 6 ms from any call that hangs, so a node goes on relaying whatever its disk does. A failed write or sync stops the node, and is never retried.
+
+### A start
+
+A start reads every segment's header, and scans at least the last 64 MiB of the log. It takes each older segment from its *summary*, which is in the next segment's opening.
+The scan also reaches back to any state or publish id that is not yet in a file, and to the first [large value](../docs/guide/large-values.md) that the node lacks. If an entry is logged twice, the later copy counts.
+The state is rebuilt from its files and the scanned entries. Copies of older entries are left out of that, since the deletions that followed them may not be scanned.
+
+The node then goes on writing in the last segment if it can, so one that keeps crashing does not leave a file each time.
+
+### Recovery
+
+One commit runs at a time, and a synced record is never overwritten. So a valid record of a later group proves that a bad record was once whole on disk.
+
+| found | taken as | then |
+|---|---|---|
+| a bad record, and no later group or segment | a torn write | cut off there |
+| a prepared last segment with no whole opening | never begun | the file is replaced |
+| any other bad record; a missing segment | damage | all that is valid is kept; the stream goes on after its newest intact entry, and [holes](../docs/design/protocol.md) are filled beside it |
+| damage after the last checkpoint; a newest entry lost; an empty directory; staged entries whose controller the node's manifest lacks | a promise may be lost | the pledge is marked `forgot`, on disk, before the node speaks |
+| staged entries that begin past the log's end, and no such damage | a [leap](../docs/design/protocol.md), which has no record | the leap is made again, and the entries stay |
+| a segment below the first kept | an interrupted trim | deleted |
+| another node's id | a copy or a renumbering | staged entries are dropped; pledges are kept, but no longer say that the disk is complete |
+| another epoch | a [renumbering](../docs/guide/renumbering.md) | if it is of a later epoch, or was not drained, the node does not start, and changes nothing. Otherwise promises, bids and staged entries are dropped |
+| a block that cannot be read, wherever it is | damage, even past the last record, since it may have held a later group | as above |
+| another cluster or format; read errors and not one intact header | | the node does not start, and changes nothing |
+| both `segment-N` and `segment-N.open` | two copies of a log in one folder | the node does not start, and changes nothing. Keep only the newer copy's files |
+
+Two losses cannot be seen: damage to the last group before anything follows it, and the last segment being cut short. Like a rolled-back disk, they count against the fault budget.
+
+### Damage while the node runs
+
+Every read checks its record's CRC, so damaged bytes are never served. The node repairs what it finds, and goes on delivering meanwhile.
+A damaged entry becomes a [hole](../docs/design/protocol.md), and is fetched again. Damage in the last segment begins the next one early, and its opening repeats the promises and staged entries from memory.
+
+**The scrub** finds damage that nobody reads. It goes through the log from the newest segment to the oldest, at `scrub_bytes_per_s`. By default a pass over 40 GiB takes about three hours. It slows to a sixteenth for 5 s when a commit takes over 100 ms, or when the log is written faster than the scrub reads. `status` shows what it has found.
+
+### Storage that cannot keep a log
+
+A sync succeeds on tmpfs, and saves nothing. So unless [`allow_volatile_log`](../docs/reference/configuration.md) is set, the daemon refuses a `data_dir` on tmpfs, ramfs, hugetlbfs, a `zram` or `ram` device,
+or an overlay that is volatile or writes to one of these. It cannot recognise memory under a loop device, a volume manager, a file server or a container's hidden upper layer.
+
+### A log that vanishes
+
+Writes and syncs go on succeeding after a file has been removed or moved. So after each commit, and about once a second, the daemon checks that its segment is still the file at its path.
+If not, it exits 1 with "the log has vanished", and vouches for nothing that it wrote after the loss. This does not catch a segment that is overwritten in place.
+
+### Retention
+
+The log drops whole segments, oldest first, once it would exceed `retain_bytes`, `retain_age_s` or 11,200,000 entries. Some things outlast their segment:
+
+- Each source's newest entry, the promises and the staged entries are carried into every new segment.
+- A segment stays while it has the only copy of some current state or publish id. If state would hold up the next trim, the log takes no entries until that is saved.
+- Entries that may be younger than [the least retention time](../docs/guide/rate-limits.md) are written again. Otherwise a node that catches up would push a quiet source's new entries out with a busy source's old ones.
+- So are entries that have not [settled](../docs/design/quorum.md), up to a share for each source of at most 64 MiB.
+- So are entries that a connected neighbour still lacks, up to an equal share for each source of 5/16 of the log, and 64 MiB.
+
+An entry that is written again keeps its age. Near the limit, entries wait for the next segment once the last is full.
+
+**The default limit,** 40 GiB, gives way to other files. The log takes 8 GiB, and the rest only as far as a fifth of the file system stays free.
+Back-pressure and the least retention time count on those 8 GiB alone. Any other value is taken in full.
+
+**A disk that is too small** lowers the limit, so that about a segment stays free. The log never goes below four segments, and never does this with `retain_bytes = 0`.
+A start on a full disk deletes the oldest segments first, and [old large orders](../docs/guide/large-values.md) if that is too little. Give several daemons on one disk limits that add up, since each takes the free room for its own.
+
+**Age** is measured by a monotonic clock. The time for which a node was down counts for at most an eighth of `retain_age_s`, so a wrong clock drops entries early by no more than that.
+The clock is recorded as a segment begins, so a quiet log begins one in each such eighth until its entries have gone.

@@ -40,3 +40,10 @@ the few messages that it wants over a second connection.
 The protocol is one datagram. The library would bring its own compression and crypto libraries into
 a daemon that faces the network. READY is sent when the socket listens, not when the node has caught
 up: that depends on other machines, and a boot must not wait for them.
+
+## Rare limits
+
+These hold in 0.4.0, beside [the main limits](../docs/limits.md).
+
+- With more than two nodes off, `publish --wait` and `torus` [may not hear from some others](roll-call.md#a-majority-for-confirmations), although those deliver. Three liars can mislead `torus`.
+- Hosts with different drafts of an installed `manifest` file [still link up](links.md#why-the-handshake-does-not-compare-the-sources-hosts). Those whose draft is not the quorum's stay `catching-up`, and `check --torus` names them. Give every host the final file before you start any.

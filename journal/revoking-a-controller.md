@@ -68,3 +68,12 @@ The stream stops and its state is withheld at once, but the fence [waits](../doc
 No protocol that delivers on four trees can do with fewer: three that are out of reach and one liar may have given a node beyond the cut any number of entries.
 Nor can one that goes on without two dead acceptors allow for a second liar, since two that are out of reach and two liars look just the same.
 Two liars cannot invent a fence, or void a settled entry. They can make the fence wait for an operator, by getting honest acceptors to vote for rivals.
+
+## Rare limits
+
+These hold in 0.4.0, beside [the main limits](../docs/limits.md).
+
+- At level 1 this release takes no change of the manifest but the rise to level 3, so a revocation comes after that.
+- If you must revoke a controller twice at the same entry, [choose a secret gap](../docs/guide/revocation.md), or the second attacker could use the next one's seqs.
+- If three neighbours of a lying controller are reimaged together, they can pass on a false head. The nodes then stay unready until the controller is revoked and one of the three is seeded.
+- After a gap, or a failure that stops it, `apply` takes no orders until its running jobs have ended. A revoked controller's orders up to the fence still run on a node that had not run them.

@@ -65,3 +65,19 @@ A sentinel that has been away skips what the logs have trimmed, so a stream can 
 At level 2 a statement names no run. Any order or state that was trimmed before it had settled is then *unknown*. With logs of a few MiB, that can happen in a burst without any fault.
 
 The controller records which orders a quorum have had in a file, and in the note of each entry. If an idle stream's last note doubts orders that its log has trimmed, an empty entry brings the note up to date.
+
+## Rare limits
+
+These hold in 0.4.0, beside [the main limits](../docs/limits.md).
+
+- A block that comes back from one backup uses no settled seq again. No node trims or skips a message that has gone out before it has settled, unless it passes `retain_age_s`, or its stream has more unsettled than [its share of the log](../docs/reference/log-format.md).
+  It can use an unsettled seq again, and a node that had delivered that raises an alarm and must be emptied. Past two neighbours on old disks, this rests on [one assumption](../docs/design/fault-model.md).
+- With six of the 16 sentinels out of reach nothing settles, so no node is `ready`, and publishes are answered *unknown* within 15 s. Orders are still delivered, but a controller that restarts takes `force-recovery`, and an `apply` that starts [may wait](../docs/design/readiness.md).
+  `force-quorum`, on each node that is left, lets the rest go on. Both state their risk.
+- A reimaged sentinel is `ready` no sooner than 2.5 s after its start. A controller whose round trips to the sentinels take over 2.5 s has no quorum, so it settles nothing, and its restart waits.
+- An acknowledgement waits for two syncs in a row, so that it outlasts two power cuts without its controller.
+- The retry of an acknowledged order that has left the logs is answered *unknown* if six sentinels have restarted since, and its controller has lost its record. That takes a stop within a second of the answer, or a lost disk.
+- While six sentinels lack a value of a controller's state, its new values are answered *unknown*. At level 2 so is whatever the logs have trimmed before it settled, as logs below 26 MiB can in a burst.
+- The retry of a large order that retention has passed is answered *unknown* once its controller and six sentinels have restarted.
+- Behind a link that suddenly turns very slow, the sentinels' news waits for up to one window of that link. Nodes there can stay `ready` that long without entries that have not settled.
+- A node whose clock has jumped, and whose last three challenges of a sentinel corrected nothing, can take 30 s to date that sentinel again.
