@@ -68,3 +68,48 @@ An independent test paused a controller, made one of its topics state, and publi
 | Admit while a quorum, or a majority of the neighbours, confirmed it within 2.5 s, and have `config push` outwait that for a silent controller | Chosen. The pings and the `Adopted` frames already carry what it needs. |
 
 A controller that is cut off together with four neighbours still admits under the old version, so `config push` names it.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/live-changes.md), which has the main rules.
+
+### Changing a running cluster
+
+A node takes each new version of [the manifest](../docs/guide/manifest.md) while it runs. This page says what a change does to streams, state and clients.
+[The runbook](../docs/guide/runbook.md#adding-a-controller-or-a-topic) has the steps.
+
+### What each change does
+
+| change | effect |
+|---|---|
+| a controller is added | It begins once its host has the signing key. As for a restart, five of its six neighbours must be up, and they are not `ready` until then. Subscribers and `apply` that are running follow it from its first message. |
+| a topic is added | The controller takes it at once. If it is state and the controller has never had it, `get` can deny a key with certainty. |
+| a topic leaves `state_topics`, or `topics` | **Its keys are dropped,** [if you ask for that](../docs/guide/signing.md). No node with that version gives them, even if the controller is down, and a later version does not bring them back. Their files go when the controller next seals an entry. |
+| a topic gets a standby | Its keys then [stay until no controller lists it](../docs/guide/standby.md#changing-the-inventory), even if their owner loses the topic or is removed. |
+| `max_state_keys`, `max_state_value_bytes` | Controllers obey the newest limit. A lower one takes nothing away: nodes keep what any version has allowed. |
+
+A removed controller's stream stays in `status`, marked as `removed`, because nodes still catch up on it. It keeps its share of `memory_bytes`, and its state files, also through a [renumbering](../docs/guide/renumbering.md#removed-controllers).
+Removal is for a host that you trust. An attacker can go on naming an old version, with its topics and keys, so [revoke](../docs/guide/runbook.md#revoking-a-compromised-controller) a controller that is compromised, even if you have removed it. Do that before the next renumbering.
+
+A change travels as a message on the topic `toruscast.manifest`, and so takes one seq of the controller that pushed it. Subscribers to all topics see it, so that their seqs stay consecutive.
+
+### Each entry names a version
+
+That is the last version that changed its controller's topics, its keys, or the limits on state. Versions never fall along a stream.
+`EntryValidator` judges the entry's topics, signature and countersignature by that version, so every node comes to the same answer at any time. Only a [fence](../docs/design/consensus.md) reaches back.
+Entries from before the manifest belong to version 1.
+
+When its version changes, a controller seals what it has admitted under the old one, with the old key. Its next entry names the new one, and is empty if no message waits.
+It admits a message only if a quorum of the sentinels, or a majority of its neighbours, had no newer version within the last 2.5 s. Otherwise the publish waits, as after a pause.
+Orders need no quorum, so a controller that is cut off together with most of its neighbours goes on under the old version. If `config push` names it as late, publish the keys of its new state topics once it has the version.
+
+A node that meets a version which it lacks passes the entry's copies on, and decides it once it has that version. It raises no alarm, and blames nobody.
+Streams that the change does not concern name an earlier version, and so never wait.
+
+### Streams that begin anew
+
+A version that adds a controller, fences it, or lets it run again has every node set up that one stream as it does at a start.
+Two neighbours speak of such a stream only once both have said, in an `Adopted` frame, that they have that version.
+
+A node with an empty disk starts on the manifest in its config folder. Until a quorum has confirmed that it has the newest version, it takes itself to have
+[lost its promises](../docs/design/consensus.md) to each neighbouring controller that it learns of. The file `catching-up` keeps that knowledge across a restart.

@@ -97,3 +97,51 @@ In the notation of [the wire format](../docs/reference/wire-format.md). A subjec
 | message | under `\0rollout\0!` and the subject: record, a list of the path's siblings from the root down, and the leaf at which it ends, or zeros. A copy's is under `\0rollout\0"`, with an empty path |
 | leaf | subject, rank u64, the record's digest. It is hashed after a 0 byte, and two children after a 1 byte. A subtree with one leaf has that leaf's digest, and an empty one has zeros |
 | in a stamp | an empty name and a u64 3, and then for each tree its root as bytes, and the first eight bytes of the digest of its topic as bytes and its version |
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/approvals.md), which has the main rules.
+
+### Approvals
+
+**From then on, nodes withhold the topic's earlier values,** since none can tell them from a thief's. Programs keep what they have installed. So have the present tables approved first, and publish them right after the push.
+
+### Changing a key
+
+Each approver reads the file and signs it, on any machine. The command prints the file's SHA-256, as `sha256sum` does.
+
+`rollout`, `rollback`, `txn` and `delete` take `--approval` too, and a line of `publish --jsonl` has the files' texts in the list `"approvals"`. For a transaction or a deletion, give `approve` the same `--put KEY=FILE` and `--delete KEY`.
+Approval files are text, hold no secret, and may be joined with `cat`. A change whose approvals are missing or wrong is refused with the cause, and nothing is sent.
+
+### Newer and older approvals
+
+An approval names the cluster, the topic, the key, the content and the time at which it was made. **A change is taken only if its approvals are all newer than the oldest one of the key's last change.** The same change may be repeated.
+
+- **A rollback needs new approvals of the earlier value.** To be ready for one, have that value approved again just after the new one, and keep those files off the cluster. Withdrawing an open trial needs none.
+
+### Changing the approvers
+
+Edit the inventory, and sign and push it. The values in force stay so, and `take-over` still copies them. Every later change needs the new approvers. `config show` lists them.
+The change binds a controller from its next entry on. So if enough former keys are in the wrong hands, also [revoke](../docs/guide/revocation.md) each controller of the topic that has been down since, or that you suspect.
+
+### What a thief can still do
+
+It can stop the topic until it is revoked: it can hold changes back, and make `get` refuse a key. It can publish or try out any approved change that is newer than the key's value, and so a part of an approved transaction.
+It cannot make a node hand over an unapproved or an older value, say that an approved key is absent, or tell a program of a deletion. If it tries that on a key that has been approved, its neighbours refuse the entry, and its stream stops.
+
+A [revocation](../docs/guide/revocation.md) works as on any topic. Publish the keys that it withholds again, with the approvals that they had. The successor keeps the record of which approvals were used, unless its neighbours give it none of that table for 15 s. It then forgets them until each key is published again, as a topic does that was dropped. If it was a former owner, the present owner's values that only former approvers had signed are then withheld until they are approved again.
+
+If the topic has several controllers, nodes withhold a value while another controller has had a newer approval for that key. That happens if `take-over --accept-risk` has gone back to older keys, or if a publish was answered *unknown* during a takeover. Publish the newer change on the owner.
+
+A takeover also copies the values from before approvals were required. They stay withheld, and each takes one more of `max_state_keys`. One of about 64 KiB under a key of several hundred bytes does not fit, and is left out.
+
+| a withheld value | |
+|---|---|
+| subscribers | see a gap, or with `--withheld` a marked message. They get no order between controllers, so use `apply` or `get` for the newest value |
+| `status`, `check` | warn, and name one such key |
+
+### Limits
+
+- Other topics need no signature checks. The entries of a controller that has approved keys are 56 bytes longer.
+
+[The design](../docs/design/approvals.md) says why this holds.

@@ -89,7 +89,7 @@ deliver about 70%. The controller's own neighbour among them delivers 48%, and i
 
 **Positions.** The controller asks every node for the last seq of its stream that the node has decided. The question travels as a [roll call](../docs/design/roll-call.md#positions), so liars can make another node look
 silent, but never slow. A node's **lag** is the bytes that were committed when the round began, and that it lacked when the call came. The call travels as far as the entries do,
-so distance does not count as lag. Nor does a slow sync, since a node decides ahead of its disk until [its backlog](../docs/guide/rate-limits.md#the-disk-backlog-logbacklog) is full.
+so distance does not count as lag. Nor does a slow sync, since a node decides ahead of its disk until [its backlog](floods.md#the-disk-backlog-logbacklog) is full.
 
 **The limit.** A node's **rate** is what it has decided over the last second or less. Its **window** is 120 ms of that rate, or one round of it if that is longer, and 32 KiB. Its limit on the
 bytes that may be admitted is its position plus its window, and moves on at its rate until the next report. So under overload the node always has

@@ -71,3 +71,73 @@ the three false certificates by seeds 0 and 7, and the others by scripted tests.
 | as a controller, publish false changes | one check a second and 64 KiB on each sentinel |
 | the same, with the site keys | two changes of each version in each sentinel's memory |
 | as a sentinel, state false votes | one signature check for each version |
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/manifest.md), which has the main rules.
+
+### The manifest
+
+[Signing a change](../docs/guide/signing.md) covers the first step, and [changing a running cluster](../docs/guide/live-changes.md) says what each kind of change does. This page is about how one comes into force.
+
+### Pushing
+
+| it is refused as | what to do |
+|---|---|
+| old | nothing: it has been in force, and a later version is |
+
+A refused change changes nothing. After `--timeout`, by default 30 s, the command exits 1 and says what the change waits for. **It may then still come into force**, so push the same file again, and sign no other draft of that version.
+
+On 48 nodes at 3,000 messages a second, a push [takes a quarter of a second](../bench/RESULTS.md), and holds some messages up for about a tenth.
+
+### Watching it
+
+`status` gives the node's version and release. `torus` and `check --torus` name the nodes whose version or release is not the controller's.
+`config show` prints a node's newest version, and warns unless a quorum has lately confirmed it. With `--json` it lists every node's key, and with `--config FILE` it reads a stopped node.
+
+A node that lacks the version in force is not [ready](../docs/design/readiness.md), and `get` and `apply` give nothing there. As with a replaced value, `get` can go on for at most 1.25 s on a node that is cut off, and never denies a key in that time.
+Any one neighbour is enough to get the version. Two things can keep a node from it:
+
+| `status` says | |
+|---|---|
+| the manifest's files cannot be written | Mend the disk. The node tries again by itself. |
+| the sentinels have version N, for more than a moment | It has missed a forced install. Give it the `manifest` file of a host that is ready, and restart it. |
+
+### When nothing can be pushed
+
+A change needs one running controller and a true quorum. `force-quorum` does not lower that, since every node must be able to check the result.
+Without them, or if a split vote does not end, root [installs the change on every host](../docs/guide/signing.md#changes-while-the-cluster-is-stopped). What is in a host's `manifest` file needs no votes. Put that file into the host's image too.
+
+### Certification (`reconfig/voter`)
+
+1. The controller checks the change, and publishes it on the topic `toruscast.manifest`. Back-pressure does not hold it up.
+2. A sentinel that has logged it and found it valid **chooses** it. It saves that choice, and then names it in its [statements](../docs/design/quorum.md).
+3. Once the statements of 11 sentinels name its choice, each known to have stood within the last 2.5 s, it saves and states a **vote**, which is a signature by its node key.
+4. Eleven votes, under the keys of the version before, are the **certificate**. Any sentinel that has them sends it to its neighbours with the change.
+5. Each node checks the votes and the site's signatures, passes both on, saves them, and then adopts the version. A sentinel says so at once.
+
+**Site keys alone change nothing**, because only a majority of the trees puts a change into a sentinel's log. Nor does a controller alone. Both together are the root of trust, so keep the site keys off the cluster.
+
+**No two drafts of one version are certified.** Two quorums share six sentinels, and one of those remembers its choice beside two liars and three restored disks.
+A sentinel that finds its disk empty or its ballot damaged is **in doubt**. It waits 2.5 s, so that its old choice has expired. It then needs eight others that are not in doubt to name either no draft, or the one that it is about to choose.
+Any eight include an honest member of every quorum. So beside two liars, any number of sentinels may be wiped, as long as none is restored.
+
+**A split vote** takes two signed drafts, pushed at the same moment. A sentinel that has not voted gives its choice up once eight name the other draft; of two equals, the lower hash wins. It is then in doubt as if it had been wiped, so this takes 2.5 s.
+If neither draft has eight, the vote waits for the sentinels that are away. Liars can keep it split, and so can an even split on some toruses of under 16 nodes.
+
+**A rise of the level that has lapsed** makes way. Each sentinel that chose it, and knows that it never voted, **stands aside**: its ballot says so, and counts towards no quorum. Those that have chosen another change then say that they have not voted either.
+A sentinel turns to another change once 11 have said so, or have chosen nothing, at least 2.5 s after it stood aside. Every vote that rested on its choice was given by then, and beside two liars and three restored disks those are at most ten.
+A sentinel that took its choice over while in doubt never says so. A rise that three have voted for does not lapse.
+
+A [revocation](../docs/guide/revocation.md) takes a second version, with the fence, which the sentinels agree on among themselves.
+
+### Spreading (`reconfig/manifest_sync`)
+
+Each node tells its neighbours its newest version, and any that is ahead sends the next ones with their certificates. A node that has been reimaged starts from its `manifest` file, and checks each step by the keys of the one before.
+It trusts those old keys for that. So destroy replaced keys, or give the hosts' images a newer file.
+
+Such a node may know none of its neighbours' present keys. So the end that is ahead also hands versions over [during the handshake](../docs/reference/links.md), to any key that has ever been that node's, even if the link is then refused.
+
+Each statement names the sentinel's version. A node counts it towards its freshness only if it has that version, with the same digest.
+
+Every version stays in memory and in the data folder, since entries are judged by it for ever. A start checks each again.

@@ -84,3 +84,68 @@ A subscription is sent the Delivery once the node has the value. If the node can
 **Descriptors.** A client may not pass any to the daemon. A user whose descriptors cannot be closed is barred from the socket until they can, and idle clients may be dropped meanwhile. If [they take every place all the same](../docs/known-issues.md), the daemon opens a second socket for root and its own user, whose name has `operator.` in front. The operator's commands find it by themselves.
 
 A connection that closes before its large value's message is admitted publishes nothing. LimitWait also counts the time in which the value spreads.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/clients.md), which has the main rules.
+
+### Acting on messages
+
+A message is of one of two kinds, by what its controller does with the topic. An **order** counts whatever follows it. A
+[**state**](../docs/guide/current-state.md) message is a key's value, which the next one replaces. Either may be a [large value](../docs/guide/large-values.md) of up to 1 GiB.
+
+### JSON
+
+A line for `publish --jsonl` has `topic`, `key` and up to 64 KiB of `data` in base64, and may have `id`, `to`, `after` and `expires_unix_ms`. Or it is a [transaction](../docs/guide/transactions.md#changing-keys).
+An unknown or repeated member is refused, and so is a `to` or an expiry of `null`. But `subscribe`'s lines can be published again. Those of one transaction are published together or not at all, so give `subscribe` `--deletions`.
+Every line is answered in its place. A blank one is answered *refused*, but does not make the command fail.
+
+`subscribe --jsonl` marks state with `"kind": "state"`, and another node's order with `"for_this_node": false`. If a key is not UTF-8, `key_base64` has its exact bytes.
+
+### C++
+
+The package, or `cmake --install build`, gives [a header](../include/toruscast/client.h), one more for [results](../docs/guide/results.md#from-a-program), and a
+static library that needs nothing else. See [examples/cpp](../examples/cpp).
+
+`send` and `next_answer` pipeline, and `send_all` is quicker still for many small messages. The publishers, the subscribers and `status()` find
+[the socket](../docs/guide/monitoring.md) by themselves. Give any other function `default_socket()`.
+
+### Python
+
+`publish` waits for each answer. `send` pipelines, and returns a `Pending`, whose `result()` returns or raises the same. `flush()`, and the end of the `with` block,
+wait for all answers, and raise the first failure that you have not seen. They cover every thread's messages, and a thread's `flush()` raises its own failure even if another's has.
+
+[`toruscast.aio`](../python/toruscast/aio.py) has a `Publisher`, a `Subscriber`, a `ResultFollower` and the reads for asyncio. Tasks may share its publisher, and their calls are pipelined. It does not reconnect.
+
+Both libraries also have [results](../docs/guide/results.md#from-a-program), [large values](../docs/guide/large-values.md#from-a-program) and [transactions](../docs/guide/transactions.md#from-a-program).
+
+### Threads and forks
+
+| | shared by threads | in the child of a fork |
+|---|---|---|
+| a publisher | Each `publish` gets its own answer. In Python, and in the reconnecting ones, calls take turns. C++'s `next_answer` follows the order of all threads' sends. | In Python it connects anew, and answers that were outstanding are the parent's. In C++ it throws. |
+| a subscriber | A second `next` at the same time raises an error. | It raises an error. |
+
+A child that closes or destroys its copy leaves the parent's connection alone.
+
+### Reconnection
+
+`ReconnectingPublisher` and `ReconnectingSubscriber` are used like the plain ones, and go on when their daemon restarts. In C++ they are in
+[`toruscast/reconnecting.h`](../include/toruscast/reconnecting.h). They need a daemon to begin with, and have no thread, so they reconnect only inside a call. The publisher also takes [several controllers' sockets](../docs/guide/failing-over.md).
+
+| | while the daemon is away | after `give_up_after`, by default 60 s |
+|---|---|---|
+| the publisher | It blocks, and then sends again what was not answered. Each message is published once, and a restart keeps their order. One whose answer was lost 65,536 ids ago is *unknown*. | All unanswered messages are *unknown*. The next one tries afresh. |
+| the subscriber | It waits, and goes on from where it stood. No delivery is missed or comes twice. | `next` raises an error. |
+
+Without a quorum, an order is [delivered and *unknown*](../docs/design/quorum.md), and the publisher goes on to the next. It tries state again as if the daemon were away, and so it does orders with `Wait::kSettled` or `wait="settled"`.
+
+The publisher gives [an id](../docs/guide/publish-ids.md) to each message that has none, which counts towards the 65,536 that a controller remembers. The subscriber does not notice that [every log has been emptied](../docs/reference/client-protocol.md).
+
+### Gaps and lost connections
+
+The plain classes do not reconnect. After a lost connection, publish again with [the same id](../docs/guide/publish-ids.md), and subscribe again like this:
+
+| | |
+|---|---|
+| `toruscast subscribe` | Always give `--from-start`, and an `--after` for each source. The first time, take those from `delivered` in `status`. |

@@ -123,3 +123,28 @@ These hold in 0.4.0, beside [the main limits](../docs/limits.md).
 
 - [A removed controller](../docs/guide/live-changes.md) keeps its share of each node's memory, and its state files, for good. After a renumbering it can be neither added again under its number nor revoked.
 - Each key of state can take a file of 4 KB on every node, however small its value.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/current-state.md), which has the main rules.
+
+### How it works (`src/state`)
+
+A controller has a **table** with a row for each key: the message's place and hash. It ends every
+entry with a **stamp**: its state topics, and the table's **fingerprint**, the root of a Merkle tree over all rows.
+Every node builds the same table from the entries that it delivers.
+
+After a gap or a reimage, the fingerprints differ. The node then asks its neighbours for their rows, and takes those that give the right fingerprint. It takes each message only if it has its row's hash.
+So neighbours cannot alter, roll back or withhold a key unnoticed. This needs no live controller, since logs never trim a source's newest entry.
+
+A value is copied from the log to a file `state-SOURCE-HASH` before the log is trimmed past it. A damaged file is fetched again when it is read, or at a start.
+
+### Witnesses
+
+A compromised controller can stamp rows that no entry ever held. So a node takes rows only from two independent **witnesses**, neither of which is the controller. If the controller lies, one of them is honest.
+A node that has heard only one witness passes its rows on under both their names, so two adjacent nodes that have the state are enough for a whole torus.
+If only one node has it, copy that node's `state-*` files into the folders of two adjacent nodes while they are stopped, or publish the keys again.
+
+### Limits
+
+- A topic that was kept before the cluster had a manifest stays state while it has keys, even if no version lists it. It counts towards the 12.

@@ -23,3 +23,23 @@ A publisher with several sockets cannot use ids of the form `after:SEQ:NAME`. It
 ## What it costs
 
 An order with an id takes one more `fdatasync` for each save of the cursor. `bench/scheduler ids` ran 63 and 83 orders a second without ids, and 122 and 134 with them, alternately. That was on tmpfs and at a load of over 100, so it shows only noise. **The cost on a real disk has not been measured.**
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/failing-over.md), which has the main rules.
+
+### What runs once
+
+Orders are copies of each other if they have the same topic, id and [content](../docs/guide/publish-ids.md#what-counts-as-the-same-message). On each node, the first whose turn comes runs. The others have its result: `running` while it runs, and then its exit code and error.
+So the result can be had from either controller. For an order that a dead controller has acknowledged, send it again, and [ask](../docs/guide/results.md) about the new seq.
+
+**The window is the latest 65,536 orders with an id that this `apply` has run.** Time does not shorten it, and nor do restarts, power cuts or other nodes' orders. Some older ones are still known, so do not use an id again for a new run of the same job.
+The records are in `CURSOR.ids` and `CURSOR.ids.old`, which take about 8 MiB each, or 25 MiB if all orders fail with long errors. Move them with the cursor. A new cursor begins without any, and one from a backup has only those of its time.
+
+### The publishers
+
+A reconnecting publisher stays with one controller until that fails, and then turns to the next. It leaves one that hangs after about 3 s, and stays with one that only pushes back. At least one must be there to begin with.
+
+- It gives an id to each message that has none. Your own ids must not have the form `after:SEQ:NAME`, which holds for only one controller.
+- There is no order between two controllers. So an order that goes through the second may overtake one that the first has acknowledged, unless it [waits for it](../docs/guide/waiting-for-a-table.md).
+- If one controller may have sent a message and the next refuses it, the answer is *unknown*.

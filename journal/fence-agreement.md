@@ -86,3 +86,66 @@ So each holder now applies its staged entries to a copy of its table, and says h
 The adversary first caught only four of the six bugs that we planted in the agreement. It had to learn to keep locks hidden and show them late, and to back the sentinel that is furthest behind.
 
 With the timers, on 48 daemons that shared four busy cores, one revocation of a publishing controller was in force after 3.2 s, and all 47 other nodes ended at the same entry.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/revocation.md), which has the main rules.
+
+### How it works
+
+A revocation takes two versions of the manifest.
+
+    version n+1, signed         the controller has no keys, and its neighbours drop its links
+      + 1.5 s                   each neighbour has finished the entries under way, votes for no
+                                more, and signs where it has stopped
+      once four have            each sentinel reports where the stream ends; they agree
+    version n+2, the fence step certified by 11 sentinels, like any change; the successor may start
+
+No controller takes part after the first step, so the one that carried the change may die. No other change is certified in between.
+The fence's place is in no digest, so the next change can be signed offline. `config show --save` includes the sentinels' votes for it, and `--base` checks them.
+
+### Where the stream ends (`reconfig/stop_exchange`, `stop_evidence`)
+
+Each neighbour floods a signed **stop statement**. It names its **last vote**: the highest entry that it has put into its tree, decided, or told the controller to be committed.
+Votes do not wait for the disk, so a neighbour that has restarted first catches up, and then names at least the last entry that it found in doing so. It never votes again before the fence.
+The statement also lists the entries on which its author is locked.
+
+A sentinel reports the lowest **end** for which both of these hold:
+
+- **Four neighbours have voted for nothing but that entry and the chain below it.** The other two and an accomplice are three trees, so no node has decided anything else, or ever will.
+- **It can be had:** the sentinel has logged it, or three neighbours hold it. If two do, the others fetch it from them.
+
+An attacker can keep restarted neighbours from catching up. So after 3 s their locks will do instead: the end must then cover every entry that fewer than four of them lack, since any other had no certificate.
+
+A sentinel also reports its last logged entry, and whether it finds the state good at the end, by the test of `good-state`. If it has not logged that far, three holders of the remaining entries must have found the same. A sentinel that has lost its disk takes no part until it has caught up.
+To the neighbours the fence is a certificate, so every node then delivers up to it, with or without a successor.
+
+### What the fence records
+
+The fence of a revocation with a good seq has one of two **findings**, if more than half of the sentinels report the same:
+
+| finding | so that | a sentinel cannot tell if |
+|---|---|---|
+| the last stamp is false | the successor begins empty, and does not wait for that table | it has restarted since that stamp |
+| these keys were deleted after the good seq | `apply` is told of every other deletion, however long it was away | it has forgotten deletions since the good seq, as by a restart on a trimmed log. Or there are over 504, or fewer in a change with several revocations |
+
+It reports neither if it has had a gap since the good seq, or has not logged the end. A fence that is set in a stop has no findings, and `--state-of` discards them.
+
+### Agreement (`reconfig/fence_voter`)
+
+Each sentinel floods one signed **ballot**, which is on its disk before anybody hears it. They go in rounds, without a leader.
+
+1. It **proposes** the fence of its lock, if it has one. Otherwise it proposes the highest end that three sentinels report, provided that 11 have logged no more than that.
+   The good seq holds if more than half of all sentinels vouch for it.
+2. Eleven equal proposals of one round are a **lock**. Ballots carry the latest lock with its signatures. A sentinel **votes** for it, unless it has proposed in a later round.
+3. Eleven votes of one round are the certificate. Otherwise the next round begins, 0.8 to 5 s after 11 have reached this one.
+
+| promise | why |
+|---|---|
+| All nodes have the same fence | Nine honest sentinels had the lock before they left its round, and every later lock needs one of them. |
+| It is never below a settled entry | Nothing of the stream settles under version n+1. What settled before is in 11 logs, of which an honest one is among any 11 reports. |
+| No healthy node delivers past it, and an honest controller has acknowledged nothing past it | One of the three sentinels that report it is honest, and has the four statements. |
+| It comes, if 11 sentinels work, and four neighbours that have not restarted | The neighbours' votes have stopped, so the reports converge. |
+
+The first three do not depend on time. The third [counts the revoked controller as one of the two faults](../docs/design/fault-model.md).
+If the attacker also holds a majority of the controller's neighbours, replace their node keys in the same change.

@@ -84,3 +84,35 @@ The least retention time is the least of these:
 
 The formula leaves out that each new segment repeats the entries that are staged and undecided. A
 hostile controller can make that 4.5 MiB for each segment, on its own neighbours only.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/rate-limits.md), which has the main rules.
+
+### Rate limits
+
+A compromised controller may send as much as it can sign, so its acceptors hold it to a rate. Set that in the inventory, and [push the change](../docs/guide/signing.md):
+
+Bytes are those of whole entries, before compression, and a message counts as at least 1 KiB. [Large values](../docs/guide/large-values.md) get what the entries leave of the rate, and those that a node has missed get the rate over again.
+The defaults, 220,000,000 bytes and 4,000 entries a second, let one controller send 3,000 messages of 64 KB a second. **They protect little, so set each controller's rate to what it needs.**
+If the rates add up to more than a node can take, a controller that floods can outrun that node and use up its retention.
+
+### At the neighbours (`broadcast/source_limiter`)
+
+Each acceptor has a token bucket for bytes and one for entries, which hold 200 ms of the rate. It stages nothing while either is in debt.
+It is charged for every entry that it stages or decides, so a controller gains nothing by leaving out each acceptor in turn.
+
+### At the controller
+
+An honest controller holds itself to 95% of its rate. At its limit on entries it packs more messages into each. At its limit on bytes [its publishers block](../docs/reference/client-protocol.md).
+The limit on entries does not limit bytes: full entries may always come at one for each 32 KiB of `max_bytes_per_s`.
+
+### The disk backlog (`log/backlog`)
+
+At most 4.5 MiB wait for a node's disk. A source may have twice as much waiting as is still free, so two that flood still leave about 0.5 MiB to the others.
+
+### The least retention time
+
+`toruscast init` and `status` show how much history a log keeps if every controller sends at its full rate, and nothing compresses. With B the sum of all `max_bytes_per_s`, and E the sum of the limits on entries, full ones included, it is the least of these:
+
+Forty controllers with the rates above and 100 GiB keep at least 600 s. With all the defaults that is only 0.5 s, although the same log holds minutes of real traffic. `toruscast check` says so while it is under a minute.

@@ -83,3 +83,72 @@ and a burst of 10 ms in place of 200 gave 94, neither with a better p99.
 - **A start reads only the end of the log.** So it could not tell the blob of a failed publish from that of an old order, nor a blob that it had trimmed from one that it had yet to fetch. Offers now say whether the blob is new, and a file records the trimmed seq.
 - **A node that had had no room never fetched the value.** It took its own request for a rival's, and gave way to itself. The simulated disk answered before the next step, so only the test on a real tmpfs showed it.
 - **Base64 with bytes above 127 was accepted,** in short lines too, because Debian 12's libsodium takes them for a slash. The new fuzzer for long lines found it.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/large-values.md), which has the main rules.
+
+### Large values
+
+`publish` shows its progress on a terminal, or with `--progress`. It refuses a file that changes while it is being read. `--jsonl` takes no large values. A pipe
+is first copied to a nameless file in `$TMPDIR` or `/var/tmp`. With `--wait`, the default timeout grows by a second for each MiB.
+
+### What you can rely on
+
+- **Whole or not at all.** A node checks the SHA-256 of its whole file before each `get`, delivery or run. The reader then holds that file open, whatever becomes of the node. A node also checks each piece that it serves, and its whole file when the same bytes are published again. A damaged file is fetched again.
+- **The bytes go first, and the message last.** Until then nothing has been published, and the controller's other messages overtake it. If the publisher or the controller dies, the nodes delete the pieces. For a controller they wait 30 s, or for as long as they are cut off, and keep a value that is already whole until it returns or their logs are short of room.
+- **An acknowledgement means what it always does.** The controller, a majority of its neighbours and a quorum of the sentinels have synced the bytes. With [`--wait early`](../docs/design/quorum.md) the sentinels may lack them. `--wait all` counts the nodes that have them. If a publish takes over 25 s, they confirm the value once more before it is acknowledged.
+- **A retry is acknowledged only if those nodes keep the value for its message,** or kept it until retention passed it. Either they or the controller must have run since then. Otherwise it is *unknown*, and some nodes may have reported a gap in its place.
+- **A restart costs only its own time.** The node checks the pieces that it had, and fetches the rest.
+- **An order does not wait for slow sentinels.** Its message goes out about a second after the last receipt, and only its answer waits for the rest. That is *unknown* if they have no room, or do not confirm it within 30 s. State is refused then.
+- **As state** it outlives retention. A reimaged node fetches it.
+- **A node that has missed a value is `catching-up`** until it has it, and [back-pressure](../docs/design/back-pressure.md) makes further values wait for a slow node.
+
+### From a program
+
+A plain `publish` refuses over 64 KiB. In C++, set the message's `file`, which `ValueFile::from_bytes` also makes. In Python, call `publish_large`.
+
+Without `large_in_files`, and with `get`, a value of any size is read into `message.data`.
+
+Python reads a large value into memory only if the delivery's `data` is used. Until then the delivery holds a descriptor.
+A program under `apply` may open a large value as `/dev/stdin`. If all users may enter the data folder, only root and the daemon's user may.
+A client that [does not ask for large values](../docs/reference/client-protocol.md) sees a gap in place of one, and its `get` is refused.
+
+### Room on the disk
+
+Each value is a file `blob-SOURCE-SIZE-SHA256-…` in the data folder, with a small `.table` beside it. They come on top of the log's `retain_bytes`, and are not compressed.
+A controller's messages with the same bytes share one file, so publishing a value again sends nothing.
+
+| | |
+|---|---|
+| state | stays while it is its key's newest, whatever the limits. A controller refuses a value that would make its state grow past [`max_state_value_bytes`](../docs/reference/configuration.md), by default 4 GiB. Keys with the same bytes count once. Nodes take no further value from a compromised controller that has over twice as much. |
+| any other value | stays while the log holds its message, within `retain_value_bytes` (8 GiB) and 4,096 values. Beyond those, the controller with the most loses the one with the lowest seq, which readers then see as a gap. That happens once the new value has its message, so state, a retry and a refused publish displace nothing. A new value waits rather than displace one that is under 20 s old. Once it has waited for that long, later values wait behind it. Values that were under way together, or that the node had missed, may pass the limit until it has had them for that long. |
+| all together | take at most half of the room that they and the log have. The log shrinks to make that room, down to five segments, and one more segment's worth stays free: 384 MiB in all by default. Until its message, a new value may use free room beyond that half, and displaces old ones only if there is none. If other files grow, values that are not state give way. When the disk is nearly full, unfinished values do too, and the node fetches them again later. A controller then refuses a publish whose message has yet to go out. |
+
+**No lack of room deletes a value in the 20 s after its last message.** A restart within that time begins it again, so a node whose room is full of such values then takes new ones up to 20 s late. If its log lasts less than that, its readers get gaps. On a disk that is nearly full, the files of small state wait for it to end, and publishers may too.
+A daemon that could start only by deleting such a value exits, and asks for room.
+
+A value's room is reserved before any of it is sent. If the controller, too many of its neighbours or, for state, too many sentinels have none, the publish is refused, and names them.
+Any other node without room goes on with everything else, and fetches the value once it has room. Until then `check`, `get`, `subscribe` and `apply` say so, and `apply` stops at that order unless it has `--accept-gaps`.
+Replacing a key takes room for both values. A retry takes none, unless its controller lacks the value, or is still recovering after 5 s. A deleted file keeps its room until its last reader has closed it.
+
+### A value that no neighbour has
+
+A node waits through a partition of any length. It gives a value up only when more neighbours than may lie say that their retention has passed it, directly or through another neighbour, or when its controller has been revoked and nobody supplies it for 4 s while a quorum of the sentinels is heard.
+A compromised controller can name bytes that it gives to nobody. Every healthy node then waits alike, and `check` warns after 10 s. The node is then `ready` without that controller's values, until its neighbours turn out to have one, or it hears a quorum again after hearing none. If one healthy node gets them, all do.
+Publish the same bytes again to mend such a value, or run `toruscast skip-gap` on the node, which gives up all that it lacks of that controller's values. State is fetched again when `get` or `apply` asks for it.
+
+### How it works (`src/blobs`)
+
+The bytes of a large value are a **blob**. The log holds only its **reference**: the size, the SHA-256, and the digest of its table. So the trees' majority and the controller's signature decide what the value is, and neighbours only carry it.
+
+1. The controller writes the blob to its disk, and seals an entry without messages that **offers** it (`Outbox`). The next such entry, or a restart, ends the offer. It lapses unless it is repeated.
+2. Each node reserves room (`Allocator`), and fetches **chunks** of 64 KiB. It asks for chunk n from its parent in tree n mod 6, so each byte crosses into each node once, and the controller sends it once. If a tree stops or lags for 50 ms, its chunks come from any neighbour that has them (`ChunkPicker`).
+3. The **table** lists the state of SHA-256 between each two chunks, and comes first. So a node checks each chunk before it passes that on, and the same pass proves the SHA-256 of the whole.
+4. Each sentinel floods a signed **receipt** once it has synced the blob (`Receipts`).
+5. With a majority of its neighbours and a quorum of receipts, the controller proposes the message. An order that need not settle waits for missing receipts only as long again as it has taken, or a second.
+6. The publish is acknowledged only while those words hold (`Outgoing::is_on_a_quorum`). If they are lacking or too old, the controller offers the blob again, with the message's seq in the ticket. A node then vouches only if it keeps the blob for that message. A take-over waits in the same way for each value that it copies.
+
+A node that finds a reference in the log or the state, and lacks the blob, takes step 2 by itself. A start checks each chunk of an unfinished blob, and goes on from those that are right.
+Every node takes a controller's blobs at what its entries leave of its [`max_bytes_per_s`](../docs/guide/rate-limits.md), and those that it has missed at that rate again. Threads of their own hash, read and write the files, and a node has at most six chunks under way on each link, each way.
+[The wire format](../docs/reference/wire-format.md) has the frames, and [the journal](large-values.md) the measurements.

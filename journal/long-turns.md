@@ -43,3 +43,18 @@ Alternating turns of 10 ms should give 5. The sampled nodes' round trips, by ten
 We infer that the bulk path pays that mean, since a node waits for one supplier, and the chain of suppliers crosses slow machines that the votes go round.
 
 Machines with idle cores kept their short turns there, at 0.1 core a node and five times the disk writes. They could follow their neighbours' pace. But a rule that liars cannot steer needs three slow neighbours, and would then spread and hold itself up for good. We did not build it.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/pace.md), which has the main rules.
+
+### Choosing between a short wait and little CPU
+
+Each commit writes whole blocks of 4 KiB, so long turns also write less. To get a disk's wear a day, multiply the bytes that you publish by the benchmark's `log_ratio`.
+
+### When a node lacks cores
+
+A node that waits for a core doubles its interval, up to 20 ms, or 80 ms while it is behind. On a torus of ten hops or more it goes to 10 ms at once. It stays there until it has had no unusual wait for 10 s, and then comes back by halves.
+A node whose links are full takes turns of at least 2.5 ms. With `pace_us = 0` a node never rests, whatever that costs.
+
+Neighbours need not have the same interval. A node writes to one with longer turns once, shortly before each of them.

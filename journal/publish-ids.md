@@ -66,3 +66,49 @@ neighbouring controller. The memory is part of [the sum](../docs/design/memory.m
 about twice in the time that the log takes to turn over, and first when the log is half way to a limit. It is also written about once for each 128 MiB of log, because
 [a start](../docs/reference/log-format.md#a-start) must scan back to the first id that is in no file. Every entry is 32 bytes longer, and every
 node computes two short hashes for each id. A message with an id is 8 bytes longer, and its controller hashes its data once more.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/publish-ids.md), which has the main rules.
+
+### Publish ids
+
+A publish that gets no answer, or *unknown*, may or may not be delivered. The client settles it by
+publishing again, on the same controller, with the same topic, id and content. Each topic has ids of its own,
+so the right to publish one topic gives no power to have a message of another taken for a retry.
+
+### What a retry gets
+
+| the id | the answer |
+|---|---|
+| is among those, and was used for [other content](../docs/guide/publish-ids.md#what-counts-as-the-same-message) | *refused*, with the first seq in the reason. Nothing is sent. |
+| has the form `after:SEQ:NAME`, and the controller has forgotten an id that came after SEQ | *unknown*, for good. Nothing is sent. |
+
+Only later publishes with an id count towards the 65,536. Time, retention, restarts and lost disks do not. A node that is not a controller answers *unknown* to every id, since the source may have [moved](../docs/guide/renumbering.md).
+A client that has lost its grant gets *unknown* for an id that may have been sent.
+
+### What counts as the same message
+
+A retry has the first try's key, data, targets, conditions and `after`, and expires if that does. The order of a transaction's keys does not count. **When it expires is not compared,** since `--expires-in` gives a later time at
+each try. The first try's time stands, so a retry never prolongs a message: use a new id for that.
+
+If the id was stored in log format 14 or less, and its message has been trimmed, the content cannot be compared. The answer is then the first seq, with a warning.
+If the message has targets, and the id is from before a renumbering, the answer is *unknown*.
+
+### The limits
+
+- **A plain id may be sent again once 800,000 later ids have gone through that controller.** That takes three hours at 75 a second, and four minutes at 3,000. Restarts and power cuts do not shorten it.
+  A controller that has lost its disk, gone back to a backup or moved to another host is sure only of the latest 65,536, which its neighbours keep for it. No bounded memory can tell an arbitrary old id from a fresh one. A client
+  that may retry later than that should use an id of the form `after:SEQ:NAME`. SEQ is a recent seq
+  of this controller that the client saw before its first try: its last acknowledgement, or
+  `delivered` in `status`. Such an id is never sent twice, whatever happens. Nor are the retries that a [`ReconnectingPublisher`](../docs/guide/clients.md#reconnection) makes, with any id.
+- **If neither the controller nor any acceptor has the ids,** it answers *unknown* to every publish with an id, until an operator runs `toruscast forget-ids`. After that, a retry of an earlier plain id is sent again.
+  Acceptors get lost ids back from their controller, so do not reimage them all while it is down.
+- **The successor of a [revoked controller](../docs/guide/revocation.md) forgets the ids,** since the attacker could have used those of coming messages.
+
+### How it works
+
+The ids of a source form a hash chain (`wire/id_chain`), and every entry's header names its end. The controller and its acceptors keep the latest 65,536 records, and write them to a file before retention trims their entries.
+That takes 3 MiB for each source, in memory and on disk. The controller also keeps eight bytes of each of its latest 800,000 ids, and saves them along with the records.
+
+A controller that lacks records asks its acceptors, and checks each against the chain. One honest holder is therefore enough. It takes publishes with an id only once its records are complete.

@@ -33,3 +33,31 @@ A daemon used to refuse to start with a signing key that its config did not list
 | all 48 node keys | 0.82 to 1.17 s | 829 to 1,004 ms |
 
 In the simulator, where work takes no time, tests hold that gap to 30 ms for both keys of a controller, and to 150 ms for all 64 node keys.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/keys.md), which has the main rules.
+
+### A node key
+
+A key file holds any number of secrets, one a line. `key make` adds one, and the daemon uses whichever the manifest names.
+So the secret never leaves its host, and nothing has to be timed. Once `config show` on that host has the new version, you may delete the old line.
+If the site's folder has the old secret, `config sign` moves it from `hosts/HOST/` to `replaced-keys/HOST/`, so that giving the host its files does not overwrite the new one. Delete it there too.
+
+One change holds about 1,800 node keys. A host that is down gets the change when it is back, even if all its neighbours have new keys too.
+A host that lacks the secret loses its links, says so in `status`, and reads its file again once a second.
+
+### If it was stolen
+
+- If the thief could write to the host, reinstall it, with an empty data folder, and make the key afterwards. Do the same if the node then has an alarm about what it has promised.
+- If the node is the only controller and cannot run, install the change [in a stop](../docs/guide/signing.md#changes-while-the-cluster-is-stopped). What it had acknowledged is recovered without the old secret.
+
+### What a node does with a new key
+
+| part | |
+|---|---|
+| links | Each link of that node is dialled again. The old connection carries on until the new one is up, for two seconds at most. |
+| [consensus](../docs/design/consensus.md) | A controller's neighbour takes back its undecided votes, forgets the notes and marks that it made under the old key, and catches up with four of its five peers. It goes on vouching meanwhile. Beside two dead peers it stays `catching-up`, and the stream flows. |
+| entries | A controller seals what it has admitted with its old keys, and the rest with the new ones. Each entry is judged by the keys of [the version that it names](../docs/guide/live-changes.md). |
+| [MACs](../docs/design/seal-macs.md) | A controller derives only the keys that have changed, on another thread. A node checks signatures for as long as its MACs are wrong. |
+| [the quorum](../docs/design/quorum.md), [large values](../docs/guide/large-values.md) | A sentinel signs its statement and its open receipts again. |

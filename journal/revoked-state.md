@@ -45,3 +45,32 @@ its own old table proven. With two such nodes it can also roll back every other,
 
 A node must remember its checkpoint across the restarts of a revocation, so it is a file. The log keeps the entry before a gap until that file is gone, or a crash between the two would hide the gap.
 If most nodes have had a gap or been reimaged since the attack began, or the last stamp is false, there is no receipt, and the keys are published again.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/current-state.md), which has the main rules.
+
+### What `get` answers
+
+| it says | what to do |
+|---|---|
+| a standby has been taking the topic over for more than 3 s | Wait, or [finish that elsewhere](../docs/guide/standby.md#what-you-can-rely-on). |
+
+Subscribers are not sent the state, so after a gap they should `get` their keys. [`toruscast apply`](../docs/guide/clients.md#state-topics) does that for a program.
+
+### After a revocation
+
+Nodes withhold all the state of a [revoked](../docs/guide/revocation.md) controller, since they cannot tell the attacker's values from the others. Another controller can replace a withheld value at once.
+To a subscriber, each withheld message is a gap. While the fence is awaited, it waits at that controller's next state message, and other sources go on.
+To inspect such messages, subscribe with `--withheld` or `with_withheld`. They then have `is_withheld`, or `"withheld": true` in JSON, and `publish --jsonl` refuses their lines.
+
+`--good-state-until` names the last seq from before the attack, and keys whose newest message is no later are in force again once the stream has its fence. **A key that the attacker has replaced does not go back to its earlier value,** because nodes keep only the newest.
+A key that the attacker has deleted stays deleted, and costs no other key. `get` and `list` warn that keys may be missing.
+The seq holds only if more than half of the sentinels find that the attacker has not put an older table back. A node can tell that if its **checkpoint**, the last stamp that it had to take on trust, is no later.
+A gap or a reimage moves the checkpoint.
+
+| good seq | the successor |
+|---|---|
+| none | begins with an empty table, and every node deletes the old keys for good. Only a topic that needs [approvals](../docs/guide/approvals.md#what-a-thief-can-still-do) keeps them, withheld. |
+| holds | takes the table over, but for topics that a change has dropped. That includes the withheld keys, so [delete](../docs/guide/transactions.md) those that the attacker invented. |
+| does not hold, so `config push` exits 1 | takes the table over too. All of it is withheld until you set another seq with `--state-of`. |

@@ -77,3 +77,41 @@ These hold in 0.4.0, beside [the main limits](../docs/limits.md).
 - If you must revoke a controller twice at the same entry, [choose a secret gap](../docs/guide/revocation.md), or the second attacker could use the next one's seqs.
 - If three neighbours of a lying controller are reimaged together, they can pass on a false head. The nodes then stay unready until the controller is revoked and one of the three is seeded.
 - After a gap, or a failure that stops it, `apply` takes no orders until its running jobs have ended. A revoked controller's orders up to the fence still run on a node that had not run them.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/revocation.md), which has the main rules.
+
+### The steps
+
+1. **Revoke it.** Push on another controller. That returns after about 2 s, when the fence is in force, unless [the fence must wait](../docs/guide/revocation.md#if-the-fence-waits).
+
+| option | |
+|---|---|
+| `--unused-seqs N` | The successor leaves out 100,000 seqs, so that no seq has two contents even on a node that has passed a forced fence by fewer. Subscribers see a gap, and `apply` says that the seqs are void and goes on. 0 avoids the gap, and gives up that promise. If a successor is revoked before it has published, give a number in the millions that the attacker cannot have guessed. |
+| `--again` | Revokes the successor that the last change has named. Without it, a repeated command gives the same change again, and any other is refused. |
+| `--state-of HOST --good-state-until RECEIPT` | Sets the good seq afterwards, or with 0 withdraws it. It needs `--base`, and a receipt that more than half of the nodes print (below). If you named none in step 1, do this before the successor starts, which would delete the state. It has no effect on a topic that has been [taken over](../docs/guide/standby.md#after-a-revocation) since. In both cases the push exits 1 and says so, or warns for a withdrawal. |
+
+### If the fence waits
+
+The fence takes the word of four of the controller's six neighbours. If three are off, paused or cut off, they may have delivered entries that nobody else has seen.
+It can also wait if they have restarted while an attacker had them locked on rival entries. Only `force-fence` ends that.
+`config push`, `status` and `check` name the neighbours that it waits for. Meanwhile the controller has no keys, and nodes withhold all its state. Other streams go on, but later versions of the manifest wait, and so does a takeover of any topic that this controller owns or stands by for.
+
+**Another controller can be revoked meanwhile.** Sign that change as usual, and push it after any that it follows, on the same controller. Each node checks it as it arrives, and saves it: the controller's neighbours then take no more of its entries, and every node withholds its state.
+The push says so when its timeout ends, and exits 1, since the version is not yet in force. That follows by itself after the first fence. Each controller repeats one such change every 5 s, so a node that is reimaged or passes retention meanwhile lacks them for some seconds.
+If two drafts of one version get that far, nodes obey both until one is in force. The other's controller is then free, so sign that revocation again.
+
+**Bring them back,** and the fence comes by itself. What they have delivered stands, and every node delivers it too. That includes what the attacker has sent while it was cut off with them.
+
+**Or give them up,** if they are lost for good, or if you would rather lose what they have:
+
+You can also set the fence [in a stop](../docs/guide/revocation.md#with-no-other-controller-or-no-quorum): repeat the revocation's options, with `--fence` and a `--base` from a node that has it. Later changes must then be given up with `--after`, so install their revocations again in the same stop.
+
+A node that does come back with void entries says `forked`, and answers nothing from that stream's state. Keep its disk, [replace it](../docs/guide/runbook.md#replacing-a-node), and give `apply` a new cursor there.
+
+### With no other controller, or no quorum
+
+This is also the way on a torus with two links a node, such as a ring or 2x2. Its [budget](../docs/design/fault-model.md) is no fault at all, so no change spreads beside a dead controller.
+
+Site keys alone cannot change a running cluster, so stop the attacker's host, and then install the revocation [in a stop](../docs/guide/signing.md#changes-while-the-cluster-is-stopped). You choose the fence, so survey every node that will come back with its disk:

@@ -161,3 +161,42 @@ A node that sends none is waited for only above the declared rate.
 ### Would anyone stall? (`outage`)
 
 `check --without` follows one entry of each controller through the trees and spares that would remain. It takes out the nodes that never decide, and repeats that until no more stall.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/monitoring.md), which has the main rules.
+
+### Has it arrived?
+
+`--wait` takes `all`, a count of nodes, or a hostlist: `7` is a count, and `[7]` is node 7. It exits 0 once those nodes have the message on disk. A timeout, by default 30 s, takes nothing back. To wait again, repeat the command with the same `--id`.
+Each of these first waits until the message is [settled](../docs/design/quorum.md), as a plain publish does.
+
+### One node: `status`
+
+| activity | |
+|---|---|
+| idle | the trees know of nothing more. A controller that is dead looks so too; `torus` tells them apart |
+| lagging | it is behind, or [may be](../docs/design/readiness.md), because most of its links are down or slow |
+| stuck | more trees than the budget speak of a message, and it has been undecided for 2 s; or the node is behind retention. The lines below say why, and what each tree said |
+
+A source is `STALLED` on its controller or that one's neighbours when [the stream cannot go on](../docs/design/readiness.md), through no fault of this node.
+Outvoted copies blame some node on that tree's path. Bad frames blame the neighbour, and damaged records the cable or a card.
+
+### Every node: `torus`
+
+| | |
+|---|---|
+| silent | it does not answer, but is linked: just paused, mute, or beyond too many faults to be heard |
+| suspect | one of this group lied. Replace none on this alone |
+
+It also lists dead cables, those that have damaged a record in the last five minutes, stalled streams, and the nodes that lack state, have [an unwell `apply`](../docs/guide/results.md#an-apply-that-is-unwell), or run another manifest or release.
+With at most two liars, [a healthy node is never shown as lying](../docs/design/roll-call.md).
+
+### Nagios: `check`
+
+| | CRITICAL | WARNING |
+|---|---|---|
+| `check` | no answer, a stuck stream, its own stream stalled, a hung disk, an alarm, behind retention, forked, recovering, more faults than the budget, or an `apply` that is stuck or dead | falling behind, catching up, recent forgeries or bad frames, a damaged log, missing state, a topic without [an owner](../docs/guide/standby.md), a small disk, or a failing `apply` |
+| `check --without HOSTLIST` | another node would stall | a controller is in the list, or would be left with too few neighbours to restart; too few sentinels would be left for [a quorum](../docs/design/quorum.md); a liar is not yet traced; a node is silent |
+
+The last two work only on a controller. Run `--without` before maintenance. It adds the list to the present faults, and also finds victims that are far from it. OK does not mean that a further fault would be survived.

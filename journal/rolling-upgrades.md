@@ -90,3 +90,62 @@ If the whole cluster has that manifest, it takes no change but the rise, and mar
 | `tests/cluster/test_upgrade.py` | So do three sites of 0.1.0, after the changelog's steps. |
 | `tests/cluster/test_levels.py` | A cluster rolls to `toruscastd-next`, whose level 4 has another frame and other names for its segments. |
 | `make upgrade-test` | A cluster of the last release's programs, which it builds from Git's history, rolls forward under load, back, forward again and through the rise. CI does not run it. |
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/upgrades.md), which has the main rules.
+
+### Upgrading
+
+A level is one set of formats, for the links and the disk. A node sends and writes only those of the manifest's level, so releases that share that level can run side by side, and open each other's data.
+This release supports levels 2 and 3, and opens the data of every earlier release. `toruscast status` gives your cluster's level, and [the changelog](../CHANGELOG.md) says what else each release asks of you.
+
+### Rolling a release
+
+On a controller, `toruscast batches` prints a safe order, with one hostlist on each line. For 4,096 nodes and 40 controllers there are 64 lines.
+
+Then run `toruscast torus`, which names every node whose release is not the controller's. To go back, do the same with the old package. `toruscast batches HOSTLIST` plans for some hosts only, as after an interrupted roll.
+
+No two nodes of a batch are neighbours or share one, so a controller and its six neighbours lose one of their number at most. A batch has one controller at most, leaves a [quorum](../docs/design/quorum.md) of sentinels, and stalls no node by [the model of the trees](../docs/design/tail-stalls.md).
+Batches without a controller come first. A controller takes no publishes while it restarts, and a [`ReconnectingPublisher`](../docs/guide/clients.md) waits for it.
+
+The plan allows for the faults that the roll call finds, and leaves those nodes out with a warning. If a host cannot be spared, as beside a controller with two dead neighbours, the command names it, prints no plan and exits 1.
+On over 128 nodes a batch is larger than the fault budget, so a new fault may stall some nodes until that batch is back.
+
+### Raising the level
+
+Without `level` in the inventory, a cluster keeps its level, and a new cluster gets the highest that `init` supports. `status` gives the level and the release's highest. `torus` says when every node that answers supports a higher one.
+
+`config push` first calls the roll, and publishes nothing in these cases:
+
+| it says | what to do |
+|---|---|
+| level 3 needs a newer release on some hosts | Upgrade them. A liar can say this for ever, so give it to `--leave-behind HOSTLIST`. |
+| some hosts seem to run, but have not said whether they support it | More nodes than the fault budget have their links up and are silent. Try again, or give them to `--leave-behind`. |
+| too few sentinels are known to support it | Upgrade them, or bring them up. A sentinel never votes for a level that it lacks. |
+
+Nodes that are off hold nothing up, and are named in a warning. **Sign the rise only after the roll has ended,** since a compromised controller that has the file can publish it without a roll call.
+
+### If the push does not end
+
+**Once `config push` has said "raising the level", roll no node back,** even if it then fails. Push it again.
+The sentinels vote for a rise only after a running push has seen a quorum choose it. Once three have voted, it finishes by itself. Otherwise it lapses after 6 s, and `check --torus` and `batches` say so while sentinels still name it.
+Another change, such as a revocation, can then take its place: sign that with `--after N`. This needs a quorum of sentinels that have not lost their disks since they chose the rise.
+
+### A node that comes back
+
+| with | |
+|---|---|
+| a release that has the level | It links, fetches the manifest and catches up, also on an old or empty disk. |
+| an older release | Its neighbours refuse it, and hand it the certified rise. It exits 1 with "this release is too old", and from then on does not open its data. It is never `ready` meanwhile. Install the new release, which goes on with that data. |
+
+### From level 1 in one stop
+
+You can also raise it during the stop. Put `level = 3` in the inventory, [install that change](../docs/guide/signing.md#changes-while-the-cluster-is-stopped) with `init --stopped`, and give every host its files before any daemon starts.
+
+### What a roll costs
+
+`bench/upgrade` rolls a cluster under load to a build with one more level, back, and forward again, and then raises the level. It kills each batch and starts it 0.2 s later. Messages have 10 KB on average.
+The times are until the last healthy node has a message. All nodes shared four cores of a busy AMD EPYC host, with their logs on tmpfs and a short retention.
+
+No message was lost or wrong. The last row is `--shape 8x8x4 --controllers 0,146 --per-s 10 --retain-mib 16 --step-s 2`. A roll has not been measured on 4,096 nodes, or at the peak load.

@@ -68,3 +68,55 @@ It found a bug that the plain sample had passed: the reader of `keys/` refused t
 The hosts' manifests are hard links. As copies they would add 733 MiB, by arithmetic, also to a lab of 4,096 daemons.
 
 With the tables gone, toml++ writes the config, in under half the lines of the writer by hand. It sorts the keys, which mattered while the file had hundreds of lines.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/signing.md), which has the main rules.
+
+### Signing a change
+
+`--dry-run` only prints the change. What you leave out of the inventory is taken away: **removing a controller, or a topic from both its lists, deletes those keys on every node.**
+A topic that leaves only `state_topics`, or the last `standby_topics`, is refused unless that controller's `drop_state_topics` names it. `state_topics = []` drops all that were in that list.
+The same goes for one of several keepers that becomes a standby, which loses its keys. A change that would move a topic to another source without its keys is refused: use a [standby](../docs/guide/standby.md), or drop the topic first.
+
+For a new controller, `config sign` makes `hosts/HOST/signing.key`, unless the host has [made its own](../docs/guide/install.md#keys-that-hosts-make-themselves). Give the host that file before you push.
+Addresses, paths, tuning and grants are not in the manifest: run `toruscast init` for those.
+
+| option | |
+|---|---|
+| `--key FILE` | A secret site key; may be repeated. By default, every `site-keys/*.key` signs. |
+| `--stopped` | Allows a change that cannot be pushed. See [below](../docs/guide/signing.md#changes-while-the-cluster-is-stopped). |
+
+### One draft of each version
+
+Two drafts of one version could split the sentinels' vote. The signing tool never hears from the cluster, so it takes each change that it has signed as final, keeps it as `manifests/N.change`,
+and builds the next on it. Beside each site key, `KEY.signed` lists what the key has signed, and a second draft of a version is refused. That folder must be writable.
+
+| if | then |
+|---|---|
+| you signed twice without pushing | push `manifests/N.change` for each missing version, in order. Other holders cosign those files first |
+| the folder is from a backup, or another copy has signed | bring the inventory up to date, and sign with `--base` |
+
+### Several holders
+
+Before the first `init`, that is all. Later it is a change like any other, which enough of the old keys and enough of the new ones must sign.
+The first holder signs in the site's folder. The others need only the file, and see what it does:
+
+### Changes while the cluster is stopped
+
+- before the first start, as when a warning makes you move a controller;
+- for `fault_budget`, `cancelled_end` and a change of over 64 KiB. A [renumbering](../docs/guide/renumbering.md) goes the same way, and needs no `--stopped`;
+- when no change can be pushed, because no controller or no quorum is left, or the vote has split.
+
+If the folder has signed changes since its last such run, it must be told which of them are in force. Give `--after N`. It asks for `--base` instead if one of them revoked a controller, or was cosigned elsewhere.
+The fences in that file are taken on trust, so save it on more nodes than the fault budget, and see that the copies are equal. If one was set in a stop that this folder does not know of, copy the file to `manifests/installed`.
+
+For a revocation, give `init` the same `--revoke` options as `config sign`, and `--fence`.
+
+### If a daemon refuses the file
+
+A folder from a backup, one that was made anew, or too low an `--after`, can install another version in place of one that was in force. That could undo a revocation, so no daemon that had the version starts.
+Save the true versions on more nodes than the fault budget, see that the copies are equal, and install again:
+
+A node that had missed the true version, and has started on the wrong file, now refuses the right one. Delete `installed-manifest` in its data folder, or replace the node if anything was published meanwhile.
+A file that only lacks later versions does no harm: the node keeps those that it had.

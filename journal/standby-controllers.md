@@ -93,3 +93,88 @@ So a claim names its generation, and counts only as a term between the fences ar
 
 One of the new tests found another bug. A node noted what a sentinel held only while that entry was unsettled, so just the first eleven counted towards *uncontested*.
 If one of those died before the node was first asked, it refused every read of the topic until the owner's next entry. Every sentinel that states the settled entry now counts.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/standby.md), which has the main rules.
+
+### Standby controllers
+
+Sign and push that as [any change](../docs/guide/live-changes.md), even after the first controller has died. Then, on the standby:
+
+An ordered topic needs no take-over, since several controllers can be given the same one. An order with an id [runs once](../docs/guide/failing-over.md), through however many of them it is sent.
+
+### What you can rely on
+
+This holds whether the old owner is running, paused, cut off or gone with its rack. It takes [a quorum](../docs/design/quorum.md), and does not hold on a node that was told to do without one.
+
+- **No acknowledged value is lost,** and no deleted key comes back. Nor is a value lost that `get` or `apply` has given to anybody. A transaction is taken over whole or not at all.
+- **`get`, `list` and `apply` give the owner's values alone.** During a takeover they wait, the first two for up to 3 s. A read of many keys that it interrupts is refused. Leave `--source` out: it is refused for any other controller.
+- **Running it again is safe.** On the owner it changes nothing. If two controllers are asked at once, one ends as the owner, and the other's command fails unless it had ended first.
+
+`status` names each topic's owner, and `check` warns while a topic has none.
+
+| if | |
+|---|---|
+| it exits 1 with "nothing was done", or is refused | the owner goes on as before |
+| it times out after it has begun | it goes on by itself, and the command says what it waits for |
+
+### What changes with the owner
+
+| | |
+|---|---|
+| `apply` | runs the program once more for each key. It also tells it of keys that any owner has [deleted](../docs/guide/transactions.md#acting-on-deletions) meanwhile. |
+| [conditions](../docs/guide/transactions.md#changing-keys) | **must name the source, as in `--if KEY=SOURCE:SEQ`.** A bare seq is refused if an earlier owner may have given the key that seq too. |
+| [large values](../docs/guide/large-values.md) | are sent to every node again, unless the new owner has had the same bytes before. |
+| [rollouts](../docs/guide/rollouts.md) | An open trial ends, and its nodes go back. `history` and `rollback` have the saved values, under new seqs, and lose the rest. |
+
+An earlier owner's keys stay on every node, unused, until it takes the topic back or the topic is dropped. So plan the disks for one copy for each controller that has owned it.
+They count towards that controller's `max_state_keys`, and so does one key for its term. A takeover that would pass that limit, or `max_state_value_bytes`, is refused. Withheld keys that it leaves out do not count. But if a limit has been lowered below what the owner keeps, the new owner may keep as much.
+
+### Changing the inventory
+
+While a topic has a standby, only one controller may have it in `state_topics`, and no other in `topics` alone. The two lists hold 12 topics together.
+A controller can take at most 12 topics over, counting those that it has lost while another still has them. A further one gets the place of any that is dropped.
+
+A controller that loses the topic, or is removed, can no longer publish it. Its keys stay, and are still served if it is the owner. So a dead owner may leave the inventory before the takeover or after it.
+That holds through a [renumbering](../docs/guide/renumbering.md#removed-controllers) too.
+The keys go once no controller has the topic in either list. Until then it has one owner at a time, even if no standby is left.
+
+### After a revocation
+
+| the revoked controller | |
+|---|---|
+| was the owner, with a `--good-state-until` in its term | `take-over` copies the values that are [in force](../docs/guide/current-state.md#after-a-revocation), and leaves out those that are withheld. |
+| was the owner at its good seq, and since then a member has left the topic, or it has outbid an unfinished takeover | As in the second row. But if another controller has taken the topic over since this one joined it, no node can tell that its keys are the newest. `take-over` then needs `--accept-risk`, and says whose keys it will copy. |
+
+`--accept-risk` takes the right to operate. After any takeover from a revoked owner, `get` no longer says that a missing key was never published. `apply` does not call a key deleted that was left out.
+It is told of no deletion from before a takeover that needed `--accept-risk`, or that left out over 4,096 keys, since nothing then tells the two apart.
+
+**Revoke first, and then take over.** The new owner vouches for what it copies, so a later revocation of the old one withholds none of it, except [after a change of approvers](../docs/guide/approvals.md#what-a-thief-can-still-do).
+Nor does a later `--state-of` add to its keys, so settle the good seq before the takeover. Its push exits 1 and names the topic.
+No takeover begins or ends while the revocation of one of the topic's controllers waits for its fence.
+A controller cannot take a claim back. If it erases its term, the topic has no owner until the next takeover.
+
+### How it works (`src/standby`)
+
+Each controller of the topic has a **term record** among its own keys of that topic, under `\0rollout\0@`. So the record outlives retention, and comes back after a reimage, as all state does.
+It has the highest **term** that the controller has claimed, and the term whose keys it holds. The owner is the controller that holds the keys of the highest term that any has claimed.
+
+Every later entry of that controller repeats the claim in its stamp, and **an entry that lowers a claim is not valid.** A record counts only if it has the claim of the newest entry.
+A revoked controller's claim counts for no more than the version of its fence.
+
+1. The standby claims a higher term than it knows of, and waits until that entry is uncontested.
+2. It notes that its own keys are worthless, and copies those of the highest term that has any. It follows their changes until it is level.
+3. It notes that it holds the keys of its term.
+
+When a member leaves the topic, the owner claims and begins a new term by itself, with the keys that it has. Reads go on meanwhile.
+
+An entry is **uncontested** at a node once a quorum of the sentinels' statements each hold it, and name nothing in the other controllers' streams that this node lacks.
+A write is acknowledged, or read, only once it is uncontested and the node knows of no higher claim.
+A write's quorum and a claim's share an honest sentinel. If it logged the write first, the standby has the write before it copies. If it logged the claim first, the owner sees the claim before it acknowledges.
+
+The sentinels know nothing of terms, and a topic without a standby has no record. A term is the manifest's version, a number and the source, each compared in that order.
+In the record a term is three u32. It has the claimed one, a u8 for its keys (0 none, 1 worthless, 2 whole), the held one, the u64 seq after which its copy begins, a u8 that is 1 if it may lack keys, and the last term that left any out.
+From then on, extension 1 says which values have come down to it: for each source a seq after which all have, but for the keys that it lists by eight bytes of their slots. Last comes the seq at which its copy ends.
+Extension 2 is a u8 that is 1 while a takeover with `--accept-risk` is under way, so that a restart resumes it.
+[The journal](standby-controllers.md) has the alternatives. On 48 idle nodes, a takeover of 10 MB in up to 2,500 keys [takes about 0.3 s](../bench/RESULTS.md).

@@ -35,3 +35,12 @@ The daemon does the filtering, and a subscription gets other nodes' orders only 
 An empty list is refused everywhere, also as `null` in JSON: it is what a script's unset variable gives, and must not mean every node.
 
 At first `subscribe --jsonl` and `get --json` printed `"kind"` on every line. Some twenty of our own tests compare whole lines and failed, so users' programs would too. Only state in `subscribe` is marked now.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/clients.md), which has the main rules.
+
+### Orders for some of the nodes
+
+`--to` takes host names or node ids, as does `to` in JSON, C++ and Python. A list with both is refused, since the numbers in `cn11 4 cn12 4` or `cn02,3,4` are no ids. Every node logs the order, but hands it to programs only on those nodes, unless a subscriber asks for `--all-targets`.
+If a host has a name such as `2-5`, write a range of ids in brackets. An empty list, an unknown host or a state topic is refused. The list's text and the message may have about 68 KiB together. After a [renumbering](../docs/guide/renumbering.md) such an order runs nowhere.

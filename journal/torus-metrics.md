@@ -91,3 +91,41 @@ These are the fields of 0.4.0. [The reference](../docs/reference/client-protocol
 | `bad_frames` | malformed or outside the window. No healthy neighbour sends these |
 | `damaged_records` | failed their check, each of which has ended a connection |
 | `bad_frames_lately`, `damaged_lately` | in the last five minutes |
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/monitoring.md), which has the main rules.
+
+### Prometheus: `metrics`
+
+| `toruscast_` | label | |
+|---|---|---|
+| `source_signature_checks_total` | `source` | entries whose [MAC](../docs/design/seal-macs.md) was missing or wrong |
+| `retention_left_seconds` | | [the time left](../docs/design/flow-control.md) while the lag grows; 0 behind retention; otherwise `+Inf` |
+| `disk_wait_seconds`, `log_limited_by_disk` | | how long a write has been waiting; 1 if the log keeps less than `retain_bytes` for want of room |
+| `round_trip_seconds`, `queueing_seconds` | | the [round trip](../docs/design/protocol.md) to the neighbours, and the part of it that is spent in queues; 0 while idle. Queueing that lasts means that cores or links are overloaded |
+| `log_damaged_entries_total`, `log_damaged_segments`, `log_scrubbed_bytes_total`, `log_scrub_passes_total` | | what reads and [the scrub](../docs/reference/log-format.md) have found, and how far the scrub has come |
+| `held_back`, `held_back_seconds_total`, `back_pressure_{window_bytes,left_out_nodes,falling_behind_nodes}` | | only on a controller: see [back-pressure](../docs/design/back-pressure.md) |
+| `held_back_by_node` | `rank` | while it is held back, the ids of up to eight of the nodes that it waits for; rank 0 is the slowest |
+| `apply_skipped_total` | `topic` | the messages in gaps that they have passed over, of which any may have been an order. `check` names the count too, and stays OK |
+| `link_up`, `link_{connects,received_bytes,sent_bytes,spare_copies,bad_copies,bad_frames,damaged_records}_total` | `port`, `cable` | both ends give a cable the same name |
+
+### The whole torus
+
+On a controller, each scrape also makes up to three rounds of the [roll call](../docs/design/roll-call.md), and adds what `torus` shows. These series also have the label `cluster`.
+
+| `toruscast_torus_` | labels | |
+|---|---|---|
+| `nodes` | `condition` | how many are `well`, `suspect`, `lagging`, `stuck`, `silent`, `dead` or `lying`. They may also be in `alarm`, `stalled-stream`, `lacking-state`, `failing-apply` or `halted-apply` |
+| `node_unwell` | `condition`, `node` | 1 for each of the first 32, by host name or id. [ToruscastLiar](../docs/guide/runbook.md#toruscastliar) fires once for each liar |
+| `delivery_seconds` | `share` | the time from admission until 0.5, 0.9, 0.99 or all (1) of the nodes had their newest message of this controller on disk |
+
+### Alerts
+
+The rules are in `packaging/prometheus`, and in the package. Scrape every node, and give each cluster a job of its own.
+One outage fires one alert, which counts the nodes and names up to 32. It is the gravest of these that holds: no quorum, a topic's owner down, stuck nodes, a spent budget, few sentinels, and nodes down.
+Each alert has a `runbook_url` into the package's copy of [the runbook](../docs/guide/runbook.md#alerts). To use another, give Prometheus its address as the external label `runbook`.
+
+### Grafana
+
+Import `packaging/grafana/toruscast.json`, which the package has in `/usr/share/doc/toruscast/grafana`.

@@ -65,3 +65,73 @@ A single mark, "all deletions up to this seq are done", would have had to wait f
 It adds one report for all other keys, once no key waits for a result. The query says which of its messages are deletions.
 
 The test that was meant to overrun the node's memory of deletions had never done so: the lab raises `max_state_keys`, and that memory with it. It now sets the default.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/transactions.md), which has the main rules.
+
+### Changing keys
+
+A **transaction** puts and deletes keys of one topic, together or not at all. Each key's message has a seq of its own, and the deletions come first.
+The answer has the last seq, which stands for the whole transaction in [`applied`](../docs/guide/results.md): a node has succeeded once it has on every key, and has failed as soon as it has on one.
+`--id`, `--wait`, `--timeout` and `--json` are as for `publish`, and so is the right that it takes.
+
+`--if KEY=SEQ` has it refused unless the key's value has that seq, or with 0, unless the key has no value. `get --json` and `list --json` give the seqs.
+On a topic with [standbys](../docs/guide/standby.md), name the source too: `KEY=SOURCE:SEQ`, `"SOURCE:SEQ"` in JSON, `(source, seq)` in Python, and `if_source` in C++.
+The controller judges that against all that it has admitted, acknowledged or not. A retry with the same id is answered with the first try's seq, whatever has changed since.
+If another controller keeps the topic too and has a value for the key, a condition that names no source fails. It first waits for a quorum to show what the other has acknowledged.
+Only the controller that has kept the topic longest, or among equals the lowest source, takes a bare `KEY=0`. The others refuse it and name that one, since two could otherwise find the key absent at the same moment.
+A revoked controller passes that role on at its fence, and its successor counts as a new keeper.
+
+`delete` is a transaction of deletions. It succeeds for a key that has no value. A controller deletes only its own value, so another controller's stays in force.
+`delete --prefix` lists the keys and deletes them in transactions of up to 64, so it is not atomic beyond that. A deleted key no longer counts towards `max_state_keys`, and its file goes within seconds.
+
+A line for `publish --jsonl` has `put` or `delete` in place of `key` and `data`. Its keys must be UTF-8. A plain line may have `if` too.
+
+### Reading keys
+
+`list`, and `get` with several keys or `--prefix`, show the keys **as they were at one moment**. The answer is settled, has all that was acknowledged before the question, and has no part of a transaction without the rest.
+A node refuses them where it could not [deny a key](../docs/guide/current-state.md#what-get-answers). If the topic became state only after its controller's first message, it answers, and warns that older keys are not kept.
+
+| | prints, in the order of the keys |
+|---|---|
+| `list` | a key on each line, with control characters escaped. `--jsonl` gives `{"source", "seq", "key"}`, and `--json` all of those under `keys`. A key that two controllers have published is there twice |
+| `get` | each key on a line, and then its value and a newline. `--jsonl` gives a line of JSON for each. It exits 1 and names the keys that have no value, after it has printed the others |
+
+[After a revocation](../docs/guide/current-state.md#after-a-revocation), `list` leaves withheld keys out and says so, and a `get` that covers one is refused. The attacker may have replaced one key of a transaction,
+and `apply` then hands over only the others, until that key is published again.
+
+### Acting on deletions
+
+A program that knows nothing of deletions would take one for an empty value. So none is given one unless it asks.
+
+| | it asks with | and gets |
+|---|---|---|
+| `subscribe` | `--deletions` | a line with `"kind": "deleted"` and no `data` |
+| C++, Python | `with_deletions` | a delivery of the kind `kDeleted`, or `"deleted"` |
+
+A subscriber gets a transaction's messages one after another, each with the `transaction`'s first and last seq. After a gap it should `list` the keys again.
+
+`apply` keeps the names of the keys that it has handed over in the file `CURSOR.keys`, and the seqs that its program has accepted in `CURSOR.accepted`. So it tells its program of a deletion however long it or its node was away.
+`TORUSCAST_SEQ` is 0 if the node no longer knows the deletion's seq. `applied` still has its result.
+It does not run the program for a key that is not in that file, so keep the file wherever the program's effects last. Keys that go with their topic, or are withheld, are not deleted. To remove such a key from the programs, delete it on a controller that keeps the topic, while `apply` runs.
+
+No program is told of an attacker's deletion. The fence [lists those](../docs/guide/revocation.md#what-the-fence-records). In case it cannot, `CURSOR.fences` lists the keys that have outlasted it. If `apply` was away across the revocation and cannot tell who has deleted a key, it reports a failure until you publish or delete that key again.
+
+Without `--deletions`, `apply` reports the deletion of such a key as failed, and `check` warns. The next start with the option hands it over. To give it up instead, stop `apply` and remove the file.
+
+`apply` runs the program once for each key of a transaction, and tries a key that fails again until it succeeds or changes. So the program is between two states only while it has runs to come.
+One that must switch all keys in one step should read them all in each run, with `toruscast get TOPIC --prefix P`.
+
+### How it works
+
+The controller puts all of a transaction's messages into one entry, which every node logs whole or not at all. A deletion takes the key's row out of the [table](../docs/guide/current-state.md#how-it-works-srcstate), and so out of the fingerprint.
+
+| a deleted key cannot come back after | because |
+|---|---|
+| a restart | the log keeps the deletion until the value's file is gone |
+| a gap | a table with a row too many lacks the stamp's fingerprint, and the node answers nothing from it. It drops the rows that its witnesses' pages lack, if that gives the fingerprint |
+| a reimage, or a liar's answer | the node takes only rows that give the fingerprint |
+| a revocation | a receipt is given only for the true table |
+
+The node sends a reader the rows in the order of their seqs. A row that changes meanwhile moves to the end, and is sent again. So at the end the reader has the table as it is then, and the node has copied and locked nothing.

@@ -99,3 +99,42 @@ Without a filter, a new key waited behind all old ones. A class of "live" keys d
 | all keys | 5,596 | 74 |
 
 Without a filter, the slowest of the 20 changes took seconds. The likely cause is that a new cursor's subscription first goes through the 100,000 old messages, but that was not measured.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/waiting-for-a-table.md), which has the main rules.
+
+### A job that waits for a table
+
+The controller refuses the order if it has not got that message within 2 s, so a mistyped seq holds nothing. Only an order can wait.
+
+### What counts as applied
+
+| the message | the job runs once |
+|---|---|
+| a value or a deletion | the program has succeeded on it or on a later message with its key, **since that `apply` last started.** So after a reboot a job waits until the table is installed again. A restart of the daemon changes nothing |
+| a value from before a [take-over](../docs/guide/standby.md) | the same is true, or the program has succeeded on the new owner's value. Name only seqs that were acknowledged |
+| the last seq of a [transaction](../docs/guide/transactions.md), or the seq that a [rollout](../docs/guide/rollouts.md) has kept | that is true of each of its keys |
+
+If [several programs](../docs/guide/results.md#several-programs-on-one-topic) take the key, the job waits for each that has not been stopped on purpose, and for at least one. They must be [allowed to report](../docs/guide/results.md#who-may-report).
+If they all have a `--key` or `--prefix` that leaves the key out, there is nothing to wait for. A reimaged node knows only the programs that have started, so start the installers before the `apply` of the jobs. A value that is only on [trial](../docs/guide/rollouts.md) does not count.
+
+### When the job fails
+
+| the message | |
+|---|---|
+| has failed or expired | unless its key has a newer value, for which the job then waits. A later try that succeeds helps only later jobs |
+| is void | It was [withheld by a revocation](../docs/guide/revocation.md), dropped with its topic, or left out by a take-over. After `take-over --accept-risk`, that may be so for every earlier seq. |
+| lacks [approvals](../docs/guide/approvals.md) | The node withholds its key's value, and the program has not had it. |
+| lies in a gap | The node's log lacks it, it is no longer its key's newest, and the node has no result for it. |
+| can no longer be proven | The log has trimmed it and its key has changed since, so the node cannot name all its keys. And the program lacks a key that may be one of them, or the topic has changed hands. Name a newer seq. |
+| is an order for other nodes, or one whose result the node has forgotten | So it is too if `apply` began after that order, as on a reimaged node. |
+
+### While it waits
+
+Other orders go on, even those for every node. Only the same controller's later orders with the job's key stay behind it, or with `--serial` or `--stop-on-failure` all of that controller's.
+A job that [expires](../docs/guide/clients.md#orders) waits no longer. Its result is `not-begun` meanwhile.
+
+Up to 65,536 orders can be held. `apply` keeps 4 MiB of them, and reads the others from the log again, so those are lost in a gap if they wait for longer than the log keeps them.
+
+A subscriber of your own gets such an order at once, with its `after`. `prerequisites()`, in both libraries, gives the node's answer that `apply` goes by.

@@ -31,3 +31,15 @@ So it costs 0.1% of the log. The fields have fixed widths, so a relay's one walk
 The daemon's log names who asked for a takeover or a forcing. Most forcings change one node alone and have no message that could carry it.
 
 The lines of text from `subscribe` and `log dump` change only with `--who`, and `get --json` not at all, since scripts read them.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/clients.md), which has the main rules.
+
+### Who and when
+
+From level 3 on, the controller records in each message its publisher's user id, as the kernel of that host names it, and the time at which it took the message, by its own clock. Its signature covers both, so only a compromised controller can falsify them.
+
+`log dump` takes `--who` too, and `history` has a column for each. In the JSON of these three, and in both libraries, they are `uid` and `published_unix_ms`. Neither is given for a message from level 2, and `log dump --jsonl` then has `null`.
+A retry keeps those of the try that was taken, and the copy that a takeover makes keeps those of its original. The takeover's own records name whoever asked for it.
+The daemon also logs each `take-over`, `skip-gap`, `forget-ids` and `force-` command that has an effect, with the user id and the process that asked.

@@ -18,7 +18,7 @@ That left three cases, in each of which its log, its config and its neighbours l
 All three had one cause: the evidence was on the controller's own disk, which the protocol trusts for nothing else, and nothing had ended the old epoch.
 
 **Fix.** We removed the ambiguous cases, since they cannot be told apart. `toruscast end-epoch` commits a last message in the old epoch, waits for the nodes to deliver it, and prints a receipt. No controller leads in an epoch whose
-end it finds, and no daemon starts in the next without a receipt for every source. A source that is really new says so with `first_epoch`, which holds for one epoch. [The argument](../../docs/guide/renumbering.md#why-it-is-safe) needs nothing new from the
+end it finds, and no daemon starts in the next without a receipt for every source. A source that is really new says so with `first_epoch`, which holds for one epoch. [The argument](#why-it-is-safe) needs nothing new from the
 protocol: a restart finds every committed entry, and so it finds the end. The mark of a clean stop, its field in the header, and the way back are gone. A controller may now be killed or wiped at any time after its receipt.
 That also mends a retired controller which had lost its disk: it never publishes, so it had needed `force-recovery` at every start.
 
@@ -55,3 +55,27 @@ So the old epoch must be over for good before the new one begins, and the new on
 A compromised controller can print any receipt, so the other nodes check it. No node stages or delivers an entry that follows an end in the same epoch. None gets past the receipt's seq unless that is the end, not even by the seqs that a revocation leaves out.
 A revoked controller's end does not bind its successor, so it does not count if it was revoked before the renumbering, which the manifest shows. No end is staged before its epoch has begun.
 And the new neighbours stage nothing up to that seq, and keep no promise or staged entry of an earlier epoch. So each seq is committed in one epoch alone, and a false receipt can only stop that controller's stream, or the renumbering.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../../docs/guide/renumbering.md), which has the main rules.
+
+### Removed controllers
+
+A controller that was [removed](../../docs/guide/live-changes.md) earlier needs no receipt. Its stream, its fences and its keys of a topic with standbys stay, and nodes go on catching up on them. Its host may leave the torus.
+Its `source` is **retired**: no controller can have that number again, so give a later one a `source` of its own.
+
+### Why it is safe
+
+A controller relies on [its acceptors](../../docs/design/consensus.md) to know where its stream ends, but new acceptors cannot know that. So the end is a message in the stream, on the topic `toruscast.end-of-epoch`, and no node takes an entry after it in that epoch.
+The receipt carries its seq into the new manifest, and the controller does not lead until its log reaches that seq. The other nodes check that it really is the end, so a false receipt can only stop that stream, or the renumbering.
+
+### If a daemon refuses
+
+| it says | what to do |
+|---|---|
+| messages "are only staged here" | They lie past the receipt. If that is the last which the controller has printed, they were never acknowledged, and the node was down when they lost. [Replace the node](../../docs/guide/runbook.md#replacing-a-node). |
+
+### If a controller waits
+
+- **Its neighbours "stay behind its `receipt`".** Stop it, and seed them as in step 3. For any other controller beside it, such a node is now [a rolled-back disk](../../docs/design/fault-model.md).
