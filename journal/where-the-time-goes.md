@@ -72,11 +72,44 @@ We had made three such runs just before, and lost them. The results of 57 machin
 
 In the run with failing machines, the 32 nodes with empty disks skipped 5,303 times in 12 s. They seem to begin at the oldest entry that their neighbours keep, and to be overtaken by the trims again and again. A skip could leave a margin.
 
+## The run of bc9ebe6c
+
+It had [seals that follow the orders](where-an-order-waits.md), [the wave](wave.md), [cheaper lagging nodes](cheaper-when-behind.md) and [earlier spares](failing-machines.md), with 27 nodes dead and three machines failing. **It failed.**
+The first column is the like run of c8185a82, on other machines. The limit is the floor's 40 ms to half of the machines.
+
+| | [c8185a82](../bench/fleet/reports/0.4-outages.json) | [bc9ebe6c](../bench/fleet/reports/0.4-failures.json) |
+|---|--:|--:|
+| on the first node's disk, typical | 83 | 75 / 1,290 |
+| half of the machines had finished | | 235 / 1,526 |
+| 90% had | | 297 / 1,620 |
+| the last had | 364 / 1,277 | 15,304 / never |
+| the median machine's p50; ms a hop | 191; 5.2 | 235; 7.4 |
+| the quickest 90%, in cores: nodes; lab; kernel and tunnels; stolen; idle | | 2.5; 0.3; 0.9; 0.7; 3.6 |
+| ... a node runs; waits for a core; sleeps or waits for the disk, % | | 8; 9; 83 |
+| the last machine, in cores: nodes; lab; kernel and tunnels; stolen; idle | | 4.3; 0.5; 0.9; 2.1; 0.3 |
+| ... a node waits for a core, %; a write, ms; MB/s read back | | 80; 12; 64 |
+| copies on spares, millions | 7.5 | 37 |
+
+- **The typical order waited longer for others' turns,** with as many cores idle. We put that down to the wave, and took it out.
+- **The last machine was slower.** Its lab took 1.6 times the median's CPU, and it lost two cores. It also held a controller. Its nodes took 0.134 core each and still fell behind, so they were not cheap enough.
+- **The power cut came 16 s early,** because our script took a warning for the start of the load. So the run has no clean calm.
+- We do not know how the fivefold spares divide among the wave, the shorter timeout and the slow machine. Publishers were also held back for 2.5 s in all, where the earlier runs had none.
+
+To see whether the new code had made the slow machine worse, de73b5bb and ac4ed428 took turns on 16 machines with `bench/fleet/orders-512.toml`, and one machine got two cores. Each figure is one run.
+
+| | de73b5bb | ac4ed428 |
+|---|--:|--:|
+| the slow machine's mean lag, ms | about 315 (its p50); 6,277 | about 1,200; 1,047; 290 |
+| cores stolen from it | 0.2; 2.5 | not known; 0.3; 0.3 |
+
+That shows neither a gain nor a loss, since the hypervisor took up to 5 cores from the slow machine's neighbours, and a different amount in each run. Only the first run of de73b5bb has a verdict, which was good.
+The lab's check of the logs takes over a minute on such a machine, so we ended the others before it, and two more runs never got under way together.
+
 ## What stands in the way now
 
 The typical order takes 4.8 times as long as on the floor to reach half of the machines, so we are not within twice the limit.
 
 - **Up to the 90%, nodes mostly wait, and for one another's turns.** Nearly half of the cores are idle. Of the 193 ms, 73 pass before the first disk, as an order waits for a seal every 100 ms and for three turns of agreement. The other 120 are about 6 ms a hop.
   Turns are long because a deep torus goes to 10 ms at the first wait for a core, so that starved machines keep up. The next step is to let a path through machines with idle cores run on short turns, and a controller with idle cores seal sooner.
-- **The long tail is one machine that has under three cores left for 32 nodes.** Its nodes get no cheaper as they lag: 0.078 core, as elsewhere. They also read 68 MB/s back from their slow disk to supply one another, since the cache holds half a second. They should take such entries from a neighbour outside, or keep them in memory until the block has them.
+- **The long tail is one machine that has under three cores left for 32 nodes.** On one machine its nodes now take half the CPU for a MB, but no run at full size has shown that gain. They also read 68 MB/s back from their slow disk to supply one another, since the cache holds half a second. They should take such entries from a neighbour outside, or keep them in memory until the block has them.
 - **A node's 0.077 core is spread thinly.** In a profile of a healthy machine no function had 3% of the busy time. 32 daemons share the caches, and the same work takes 0.052 core on one machine with 512 nodes.
