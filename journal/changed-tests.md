@@ -475,3 +475,8 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 ## Seals on long turns
 
 - The spacing of seals on long turns is now 200 ms, [less what the waiting orders take off](where-an-order-waits.md). Three new cases of `SealPacer` bound the resulting waits.
+
+## An entry that was not yet everywhere
+
+Seed 240 at level 2 called a node falsely ready for lacking an entry "which every node once had". That entry had first been decided 0.8 ms before, as the calm was ending, and the node had never had it.
+The ledger now takes an entry for being everywhere only if each running node has it on disk. No seed plays differently. A second reader has yet to check this.

@@ -74,7 +74,7 @@ checked exhaustively for a few entries and restarts.
 | Each source's messages come in order, and no seq has two contents | any crashes and any damage to disks, but see [a controller's memory](../docs/design/fault-model.md#a-controllers-memory) | `controller-wipe`, `controller-rollback`, `rack-wipe`; *restarts* |
 | An acknowledged publish is never lost | the same | the same |
 | What is acknowledged, or delivered by a healthy node, reaches every healthy node without its controller | the controller, and one more node that has crashed or lies; but see [below](../docs/design/fault-model.md#what-is-not-promised) | *consensus*; `tests/sim/crashed_controller_test.cc`, `tests/sim/late_accept_test.cc` |
-| Every healthy node delivers every message; nothing waits for a fault, except at a node whose links are full, where a new one costs [a timeout](../docs/design/flow-control.md#what-a-node-asks-of-its-parents-puller) | two at a time | `pause`, `kill`, `lie`, `drop`; `sim --pairs` |
+| Every healthy node delivers every message; nothing waits for a fault, except at a node whose links are full, where a new one costs [a timeout](../docs/design/flow-control.md) | two at a time | `pause`, `kill`, `lie`, `drop`; `sim --pairs` |
 | Past the budget a node may stall. `status` names the message, its age and each tree's vote | any | `beyond-budget`; *forgery* |
 | Delivery resumes by itself once the faults are back within the budget | any, within retention; but see [restarts](../docs/design/fault-model.md#when-a-restart-waits) | `cut`, `mute`, `partition`, `lie-three`; *forgery* |
 | A [retry with the same id](../docs/guide/publish-ids.md) gets its first seq or *unknown*, and other content under that id is refused, across restarts, lost disks and retention | the controller's last 65,536 plain ids; no limit for `after:` ids; not across a revocation or `forget-ids` | `controller-kill`; *retries*, *restarts*, *clients* |

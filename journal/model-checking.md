@@ -91,7 +91,7 @@ Messages may be lost, late, reordered or replayed for ever, and any acceptors ma
 - A **lost disk** comes back empty, or as it was when it vouched for some entry, any number of times. It does not know that.
 - With **disks in turn**, every acceptor may lose its disk in that way, once the one before has [caught up](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). It sees all its peers at one moment, as the code makes sure of, and the
   statements that its new nonce makes useless are taken away then. [A second model](../tests/model/nonces.pml) checks the exchange of nonces behind that, with replays and restarts on both sides.
-  A restarting controller counts only [promises that stand at one moment](../docs/design/consensus.md#promises-of-one-moment).
+  A restarting controller counts only [promises that stand at one moment](../docs/design/consensus.md).
 - [A third model](../tests/model/restart.pml) has a controller and all its neighbours come back from one backup, and checks [what it asks of the sentinels](../docs/design/consensus.md#the-sentinels-word-restart_check).
 - A **late liar** is honest at first, and begins to lie at any moment when that makes no more than two faults.
 

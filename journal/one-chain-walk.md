@@ -6,7 +6,7 @@ The log also included the protocol's headers, and a restarting controller's phas
 
 ## What the six share
 
-Less than it seemed. Side by side they differ in what they keep, in the frames and ways by which they ask, and in when they give up. [consensus.md](../docs/design/consensus.md#fetching-by-the-hash-chain-srcfetch) has the table.
+Less than it seemed. Side by side they differ in what they keep, in the frames and ways by which they ask, and in when they give up. [consensus.md](../docs/design/consensus.md) has the table.
 Two differences had no reason:
 
 - Three checked only an entry's digest. The other three also checked that the entry above goes on from its seqs, incarnation and publish ids. Now all do. The first three had left that to staging or deciding.

@@ -85,7 +85,7 @@ A second-hand claim confirms nothing, and a claim never decides a delivery.
 
 **Tails, closing entries and locks.**
 
-2. Once five answers [have stood at one moment](../docs/design/consensus.md#promises-of-one-moment), it adopts the best chain: highest incarnation, then longest. The decided part
+2. Once five answers [have stood at one moment](../docs/design/consensus.md), it adopts the best chain: highest incarnation, then longest. The decided part
    comes back by majority, as for any node. The undecided tail comes from whoever has it. All tails share 6 MiB, which
    is enough for any one. If they differ by more, the acceptors take turns, and a liar that withholds its tail wastes a turn of 11 s.
    If retention has made the controller skip, it may hold no decided entry for a tail to follow. It then takes the best tail that reaches down

@@ -6,7 +6,7 @@ That wastes a node's time and one link. It gives no wrong answer.
 **Found by** a review of changed tests.
 
 **Cause.** The allowance for reopened windows [had been removed](../lanes-without-a-clock.md#allowances), which left only the read budget of 16 GiB. The test was kept passing by lowering that budget to 4 MiB,
-and [the promise](../../docs/design/spare-trees.md#bounds) stayed in the documents.
+and [the promise](../../docs/design/spare-trees.md) stayed in the documents.
 
 **Fix.** The allowance is back, at its old size. It only delays copies that the same child has been sent before on the same connection, so it has no say in what is decided.
 A vote without its shard is charged only the fixed cost of a copy.

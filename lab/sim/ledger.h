@@ -109,6 +109,10 @@ class SimLedger {
 
   // Every node has delivered all that is decided now.
   void mark_everywhere();
+  // Takes that back for this entry and the later ones.
+  void note_still_lacking(Source source, Index index) {
+    streams_[source].everywhere = std::min(streams_[source].everywhere, index - 1);
+  }
   Index everywhere(Source source) { return streams_[source].everywhere; }
 
   // Null if no node has decided it.

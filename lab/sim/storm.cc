@@ -152,6 +152,13 @@ void Storm::clear_up() {
   };
   if (!lacks_last_entry().empty()) expect_within("an empty entry", lacks_last_entry, kCatchUpBound);
   world_.ledger().mark_everywhere();
+  // An entry may have been decided while the waits above were ending.
+  for (const NodeId node : world_.nodes()) {
+    const Machine& machine = world_.machine(node);
+    if (!machine.running()) continue;
+    for (const Source source : world_.sources())
+      world_.ledger().note_still_lacking(source, machine.store().durable_next(source));
+  }
   budget_.renew();
 }
 

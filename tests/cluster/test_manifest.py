@@ -109,7 +109,8 @@ class Push(ManifestTest):
         push(self.nodes[26], third)
         wait_until(lambda: manifest_version(self.controller) == 3, "it has the third version")
         self.assert_fails(self.try_push(second), "it is old")
-        self.assertEqual(without_repeats(self.controller.dump()), [(0, "toruscast.manifest"), (26, "toruscast.manifest")])
+        self.assertEqual(without_repeats(self.controller.dump()),
+                         [(0, "toruscast.manifest"), (26, "toruscast.manifest")])
 
     def test_one_of_two_site_keys_is_not_enough(self):
         other = self.dir / "other.key"
