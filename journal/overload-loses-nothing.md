@@ -51,13 +51,40 @@ That was measured before the last two of them.
 - **Starting every restarted controller on the floor.** One liar could then hold it to its guaranteed rate for 16 s after each start.
 - **Nodes that report how much retention they have left.** That is the true quantity, but level 2 has no room for it, so both rules would have to stay.
 
-## What it costs, and what is left
+## What it costs
 
 Once more than a few nodes have reached their backstops, publishers get half of what those take until half of the window is free. Before, they got all of it, with no slack.
 
 Nine controllers that all began to flood in the same millisecond still lost messages on logs of 24 MiB, which is less than the 3.2 MiB for each that the promise asks for.
-They did so with 32 MiB too, after 5 to 7 s, also with a quarter of the guaranteed rates. With 48 MiB *used* reached 0.9 in 3 s, and with 100 MiB 0.36. **This is still open,** as known issue 138.
+They did so with 32 MiB too, after 5 to 7 s, also with a quarter of the guaranteed rates. With 48 MiB *used* reached 0.9 in 3 s, and with 100 MiB 0.36.
 
 They sent 16 to 18 MB in the first second, in which the slow nodes held up their trees and so hid them from each other. The neighbours of several controllers logged up to 1.4 times that.
 Counting other streams for 3/4 in place of 4/7 still lost messages in one seed of two. Counting them in full left *used* at 0.95 and 0.97, and would cost the busiest controller its place as the first to wait.
-Equal shares, as in 0.3.0, should not have this race.
+We guessed that the equal shares of 0.3.0 had no such race, which was wrong.
+
+## Three more losses
+
+Real daemons still lost messages when two nodes took 67% of what six slow ones did, and when a controller was reimaged every 5 s. The simulator showed the first as it was, and the second once three of the six slow nodes took 1.2 MB a second.
+In the simulator 0.3.0 lost messages in all three cases, with the nine controllers, in one seed each. Its real daemons held in one run of each of the first two.
+
+We looked for one rule, and found separate causes. Each count is of simulated seeds that lost messages.
+
+| cause | change | evidence |
+|---|---|---|
+| Positions stand still while the cluster fills, and jump when it catches up. A mean over the last 2 s gave up to 2.2 MB a second for links of 1, so the floor was above what the slowest took. | The mean is over the whole time for which the cluster is full, up to 10 s. | Before, 3 of 3 lost. With this alone, over up to 6 s, 1 of 4. |
+| Each rise cost the slowest a third of a window, and the measurement ended before the others had caught up. | While the floor is in force, an eighth of a window counts as full. | With the first, 0 of 4 in 120 s. A close variant alone left 3 of 3. |
+| Each controller rose after 2, 8 and 30 s by its own count, so rises came before the slowest had regained anything. | Once the cluster has been full again, by anybody's rise, the floor stands for 30 s. | At 60%, 4 of 4 lost in 80 s without it, and 0 of 4 in 45 s with it. Real daemons at 67% had a gap in two runs without it, and none in one run with it. |
+| A reimaged controller looked for the mark of an overload before it had fetched its last entry. | It reads the mark from the entries that it fetches. | 3 of 3 lost before, and 1 of 3 with this alone. |
+| It then took what it fetched of other streams for the cluster's pace. | After a restart the mean begins with 4 empty seconds. | With slow nodes of 1 and 1.5 MB a second, 4 of 4 lost without it, and 0 of 4 with it. |
+| A neighbour of several controllers repeated the undelivered entries of all of them in each segment. | Controllers with a common neighbour share that limit. It does not bind with the default retention. | With nine controllers on 32 MiB, 3 of 3 lost before. With it 0 of 4 did, and 0 of 4 on 24 MiB. |
+
+Holding the whole cluster to a quarter of its window while the floor is in force ended no loss alone, and failed 14 unit tests when tried with two other changes, since slow rounds then cost throughput.
+We did not build a floor that stands for as long as a slow node is past half of its window. After a stall, which measures next to nothing, one starved machine could then stop the publishers until it had caught up.
+
+The price is that a liar keeps its hold for 30 s, and not 8, after the second time that the cluster was full.
+
+## What is left
+
+A rise costs the slowest ground, and they regain it only by what they take above the floor. So those that take little over half still lose messages: at 52%, 3 seeds of 4 did. At 67% with a restart of a controller every 5 s, 1 of 4 did, and at 75% none of 4.
+
+In a run on 4,096 nodes, publishers were held back for 2.5 s. All of that was on the one starved machine, which had a controller. The simulator shows the same for a controller that receives an eighth of the load: the floor is in force there, and the others never wait.

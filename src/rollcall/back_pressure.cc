@@ -29,10 +29,13 @@ constexpr Duration kHeldBackLingers = 1s;
 
 // The neighbours repeat what they have not yet delivered at the start of each segment. That must
 // leave most of a segment free, or a small log would trim early. Nor do the other controllers know
-// of those bytes yet. The smallest logs cannot be helped.
-uint64_t most_undelivered_bytes(uint64_t window_bytes) {
-  const uint64_t bytes = window_bytes / 8;
-  return bytes < 4 * kMaxDataBytes || bytes >= kMaxUnsettledBytes ? UINT64_MAX : bytes;
+// of those bytes yet. Controllers with a common neighbour share that room. The smallest logs cannot
+// be helped.
+uint64_t most_undelivered_bytes(uint64_t window_bytes, size_t controllers) {
+  constexpr uint64_t kLeastBytes = 4 * kMaxDataBytes;
+  const uint64_t room = window_bytes / 8;
+  const uint64_t bytes = std::max(room / controllers, kLeastBytes);
+  return room < kLeastBytes || bytes >= kMaxUnsettledBytes ? UINT64_MAX : bytes;
 }
 
 ValueBackstop::Rates rates_of(const BackPressure::Options& options) {
@@ -86,7 +89,9 @@ bool BackPressure::has_room() const {
 }
 
 bool BackPressure::may_admit(size_t undelivered_bytes) {
-  if (undelivered_bytes >= most_undelivered_bytes(options_.window_bytes)) return false;
+  if (undelivered_bytes >=
+      most_undelivered_bytes(options_.window_bytes, controllers_at_a_neighbour_))
+    return false;
   has_refused_ |= !has_room();
   return has_room();
 }
@@ -138,6 +143,13 @@ void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
   site_rate_.charge_other(bytes);
   overload_.charge_other(bytes);
   values_.note_entries(bytes);
+}
+
+// Older entries come later, when a hole in the log is filled.
+void BackPressure::note_own_entry(Seq last, bool is_backlogged) {
+  if (last < std::max(last_noted_, committed_)) return;
+  last_noted_ = last;
+  options_.was_backlogged = is_backlogged;
 }
 
 // A controller that is itself behind sees too little of what fills the logs of quicker nodes.

@@ -63,6 +63,9 @@ class BackPressure final : public AdmissionControl {
   void note_no_room() override { has_lacked_room_ = true; }
   // Call for each entry of another controller that this node decides.
   void note_other_stream(size_t bytes, size_t stored_bytes);
+  // Call for each entry with messages of its own stream. A controller that has lost its disk learns
+  // only from those that it fetches how its last run ended.
+  void note_own_entry(Seq last, bool is_backlogged);
   // Call now and then with how many such entries a quorum has, and this node has yet to decide.
   void note_lacking(uint64_t entries);
 
@@ -80,6 +83,8 @@ class BackPressure final : public AdmissionControl {
   void set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s, double own_part);
   // Changes these two options, as when the disk has less room than it had.
   void set_window(uint64_t window_bytes, bool has_backstop);
+  // The most controllers that one of this controller's neighbours accepts entries for.
+  void set_controllers_at_a_neighbour(size_t count) { controllers_at_a_neighbour_ = count; }
   // How much of this controller's large values a node may lack.
   void set_value_share(ValueBackstop::Share share) { values_.set_share(share); }
 
@@ -162,6 +167,7 @@ class BackPressure final : public AdmissionControl {
   void measure_cluster(bool was_at_backstop);
 
   Options options_;
+  size_t controllers_at_a_neighbour_ = 1;
   Time now_;
   uint64_t fill_ = 0;
   bool has_other_entries_ = false;  // since the last step
@@ -173,6 +179,7 @@ class BackPressure final : public AdmissionControl {
   Seq first_admitted_;              // 0 until this run has admitted a message
   Seq last_admitted_;
   Seq committed_;
+  Seq last_noted_;  // by note_own_entry()
 
   TokenBucket guarantee_;
   SharedRate site_rate_;

@@ -35,6 +35,19 @@ std::string_view describe(BackPressure::GivenUp reason) {
   return "the reported pace is below `site_bytes_per_s` or the guaranteed rate";
 }
 
+size_t most_controllers_at_a_neighbour(const Settings& settings) {
+  const Shape& shape = settings.shape;
+  std::map<NodeId, size_t> controllers_at;
+  for (const Controller& each : settings.controllers) {
+    for (Port port; port.value < shape.links(); ++port)
+      controllers_at[shape.neighbour(each.node, port)] += each.is_running();
+  }
+  size_t most = 1;
+  for (Port port; port.value < shape.links(); ++port)
+    most = std::max(most, controllers_at[shape.neighbour(settings.self, port)]);
+  return most;
+}
+
 }  // namespace
 
 Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
@@ -55,8 +68,9 @@ void Clerk::adopt() {
   for (const Controller& each : settings_.controllers)
     weights += each.is_running() ? each.weight : 0;
   const double own_part = own->weight / weights;
-  if (!std::exchange(own_, own)) return begin_calling(own_part);
+  if (!std::exchange(own_, own)) begin_calling(own_part);
   back_pressure_->set_rates(own->rate.guaranteed_bytes_per_s, settings_.site_bytes_per_s, own_part);
+  back_pressure_->set_controllers_at_a_neighbour(most_controllers_at_a_neighbour(settings_));
 }
 
 void Clerk::begin_calling(double own_part) {
@@ -105,6 +119,8 @@ void Clerk::note_entry(const Entry& entry) {
   if (!own_) return;
   const bool is_own = entry.source() == own_->source;
   if (!is_own) back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
+  if (const Header& header = entry.header(); is_own && header.count > 0)
+    back_pressure_->note_own_entry(header.last_seq(), header.marks & Header::kBacklogged);
   if (!entry.names_blobs()) return;
   Seq next = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {

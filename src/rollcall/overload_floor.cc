@@ -8,22 +8,28 @@ namespace {
 
 // What a cluster takes during a hiccup is no measure of what it can take.
 constexpr Duration kLongestHiccup = 2s;
+// Of a long overload, about this much counts, since the capacity may change.
+constexpr Duration kLongestMeasurement = 10s;
 // A slow node loses ground whenever the floor rises, and must regain that in between. So the floor
-// stands longer each time that a rise has found the cluster full again.
+// stands long once the cluster has been full again, whichever controller's rise has found that.
 constexpr Duration kFirstStand = 2s;
-constexpr int kStandGrowth = 4;
+constexpr Duration kResumedStand = 8s;
 constexpr Duration kLongestStand = 30s;
+// A rise that has not filled the cluster in this time, or in that of its stand, ends the overload.
+constexpr Duration kLeastRise = 8s;
+// A controller that is catching up takes what it fetches for new bytes, and measures far too much.
+// So after a restart the mean begins with this much time in which nothing was taken.
+constexpr Duration kEmptyAfterResuming = 4s;
 
 }  // namespace
 
 void OverloadFloor::note_round(Time now, const Sample& sample) {
-  const double seconds = std::max(sample.interval, Duration(1ms)) / 1.0s;
-  // Positions move in jumps, so a shorter mean could put the floor above what the slowest take.
-  const auto follow = [&](double& mean) {
-    mean += (double(sample.taken_bytes) / seconds - mean) *
-            std::min(1.0, seconds * 1s / kLongestHiccup);
+  const Duration interval = std::max(sample.interval, Duration(1ms));
+  const double seconds = interval / 1.0s;
+  const auto follow = [&](double& mean, Duration span) {
+    mean += (double(sample.taken_bytes) / seconds - mean) * std::min(1.0, seconds * 1s / span);
   };
-  follow(recent_bytes_per_s_);
+  follow(recent_bytes_per_s_, kLongestHiccup);
   if (!sample.is_full) {
     overload_began_.reset();
     // The first rise begins at the load from before, since a stall measures next to nothing. A
@@ -32,14 +38,18 @@ void OverloadFloor::note_round(Time now, const Sample& sample) {
       rises_from_ = recent_bytes_per_s_;
     return;
   }
+  // Positions stand still when the cluster fills, and jump when it catches up. So a mean that
+  // favoured the last rounds could put the floor above what the slowest take.
+  if (is_in_force_ ? now >= rises_at_ : !overload_began_) measured_for_ = {};
+  measured_for_ = std::min(measured_for_ + interval, kLongestMeasurement);
+  follow(bytes_per_s_, measured_for_);
   if (is_in_force_) {
-    follow(bytes_per_s_);
-    if (now >= rises_at_) stand_ = std::min(kStandGrowth * stand_, kLongestStand);
+    const Time last_full = rises_at_ - stand_;
+    if (now >= last_full + kFirstStand) stand_ = kLongestStand;
   } else {
     overload_began_ = overload_began_.value_or(now);
     if (now < *overload_began_ + kLongestHiccup || !sample.is_any_at_backstop) return;
     is_in_force_ = true;
-    bytes_per_s_ = recent_bytes_per_s_;
     stand_ = kFirstStand;
   }
   rises_at_ = now + stand_;
@@ -47,14 +57,15 @@ void OverloadFloor::note_round(Time now, const Sample& sample) {
 
 void OverloadFloor::resume(Time now) {
   is_in_force_ = true;
-  stand_ = kStandGrowth * kFirstStand;
+  measured_for_ = kEmptyAfterResuming;
+  stand_ = kResumedStand;
   rises_at_ = now + stand_;
 }
 
 void OverloadFloor::step(Time now, Duration passed, double own_part) {
   if (!is_in_force_) return;
   // The cluster may be full again only once the other controllers' floors have risen too.
-  if (now >= rises_at_ + std::max(stand_, kStandGrowth * kFirstStand)) {
+  if (now >= rises_at_ + std::max(stand_, kLeastRise)) {
     is_in_force_ = false;
     overload_began_.reset();
     return;

@@ -43,6 +43,7 @@ class OverloadFloor {
   // What the cluster has taken lately, and when it was last full.
   double recent_bytes_per_s_ = 0;
   double bytes_per_s_ = 0;
+  Duration measured_for_{};  // how much time the latter is the mean of
   std::optional<Time> overload_began_;
   Duration stand_{};
   Time rises_at_;          // from then on it doubles every second

@@ -1,5 +1,6 @@
 // Whole simulated clusters whose controllers are offered more than the nodes can take.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/rogue/perjury.h"
 #include "lab/sim/replay.h"
@@ -187,6 +188,12 @@ class SixSlowNodes : public testing::Test {
  protected:
   static constexpr size_t kBytes = 30'000;
 
+  explicit SixSlowNodes(std::vector<NodeId> controllers = {NodeId(12), NodeId(26), NodeId(18)},
+                        uint64_t retain_bytes = 12 * MiB)
+      : world_({.shape = *Shape::parse("3x3x3"),
+                .controllers = std::move(controllers),
+                .machine = {.log = {.segment_bytes = 2 * MiB, .retain_bytes = retain_bytes}}}) {}
+
   // The last three of them take `quicker_bytes_per_s`.
   void slow_down(uint64_t quicker_bytes_per_s) {
     for (const uint32_t node : {23, 2, 4})
@@ -208,19 +215,17 @@ class SixSlowNodes : public testing::Test {
     offer(500ms);
     for (const Source source : sources) world_.controller(source).start();
   }
-  void expect_no_loss() {
+  void expect_no_loss(uint64_t least_bytes_per_s = kSlowBytesPerS * 2 / 3) {
     uint64_t sent = 0;
     for (const Source source : world_.sources()) sent += world_.ledger().last_seq(source).value;
-    EXPECT_GT(sent * kBytes / (offered_for_ / 1s), kSlowBytesPerS * 2 / 3);
+    EXPECT_GT(sent * kBytes / (offered_for_ / 1s), least_bytes_per_s);
     EXPECT_TRUE(world_.settle(30s)) << world_.unfinished(world_.nodes(), world_.sources());
     EXPECT_EQ(world_.violation(), "");
   }
   void SetUp() override { ASSERT_TRUE(world_.settle(5s)); }
 
   Duration offered_for_{};
-  World world_{{.shape = *Shape::parse("3x3x3"),
-                .controllers = {NodeId(12), NodeId(26), NodeId(18)},
-                .machine = {.log = {.segment_bytes = 2 * MiB, .retain_bytes = 12 * MiB}}}};
+  World world_;
 };
 
 TEST_F(SixSlowNodes, LoseNothingWhileTheControllersRestartInTurn) {
@@ -242,6 +247,86 @@ TEST_F(SixSlowNodes, NorIfHalfOfThemAreSlower) {
 TEST_F(SixSlowNodes, NorIfAllControllersThenRestartTogether) {
   slow_down(kSlowBytesPerS * 6 / 5);
   for (int turn = 0; turn < 5; ++turn) offer_and_restart(world_.sources());
+  expect_no_loss();
+}
+
+class TwoSlowerStill : public SixSlowNodes {
+ protected:
+  TwoSlowerStill() : SixSlowNodes({NodeId(2), NodeId(13), NodeId(6)}) {}
+
+  void slow_down_two_to(uint64_t bytes_per_s) {
+    for (const uint32_t node : {20, 5, 18, 23, 3, 9})
+      world_.network().set_receive_rate(NodeId(node), kSlowBytesPerS);
+    for (const uint32_t node : {14, 1})
+      world_.network().set_receive_rate(NodeId(node), bytes_per_s);
+  }
+};
+
+TEST_F(TwoSlowerStill, LoseNothingAtTwoThirdsOfWhatTheSixTake) {
+  slow_down_two_to(kSlowBytesPerS * 67 / 100);
+  offer(35s);
+  expect_no_loss(kSlowBytesPerS / 2);
+}
+
+// See journal/overload-loses-nothing.md.
+TEST_F(TwoSlowerStill, KnownIssueOfThoseThatTakeLittleOverHalf) {
+  slow_down_two_to(kSlowBytesPerS * 51 / 100);
+  const auto has_gap = [&](uint32_t node) {
+    return world_.machine(NodeId(node)).status().state == State::kBehindRetention;
+  };
+  for (int second = 0; second < 120 && !has_gap(1) && !has_gap(14); ++second) offer(1s);
+  EXPECT_EQ(world_.violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap(1) || has_gap(14)) << "a gap", "a gap");
+}
+
+class ReimagedControllers : public SixSlowNodes {
+ protected:
+  ReimagedControllers() : SixSlowNodes({NodeId(18), NodeId(12), NodeId(1)}) {}
+
+  // They come back behind the others' retention, and skip as a daemon would.
+  void offer_and_skip(Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      for (const Source source : world_.sources()) {
+        Machine& machine = world_.controller(source);
+        if (machine.running() && machine.status().state == State::kBehindRetention)
+          machine.skip_gaps();
+      }
+      offer(100ms);
+    }
+  }
+};
+
+TEST_F(ReimagedControllers, LearnOfTheOverloadFromTheirLastEntries) {
+  const std::vector slow{NodeId(25), NodeId(10), NodeId(17), NodeId(14), NodeId(15), NodeId(6)};
+  for (size_t i = 0; i < slow.size(); ++i)
+    world_.network().set_receive_rate(slow[i], i < 3 ? kSlowBytesPerS : kSlowBytesPerS * 6 / 5);
+  for (int turn = 0; turn < 8; ++turn) {
+    offer_and_skip(4500ms);
+    Machine& machine = world_.machine(NodeId(turn % 2 == 0 ? 12 : 1));
+    machine.kill();
+    machine.wipe_disk();
+    offer_and_skip(500ms);
+    machine.start();
+  }
+  offer_and_skip(5s);
+  EXPECT_TRUE(
+      world_.run_until([&] { return world_.unfinished(slow, world_.sources()).empty(); }, 30s))
+      << world_.unfinished(slow, world_.sources());
+  EXPECT_EQ(world_.violation(), "");
+}
+
+// The logs have little more than the 3.2 MiB for each that the promise asks for.
+class NineControllers : public SixSlowNodes {
+ protected:
+  NineControllers()
+      : SixSlowNodes({NodeId(12), NodeId(26), NodeId(18), NodeId(1), NodeId(5), NodeId(7),
+                      NodeId(11), NodeId(16), NodeId(22)},
+                     32 * MiB) {}
+};
+
+TEST_F(NineControllers, ThatBeginToFloodTogetherOverrunNoLog) {
+  slow_down(kSlowBytesPerS);
+  offer(5s);
   expect_no_loss();
 }
 
