@@ -132,3 +132,9 @@ Two generated lists save CI most of its time. A test that they lack still runs e
 | [cases.txt](../tests/sanitize/cases.txt) | Which [slow cases](../tests/slow.txt) are repeats. A memory error that needs a long run, and no new branch, shows only in `make soak`. | Run `tests/sanitize/choose`. |
 
 [The journal](continuous-integration.md) has the order of CI's stages, and the reasons for it.
+
+## Two refusals by chance
+
+Two commits passed a whole run here and then failed in CI, each in one cluster test. The second was a race in the product: `apply` handed a value over again although it had come after the order that overwrote its key.
+[`tests/jitter`](../tests/jitter) with a pause before the assertion showed it in 8 runs of 12, and none once it was fixed. One pass of 212 cluster tests under that tool found three more, and one of 64 scenarios, procedures and unit tests none.
+[Making one process always late](races-in-tests.md) found far more for the same CPU time.

@@ -8,6 +8,18 @@ in brackets; ∞ is a run that left messages undelivered. Every log was checked,
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
 `bench/plot FILE` prints them as tables. Those two scripts, and nine scenarios that no later figure used, were last in de73b5b. There were two kinds of machine, and they tell different stories.
 
+## The main job, at a6d817a1
+
+`bench/main-job`: 48 nodes and 40 controllers carry 3,000 real orders and 31 MB a second, for 120 s. Each log has a tmpfs of 1 GiB. In every run all 360,282 messages were taken, and delivered by every healthy node.
+
+| | p50 | p99 | the longest | cores a node | the largest daemon, MiB | history kept, s | vCPUs kept waiting, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| release 0.2.0, bf29a673 | 6.0 (6.0) | 9.5 (9.8) | 24.5 (27.3) | 0.37 (0.38) | 50 (51) | 58 (58) | 2.9 (3.4) |
+| a6d817a1 | 7.8 (8.4) | 13.8 (14.4) | 40.0 (46.0) | 0.44 (0.45) | 51 (52) | 60 (60) | 5.5 (21) |
+
+The last column is how long the VM's host kept the 32 vCPUs waiting in all, in a run of 157 to 163 s.
+a6d817a1 takes 20% more CPU than 0.2.0, and its p99 is 45% longer. Each of its runs had longer waits and took more CPU than every run of 0.2.0. Its quietest run, with 2.9 s in the last column, had a p99 of 11.6.
+
 ## The main job, at f5d27617
 
 `bench/main-job`, in turn with release 0.2.0. In every run all 360,282 messages were taken, and delivered by every healthy node.
