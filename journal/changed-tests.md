@@ -480,3 +480,8 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 
 Seed 240 at level 2 called a node falsely ready for lacking an entry "which every node once had". That entry had first been decided 0.8 ms before, as the calm was ending, and the node had never had it.
 The ledger now takes an entry for being everywhere only if each running node has it on disk. No seed plays differently. A second reader has yet to check this.
+
+## A plane that was ready beside unsettled orders
+
+`test_a_plane_that_is_cut_off_says_so_and_catches_up` failed once, when a node was `ready` while three of the four trees had brought it the first of 100 orders. Those had only the early answer, and could not settle during the cut.
+[`ready` says nothing of such orders](../docs/design/readiness.md#what-ready-does-not-say), so the test had passed only by missing that moment. It now pauses the plane until they have been settled for 2 s, and then asserts what it did before. A second reader has yet to check this.

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import subprocess
+import time
 import unittest
 
 from faults import (FaultTest, configure, copy_folder, flip_a_bit_in, links_up, send_signal, start,
@@ -200,7 +201,12 @@ class Regions(FaultTest):
         self.publish(100, early=True)
         for node in plane:  # each still has four links, which is no reason to believe them
             wait_status(node, lambda status: status["state"] == "catching-up", "it has noticed")
+        # `ready` speaks only of what was settled 2 s ago, and nothing settles without the walls.
+        send_signal(plane, signal.SIGSTOP)
         send_signal(walls, signal.SIGCONT)
+        wait_status(self.nodes[0], lambda status: status["sources"][0]["settled"] >= 100, "the orders have settled")
+        time.sleep(2)
+        send_signal(plane, signal.SIGCONT)
         self.assert_catching_up_until_caught_up(plane)
         self.assert_delivered()
 
