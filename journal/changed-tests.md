@@ -424,3 +424,64 @@ A model that had written none of them read the changes from 0f746d45 to a816f216
 - `GathersMessagesLonger…` checks a spacing at 16 in place of 15. The pin of a controller's memory went from 63.6 to 63.0 MiB.
 - `node_fuzz` picks its level at random, and the procedures excuse a refusal for `max_state_keys` on a topic with approvals.
 - The alert for catching up lost its label `state`, and those for links their `port`.
+- Two tests in `test_approvals.py` expected a takeover to leave out the values from before approvals were required. They now expect the newest of those values back once approvals end, and still no older one. In `test_unmet_waits.py` a job that waits for such a value still fails, with another cause, and a revocation now provides the key that is left out.
+- Where a test compares whole lines of `subscribe --jsonl` or `log dump --jsonl`, it now expects `uid` and `published_unix_ms` too, and in the samples of earlier releases that both are null.
+
+## Races in the tests
+
+[The kinds](races-in-tests.md) are described with their causes. No limit, timing or seed of a fault has changed.
+
+- **A flood waits for its nodes.** Five tests that turn logs over now wait until the nodes have each batch: in `test_conditions`, `test_rollout`, `test_site`, `test_values_before_orders` and `test_waiting_orders`. The one in `test_site` sends its 200 messages in four batches.
+- **A read waits for the node to have the value:** `HalfWay.test_the_controller_dies_and_the_retry…`.
+- **`apply` may say that it waits.** Three tests that compare all of its output now leave those lines out: in `test_routes`, `test_cursor_lineage` and `test_rights`.
+- The proxy of `test_a_late_retry_of_a_plain_id…` hangs up only once the client's `send` has returned.
+- The tables of `test_back_pressure` are random bytes. They were zeros, which no longer fill a log since entries are dense.
+- **A SIGSTOP is awaited.** The harness returns once every thread of the daemon has stopped.
+- **A wait is for the final state.** `test_they_stop_at_once_and_stay_stopped` waited for version 7, which lasts only until the third fence makes it 8. It now waits for 8.
+- `test_no_seq_that_was_left_out…` waits for a roll call that hears all 27 nodes, where it demanded that of the first.
+- Six cases of `cluster/renumbering/Renumbering` are now the group `AfterTheEnd`, unchanged.
+- **A push may take more than one seq,** since it publishes its change again every 2 s. `test_state` reads the controller's seq after each push, and still demands the very next one of every message. Two tests of `test_manifest` compare their logs without those repeats, and now check the topics too.
+  One test of `test_standby` publishes up to seq 5, where it published four times. In `test_apply`, three wait for the carrier's real last seq, and one has a carrier that may send no orders.
+- **Sites reserve their loopback addresses.** They used to draw them at random.
+- `test_a_node_does_not_confirm_an_order_whose_value_it_has_given_up` starts its node only once every other has evicted that value.
+- `PowerCutBeforeTheFence` waits for version 2 or a later one on each holder, since the fence may come meanwhile.
+- **A change that is in force may not be on every controller yet.** `test_dropped_topic` and `test_each_refusal_gives_its_reason…` wait until the other controller has it.
+- `test_nor_do_the_other_neighbours_take_that_entry_over` looks for its phrase in the stream's `stall`, where it stays. The node's `reason` has it for only 3 s.
+- The canary of `test_so_it_does_if_its_daemon_and_apply_are_restarted…` must have the table before it is killed, and `test_origins` stops a node before it wipes it.
+
+## Slack in an overload
+
+The slowest nodes of an overloaded cluster are now [held at half of their windows](overload-loses-nothing.md).
+
+- `OneSlowNodeMore…` first allows 45 s at half of the slow nodes' rate, in which that half is freed. It then asks for the same rate as before, and for a lag of 60 MiB in place of 105.
+- `AMeasurementFromWorseTimesDoesNotLast` made sure that the slow node held the controller back by its lag, and now does so by the status.
+
+## Failing machines
+
+- **`EmptiedMachine` tested the margin of a skip, which is gone again.** `ChangeOfSupplier` tests its other half, the kept run. The simulator's check of a gap's width is as strict as before the margin.
+- **The lab lets an emptied node skip without `allow_skips`,** if logs are trimmed at all. In return it fails a run in which such a node gives up a message younger than two thirds of what the logs keep. It also charges any message that was shown and lies in a hole or a skip of the log.
+
+## The seeds' last episode
+
+[The episode of large values](rules-without-io.md) is new.
+
+- It no longer destroys the disks of more sentinels than [can recover by themselves](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk), which one run of 5,600 did. The earlier storms are unchanged.
+- The check on sending to a full link allows six requests for chunks beside its two other frames. No seed sent such a request before.
+
+## A repaired neighbour among rival locks
+
+**Looser:** `mended_beside_a_villain lie` in the independent check now revokes the controller if it names locked neighbours with all its links up, and the repaired neighbour abstains. That is [known issue 130](bugs/restart-among-rival-locks.md), which has a test of its own. The form with a reimaged neighbour did so already.
+
+## Seals on long turns
+
+- The spacing of seals on long turns is now 200 ms, [less what the waiting orders take off](where-an-order-waits.md). Three new cases of `SealPacer` bound the resulting waits.
+
+## An entry that was not yet everywhere
+
+Seed 240 at level 2 called a node falsely ready for lacking an entry "which every node once had". That entry had first been decided 0.8 ms before, as the calm was ending, and the node had never had it.
+The ledger now takes an entry for being everywhere only if each running node has it on disk. No seed plays differently. A second reader has yet to check this.
+
+## A plane that was ready beside unsettled orders
+
+`test_a_plane_that_is_cut_off_says_so_and_catches_up` failed once, when a node was `ready` while three of the four trees had brought it the first of 100 orders. Those had only the early answer, and could not settle during the cut.
+[`ready` says nothing of such orders](../docs/design/readiness.md#what-ready-does-not-say), so the test had passed only by missing that moment. It now pauses the plane until they have been settled for 2 s, and then asserts what it did before. A second reader has yet to check this.

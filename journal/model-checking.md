@@ -91,7 +91,7 @@ Messages may be lost, late, reordered or replayed for ever, and any acceptors ma
 - A **lost disk** comes back empty, or as it was when it vouched for some entry, any number of times. It does not know that.
 - With **disks in turn**, every acceptor may lose its disk in that way, once the one before has [caught up](../docs/design/consensus.md#an-acceptor-that-restarts-catch_up-peer_poll). It sees all its peers at one moment, as the code makes sure of, and the
   statements that its new nonce makes useless are taken away then. [A second model](../tests/model/nonces.pml) checks the exchange of nonces behind that, with replays and restarts on both sides.
-  A restarting controller counts only [promises that stand at one moment](../docs/design/consensus.md#promises-of-one-moment).
+  A restarting controller counts only [promises that stand at one moment](../docs/design/consensus.md).
 - [A third model](../tests/model/restart.pml) has a controller and all its neighbours come back from one backup, and checks [what it asks of the sentinels](../docs/design/consensus.md#the-sentinels-word-restart_check).
 - A **late liar** is honest at first, and begins to lie at any moment when that makes no more than two faults.
 
@@ -202,3 +202,20 @@ It must also find these limits of the protocol as it is.
 | `locked-after-forced-recovery` | It waits likewise if the two that a forced recovery left out are locked, and another dies. |
 
 In the last three, only three acceptors can vouch and only three can disown, until a dead one returns.
+
+## Details that the manual leaves out
+
+The manual gave these details until it was shortened. They describe the code at ac4ed428.
+
+### The model
+
+    tests/model/run                       # part of `make test`: under a minute on two cores, 200 MB each
+    tests/model/run release-by-three      # one check, with its counterexample
+    tests/model/run --large               # about half an hour of CPU, and up to 7 GB for each job
+
+[The model](../tests/model/consensus.pml) is [the consensus protocol](../docs/design/consensus.md) written again in Promela, and Spin visits every state of it.
+It has the real six acceptors, but only a few entries and restarts. **Nothing ties the model to the code, so change both together.**
+
+Amid liars and lost disks, it checks that no two nodes deliver different entries, that nothing acknowledged is lost, and that a restart finishes.
+Switches put known errors back, and the run fails unless Spin finds each. It leaves out windows, retention, rates, renumbering, and the trees beyond the acceptors.
+[checks.py](../tests/model/checks.py) lists the searches, and [the journal](model-checking.md#the-searches-in-full) has their sizes and assumptions.

@@ -38,11 +38,40 @@ Tests on real daemons found three ways for a job to run early, and six in which 
 
 One mark for orders would have been simpler than two. But a job that waits for a lost message would then also have waited for every program that had not yet read that far.
 
-Three cases remain. They were found by reading, and have no test:
+## What is not proven fails
 
-- If every key of a trimmed transaction has been replaced or deleted, only its last key is awaited.
-- If a withheld value becomes good again, the program's mark is too high until it next asks for that key.
-- If a trimmed value's key has been deleted and the deletion forgotten, an installer with another prefix is awaited for ever.
+Three more cases were found by reading, and then reproduced on real daemons. In each, the node went on where it had no proof.
+
+| fault | what was taken for granted |
+|---|---|
+| It ran though a key of a trimmed transaction had failed, once all its keys had changed. | A message of which only a result is left was alone. |
+| It ran just after approvals had been ended, before the table was installed. | The program's mark had passed the key, because the program had been given nothing for it. |
+| It waited for ever beside the installer of another prefix, once the key had been deleted and forgotten. | That installer would report one day. |
+
+The mark was the common cause. It spoke of each key's *newest* seq, so it was of no use without the key. It now speaks of messages: each up to this seq has had its turn, or a newer one of its key has.
+With it come three seqs that bound the keys which the program lacks, because they have failed, expired or been withheld. So the node can judge a message whose key it does not know, and a whole range that may have been a transaction.
+A job runs on a result, or on a mark that lacks nothing in that range. It waits only while the mark is still on its way there, and otherwise fails.
+That also ends a fourth case. One failing key used to stop the mark, and a job whose table's result had been dropped for room then waited until that key was mended.
+
+| option that lost | why |
+|---|---|
+| Keep a transaction's bounds in each result and tombstone. | It is exact for the first case alone, and needs a new record in the results file. |
+| Judge each of the up to 255 earlier seqs by its own result. | An order for other nodes leaves no result, so most jobs that name a replaced table would fail. |
+| Drop the marks whenever the manifest changes. | A mark may be on its way, and another controller's approval changes what is withheld too. |
+| Stop the mark at the first key that has no answer. | One withheld key would hold every later one for good. |
+
+The price is a job that fails though its table was installed. Its seq must have been replaced and trimmed, and some key that has changed since must be lacking.
+The first draft counted the keys that rollouts and approvals reserve as lacking, since the node gave the same answer for those as for a withheld key. It now says which it is.
+
+An independent test then found six more on real daemons, all where a key leaves its controller. Each again took a proof for granted.
+
+| fault | what was taken for granted |
+|---|---|
+| It ran before a deletion that a take-over had passed on. | A mark of 0 had reached a deletion whose seq the new owner does not know. The mark must now reach the owner's term. |
+| It ran on a trial that a take-over had ended. | A later success was a kept value, unless the node knew better. It now counts only if the node knows so. |
+| It ran after a deletion that `apply` had declined. | A key that had left the queue was installed. It is now set aside, like a withheld one. |
+| It ran on an older table, in two ways. | The present owner's keys descend from the named message. The node now asks the lineage, as `apply` does. |
+| It ran on a table that had been dropped and trimmed. | A result on a topic that is no longer state is an order's. The node now asks when the topic was dropped. |
 
 ## What it costs
 
@@ -70,3 +99,42 @@ Without a filter, a new key waited behind all old ones. A class of "live" keys d
 | all keys | 5,596 | 74 |
 
 Without a filter, the slowest of the 20 changes took seconds. The likely cause is that a new cursor's subscription first goes through the 100,000 old messages, but that was not measured.
+
+## Details and rare cases
+
+These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/waiting-for-a-table.md), which has the main rules.
+
+### A job that waits for a table
+
+The controller refuses the order if it has not got that message within 2 s, so a mistyped seq holds nothing. Only an order can wait.
+
+### What counts as applied
+
+| the message | the job runs once |
+|---|---|
+| a value or a deletion | the program has succeeded on it or on a later message with its key, **since that `apply` last started.** So after a reboot a job waits until the table is installed again. A restart of the daemon changes nothing |
+| a value from before a [take-over](../docs/guide/standby.md) | the same is true, or the program has succeeded on the new owner's value. Name only seqs that were acknowledged |
+| the last seq of a [transaction](../docs/guide/transactions.md), or the seq that a [rollout](../docs/guide/rollouts.md) has kept | that is true of each of its keys |
+
+If [several programs](../docs/guide/results.md#several-programs-on-one-topic) take the key, the job waits for each that has not been stopped on purpose, and for at least one. They must be [allowed to report](../docs/guide/results.md#who-may-report).
+If they all have a `--key` or `--prefix` that leaves the key out, there is nothing to wait for. A reimaged node knows only the programs that have started, so start the installers before the `apply` of the jobs. A value that is only on [trial](../docs/guide/rollouts.md) does not count.
+
+### When the job fails
+
+| the message | |
+|---|---|
+| has failed or expired | unless its key has a newer value, for which the job then waits. A later try that succeeds helps only later jobs |
+| is void | It was [withheld by a revocation](../docs/guide/revocation.md), dropped with its topic, or left out by a take-over. After `take-over --accept-risk`, that may be so for every earlier seq. |
+| lacks [approvals](../docs/guide/approvals.md) | The node withholds its key's value, and the program has not had it. |
+| lies in a gap | The node's log lacks it, it is no longer its key's newest, and the node has no result for it. |
+| can no longer be proven | The log has trimmed it and its key has changed since, so the node cannot name all its keys. And the program lacks a key that may be one of them, or the topic has changed hands. Name a newer seq. |
+| is an order for other nodes, or one whose result the node has forgotten | So it is too if `apply` began after that order, as on a reimaged node. |
+
+### While it waits
+
+Other orders go on, even those for every node. Only the same controller's later orders with the job's key stay behind it, or with `--serial` or `--stop-on-failure` all of that controller's.
+A job that [expires](../docs/guide/clients.md#orders) waits no longer. Its result is `not-begun` meanwhile.
+
+Up to 65,536 orders can be held. `apply` keeps 4 MiB of them, and reads the others from the log again, so those are lost in a gap if they wait for longer than the log keeps them.
+
+A subscriber of your own gets such an order at once, with its `after`. `prerequisites()`, in both libraries, gives the node's answer that `apply` goes by.

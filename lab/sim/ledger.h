@@ -10,6 +10,7 @@
 #include "lab/sim/manifest_audit.h"
 #include "lab/sim/quorum_audit.h"
 #include "lab/sim/supply_tracker.h"
+#include "lab/sim/value_audit.h"
 #include "wire/transaction.h"
 
 namespace toruscast::lab {
@@ -27,6 +28,9 @@ struct Message {
   bool has_publish_id = false;
   Bytes transaction{};  // if it is one. The key is then only its publish id
   bool wants_early_answer = false;
+  std::shared_ptr<const blobs::Value> value{};  // if it has a large one
+  Bytes blob{};                                 // the attribute that names that value
+  Origin origin{};
 
   MessageView view() const;
 };
@@ -45,8 +49,11 @@ class SimLedger {
   MessageId offer(Source source, size_t bytes, bool has_publish_id,
                   Content content = Content::kRandom);
   MessageId offer(Source source, const Transaction& transaction);
+  MessageId offer(Source source, std::shared_ptr<const blobs::Value> value, bool has_publish_id);
   void ask_for_early_answer(MessageId id) { offers_[id].message.wants_early_answer = true; }
   const Message& message(MessageId id) const { return offers_[id].message; }
+  Seq seq_of(MessageId id) const { return offers_[id].seq; }  // 0 until it is decided
+  bool is_acknowledged_state(MessageId id) const { return offers_[id].is_acknowledged_state; }
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 
   void decided(NodeId node, const EntryPtr& entry);
@@ -54,7 +61,9 @@ class SimLedger {
   // entries in between too, which may be committed although no node has decided them.
   void settle_leapt_over(NodeId node, Index from, const Entry& next);
   void shown_to_subscriber(NodeId node, const Entry& entry);
-  void acknowledged(Source source, MessageId id, Seq seq);
+  void acknowledged(Source source, MessageId id, Seq seq, bool is_state = false);
+  void note_read() { ++reads_; }
+  uint64_t reads() const { return reads_; }
   // A controller has sent this entry to a neighbour. It may never be decided.
   void proposed(ByteSpan entry);
   // An acceptor that has kept its disk has put this entry into its own tree. That is final: no
@@ -80,6 +89,7 @@ class SimLedger {
   bool ever_left_a_hole(NodeId node) const { return leapers_.contains(node); }
   SupplyTracker& supply() { return supply_; }
   QuorumAudit& quorum_audit() { return quorum_audit_; }
+  ValueAudit& value_audit() { return value_audit_; }
   ManifestAudit& manifest_audit() { return manifest_audit_; }
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
@@ -99,6 +109,10 @@ class SimLedger {
 
   // Every node has delivered all that is decided now.
   void mark_everywhere();
+  // Takes that back for this entry and the later ones.
+  void note_still_lacking(Source source, Index index) {
+    streams_[source].everywhere = std::min(streams_[source].everywhere, index - 1);
+  }
   Index everywhere(Source source) { return streams_[source].everywhere; }
 
   // Null if no node has decided it.
@@ -128,6 +142,7 @@ class SimLedger {
     Message message;
     Seq seq;  // 0 until it is decided
     std::optional<Time> acknowledged_at;
+    bool is_acknowledged_state = false;
   };
   struct Stream {
     std::map<Index, EntryPtr> decided;
@@ -149,8 +164,10 @@ class SimLedger {
   std::set<NodeId> leapers_;
   SupplyTracker supply_;
   QuorumAudit quorum_audit_;
+  ValueAudit value_audit_;
   ManifestAudit manifest_audit_;
   uint64_t acknowledgements_ = 0;
+  uint64_t reads_ = 0;
   uint64_t spare_decisions_ = 0;
   uint64_t spare_copies_ = 0;
   StretchCounts stretches_;

@@ -13,13 +13,16 @@ Machine::Machine(Settings settings, const SimSite& site, MachineOptions options,
       network_(network),
       ledger_(ledger),
       random_(seed),
-      disk_(seed) {
+      disk_(seed),
+      blob_random_(~seed) {
   INVARIANT(Log::found(disk_, settings_.cluster, id(), clock_.wall()));
   set_costs(options_.costs);
   if (settings_.signer) publisher_.emplace(Source(id().value), ledger_);
 }
 
-Machine::~Machine() = default;
+Machine::~Machine() {
+  if (publisher_) publisher_->lose_connection();
+}
 
 Status Machine::status() const { return process_->node().status(clock_.now()); }
 
@@ -31,26 +34,26 @@ const Store& Machine::store() const { return process_->log; }
 
 rollcall::Clerk& Machine::clerk() {
   wake();
-  return process_->assembly->clerk();
+  return process_->replica->clerk();
 }
 
-const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
+const state::Keeper& Machine::keeper() const { return process_->replica->keeper(); }
 
 uint64_t Machine::entries_read() const { return process_->witness.reads(); }
 
-Assembly& Machine::assembly() {
+Replica& Machine::replica() {
   wake();
-  return *process_->assembly;
+  return *process_->replica;
 }
 
 quorum::QuorumService& Machine::quorum() {
   wake();
-  return process_->assembly->quorum();
+  return process_->replica->quorum();
 }
 
 reconfig::ManifestService& Machine::manifests() {
   wake();
-  return process_->assembly->manifests();
+  return process_->replica->manifests();
 }
 
 bool Machine::may_have_voted_past_its_log(Source source) const {
@@ -64,6 +67,16 @@ Seq Machine::delivered(Source source) const {
 
 void Machine::publish(MessageId id) {
   publisher_->add(id);
+  wake();
+}
+
+void Machine::publish_large(MessageId id, bool repeats) {
+  publisher_->add_large(id, repeats);
+  wake();
+}
+
+void Machine::read(MessageId id) {
+  if (process_) process_->readers.emplace_back(settings_, id, ledger_);
   wake();
 }
 
@@ -84,7 +97,7 @@ void Machine::start() {
   if (process_) return;
   ++life_;
   clock_.trace("n{} starts", id());
-  options_.assembly.manifests =
+  options_.replica.manifests =
       &manifests_.emplace(installed_ ? *installed_ : site_.installed(), disk_, site_.verifiers());
   if (manifests_->saved_version() < adopted_ && !newly_damaged_)
     ledger_.violate("not durable: n{} has come back without version {}", id(), adopted_);
@@ -93,17 +106,20 @@ void Machine::start() {
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   options.on_old_entry = options.on_entry;
   const bool newly_blank = disk_.used_bytes() == 0;
-  auto assembly = std::make_unique<Assembly>(settings_, disk_, options_.assembly);
-  const Result<> opened = assembly->open_log(std::move(options), clock_.wall());
+  options_.replica.blob_disk = &blob_disk_;
+  blob_disk_.jobs.clear();
+  auto replica = std::make_unique<Replica>(settings_, disk_, options_.replica);
+  find_blobs(replica->large_values().store(), newly_damaged_, newly_blank);
+  const Result<> opened = replica->open_log(std::move(options), clock_.wall());
   if (!opened) return fail(opened.error());
-  check_recovery(assembly->log());
+  check_recovery(replica->log());
 
   // The controller's clock is seldom of any help.
   settings_.first_incarnation =
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
   settings_.retain_age = options_.log.retain_age;
-  process_ = std::make_unique<Process>(*this, std::move(assembly));
+  process_ = std::make_unique<Process>(*this, std::move(replica));
   ledger_.supply().started(id(), process_->log);
   ledger_.quorum_audit().note_disk(settings_, process_->log);
   for (const Controller& controller : settings_.controllers) {
@@ -116,7 +132,7 @@ void Machine::start() {
   wake();
 }
 
-// Before the assembly is made, or between its steps.
+// Before the replica is made, or between its steps.
 void Machine::adopt_saved_manifests() {
   adopted_ = std::min(manifests_->saved_version(), last_version_);
   if (settings_.manifest <= old_keys_until_) settings_.signer = nullptr;
@@ -153,7 +169,7 @@ void Machine::adopt_saved_manifests() {
 
 void Machine::adopt_while_running(Settings next) {
   if (process_->node().steps_down(next)) publisher_->lose_connection();
-  process_->assembly->adopt(std::move(next), clock_.now());
+  process_->replica->adopt(std::move(next), clock_.now());
   process_->witness.note_new_sources();
   for (size_t i = process_->subscriber.size(); i < settings_.controllers.size(); ++i)
     process_->subscriber.push_back({settings_.controllers[i].source});
@@ -197,7 +213,7 @@ void Machine::check_readiness() {
 // A node that its operator has told to do without a quorum promises nothing.
 void Machine::check_quorum() {
   ledger_.quorum_audit().note_state(settings_, process_->log, keeper());
-  const quorum::QuorumService& quorum = process_->assembly->quorum();
+  const quorum::QuorumService& quorum = process_->replica->quorum();
   if (quorum.was_ever_forced()) return;
   std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,
                                                     ledger_.rogues(), clock_.now());
@@ -208,7 +224,7 @@ void Machine::check_quorum() {
 
 // A doubt without a cause excuses nothing.
 bool Machine::is_in_doubt() const {
-  return ever_damaged_ && process_->assembly->quorum().is_in_doubt();
+  return ever_damaged_ && process_->replica->quorum().is_in_doubt();
 }
 
 void Machine::kill() {
@@ -231,14 +247,17 @@ void Machine::end_process() {
   }
   if (process_->seal) ledger_.died_while_sealing();
   ledger_.supply().stopped(settings_);
-  process_.reset();
-  network_.attach(id(), nullptr);
+  abandon_blob_jobs();
   if (publisher_) publisher_->lose_connection();
+  process_.reset();
+  blob_disk_.jobs.clear();
+  network_.attach(id(), nullptr);
 }
 
 void Machine::lose_power() {
   kill();
   disk_.crash();
+  tear_blobs();
 }
 
 void Machine::fail(const std::string& why) {
@@ -326,6 +345,7 @@ void Machine::repair() {
   disk_.revive();
   disk_.set_capacity(std::nullopt);
   extra_sync_time_ = {};
+  set_blob_disk_hung(false);
   set_costs(options_.costs);
   if (process_ && process_->commit_due != Time::max()) {
     schedule<&Machine::run_commit>(process_->commit_due = clock_.now() + options_.sync_time);
@@ -355,16 +375,16 @@ void Machine::audit() {
 }
 
 void Machine::link_up(Port port) {
-  process_->assembly->listener().link_up(port);
+  process_->replica->listener().link_up(port);
   wake();
 }
 
 void Machine::link_held_by_twin(Port port) {
-  process_->assembly->listener().link_held_by_twin(port);
+  process_->replica->listener().link_held_by_twin(port);
 }
 
 void Machine::link_down(Port port) {
-  process_->assembly->listener().link_down(port);
+  process_->replica->listener().link_down(port);
   wake();
 }
 
@@ -375,7 +395,7 @@ void Machine::receive(Port port, ByteSpan frame) {
   }
   process_->trickster.received(port, frame);
   process_->witness.received(port, frame);
-  process_->assembly->listener().receive(port, frame);
+  process_->replica->listener().receive(port, frame);
   wake();
 }
 

@@ -1,13 +1,13 @@
-// One simulated node: a disk, and a process that runs the daemon's own Assembly on it.
+// One simulated node: a disk, and a process that runs the daemon's own Replica on it.
 #pragma once
 
-#include "assembly/assembly.h"
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
 #include "lab/sim/site.h"
+#include "replica/replica.h"
 
 namespace toruscast::lab {
 
@@ -21,7 +21,7 @@ struct MachineOptions {
   Duration pace_jitter{};  // each turn comes up to this much earlier or later than that
   // By default work takes no time. With costs, the node also rests when its pacer says so.
   CpuCosts costs;
-  AssemblyOptions assembly;
+  ReplicaOptions replica;
 };
 
 class Machine final : public Host {
@@ -41,7 +41,7 @@ class Machine final : public Host {
   const Store& store() const;
   const state::Keeper& keeper() const;
   // The node takes a step afterwards.
-  Assembly& assembly();
+  Replica& replica();
   quorum::QuorumService& quorum();
   reconfig::ManifestService& manifests();
   ManifestVersion manifest_version() const { return settings_.manifest; }
@@ -50,9 +50,14 @@ class Machine final : public Host {
   rollcall::Clerk& clerk();
   // What subscribers have been shown, unless it has since come back without it.
   Seq delivered(Source source) const;
+  bool has_value(const blobs::BlobId& blob) const;  // whole and synced
   // Null unless the node is a controller.
   Publisher* publisher() { return publisher_ ? &*publisher_ : nullptr; }
   void publish(MessageId id);
+  void publish_large(MessageId id, bool repeats);
+  // Asks for the value of that message's key, unless the node is down. The ledger judges the
+  // answer.
+  void read(MessageId id);
   void skip_gaps();
   bool force_recovery(std::optional<Source> source = {});
 
@@ -69,6 +74,8 @@ class Machine final : public Host {
   SimDisk& damage_disk();
   void wipe_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
+  // The log goes on meanwhile.
+  void set_blob_disk_hung(bool is_hung);
 
   // The cores on which its costs are paid. Until this is called it has one to itself.
   void set_cpu(std::shared_ptr<Cpu> cpu) { cpu_ = std::move(cpu); }
@@ -137,6 +144,11 @@ class Machine final : public Host {
   void finish_commit();
   void begin_chore();
   void run_chore();
+  void find_blobs(blobs::BlobStore& store, bool is_damaged, bool is_blank);
+  void begin_blob_jobs();
+  void run_blob_jobs();
+  void abandon_blob_jobs();
+  void tear_blobs();
   void adopt_saved_manifests();
   void adopt_while_running(Settings next);
   void show_subscriber();
@@ -160,6 +172,10 @@ class Machine final : public Host {
   SimLedger& ledger_;
   Random random_;
   SimDisk disk_;
+  // The files of large values draw numbers of their own, so they shift no other event.
+  Random blob_random_;
+  blobs::MemoryDisk blob_disk_;
+  bool is_blob_disk_hung_ = false;
   std::optional<Publisher> publisher_;
 
   std::unique_ptr<Process> process_;

@@ -116,6 +116,7 @@ Outcome Storm::run() {
   calm(leave_some_faults());
   if (trims()) outrun_a_node();
   if (random_.one_in(4)) overload();
+  send_large_values();
   return conclude(world_, outcome_);
 }
 
@@ -136,11 +137,11 @@ void Storm::clear_up() {
     calm({});
   }
   // The waits above go by seqs, and the entry that names a new version of the manifest may have
-  // none.
+  // none. Nor has one that offers large values.
   const auto lacks_last_entry = [this] {
     for (const Source source : world_.sources()) {
       const EntryPtr last = world_.ledger().last_entry(source);
-      if (!last || last->header().manifest == kFirstManifest) continue;
+      if (!last || (last->header().manifest == kFirstManifest && !last->offers())) continue;
       for (const NodeId node : world_.nodes()) {
         const Machine& machine = world_.machine(node);
         if (!machine.running() || machine.store().durable_next(source) <= last->index())
@@ -151,6 +152,13 @@ void Storm::clear_up() {
   };
   if (!lacks_last_entry().empty()) expect_within("an empty entry", lacks_last_entry, kCatchUpBound);
   world_.ledger().mark_everywhere();
+  // An entry may have been decided while the waits above were ending.
+  for (const NodeId node : world_.nodes()) {
+    const Machine& machine = world_.machine(node);
+    if (!machine.running()) continue;
+    for (const Source source : world_.sources())
+      world_.ledger().note_still_lacking(source, machine.store().durable_next(source));
+  }
   budget_.renew();
 }
 

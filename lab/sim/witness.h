@@ -86,6 +86,9 @@ class Witness final : public Store, public Links {
   void keep_for_neighbours(Source source, std::optional<Index> from) override {
     store_.keep_for_neighbours(source, from);
   }
+  void will_read_from(Source source, std::optional<Index> from) override {
+    store_.will_read_from(source, from);
+  }
   bool congested(Source source) const override { return store_.congested(source); }
 
  private:
@@ -122,6 +125,7 @@ class Witness final : public Store, public Links {
   // The ports on which a request for that old entry has been refused.
   std::map<std::pair<Source, Index>, std::bitset<kMaxLinks>> refusals_;
   std::array<size_t, kMaxLinks> sent_without_room_{};
+  std::array<size_t, kMaxLinks> chunk_requests_without_room_{};
 };
 
 }  // namespace toruscast::lab

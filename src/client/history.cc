@@ -2,6 +2,7 @@
 #include "client/connection.h"
 #include "client/state_keys.h"
 #include "client/versioned_key.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast::client {
 namespace {
@@ -29,11 +30,14 @@ bool was_left_out(const VersionedKey& key, Seq seq) {
 
 // Calls `visit` for each value of the key that the log has after seq `after`, and up to `last`.
 // Returns the last seq there at which the key may have had a value that is not shown, or 0.
+// With `wants_next_record` it visits only the first record of the key's rollouts instead.
 Seq read_log(const VersionedKey& key, Seq after, Seq last,
-             const std::function<void(Unopened)>& visit) {
+             const std::function<void(Unopened)>& visit, bool wants_next_record = false) {
   using enum request::Subscribe::Option;
   request::Subscribe request{.topics = {key.topic},
                              .options = {kAttributes | kProgress | kLargeValues}};
+  if (wants_next_record) request.options.value |= kRolloutRecords;
+  const std::string wanted = wants_next_record ? record_key(key.key) : key.key;
   const reply::Streams description = describe_topics(key.socket, {key.topic});
   // A gap would not tell whose key was withheld. A daemon that names fences knows this extension.
   request.wants_withheld = {description.fences.is_set()};
@@ -57,11 +61,12 @@ Seq read_log(const VersionedKey& key, Seq after, Seq last,
     } else {
       const auto frame = expect<reply::Delivery>(connection, *reply);
       after = frame.seq;
-      if (frame.seq > last || frame.message.key != key.key) continue;
+      if (frame.seq > last || frame.message.key != wanted) continue;
       if ((frame.flags.value & reply::Delivery::kOutOfForce) != 0) {
         unseen = frame.seq;
       } else if ((frame.flags.value & reply::Delivery::kState) != 0) {
         visit({to_delivery(frame), frame.blob.value});
+        if (wants_next_record) break;
       }
     }
   }
@@ -124,6 +129,34 @@ Version to_version(const Revision& revision) {
           .note = revision.note};
 }
 
+void note_origin(Version& version, const Delivery& message) {
+  version.uid = message.uid;
+  version.published_unix_ms = message.published_unix_ms;
+  if (message.published_unix_ms != 0) version.unix_ms = message.published_unix_ms;
+}
+
+// A record is only its publisher's word, so who has rolled a value out is told by the copy's own
+// origin. The copy of a value that no rollout has sent was saved by somebody else.
+void note_origin_of_copy(Version& version, const VersionedKey& key, rollout::Copy copy) try {
+  if (version.published_unix_ms != 0 || version.status == Version::kPublished) return;
+  if (const std::optional<Unopened> saved = key.look_up_copy(copy))
+    note_origin(version, saved->value);
+} catch (const Error&) {
+  // The node withholds that copy, and the rest of the history still holds.
+  version.uid.reset();
+}
+
+// A withdrawn value has no copy any more. But its rollout went on to write a record that names it.
+void note_origin_of_trial(Version& version, const VersionedKey& key) {
+  const Seq copy(version.seq);
+  const auto note = [&](const Unopened& next) {
+    const std::optional<Record> record = Record::decode(next.value.message.data);
+    if (record && record->candidate.seq == copy) note_origin(version, next.value);
+  };
+  if (copy < kEnd - kFirstWindowSeqs)
+    read_log(key, copy, copy + kFirstWindowSeqs, note, /*wants_next_record=*/true);
+}
+
 }  // namespace
 
 std::optional<Delivery> find_previous_version(const VersionedKey& key) {
@@ -160,7 +193,8 @@ std::optional<Delivery> find_previous_version(const VersionedKey& key) {
 
 std::vector<Version> history(const std::string& socket, const std::string& topic,
                              const std::string& key, std::optional<uint32_t> source) {
-  const VersionedKey stored = open_key(socket, topic, key, source);
+  VersionedKey stored = open_key(socket, topic, key, source);
+  stored.reads_history = true;
   Record record = stored.read_record().record;
   const std::optional<Unopened> current = stored.look_up();
   if (record.trial.is_open() && current && current->value.message.id == record.trial.keep_id())
@@ -180,6 +214,7 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
     if (value.message.id.starts_with(rollout::Trial::kKeepIdPrefix))
       version.status = Version::kKept;
     version.is_available = true;
+    note_origin(version, value);
     if (version.unix_ms == 0) version.unix_ms = value.durable_unix_ns / 1'000'000;
     if (!record.find(Seq(value.seq)) && ++logged > Record::kMaxRevisions) {
       const auto oldest = std::find_if(versions.rbegin(), versions.rend(),
@@ -191,8 +226,16 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
              [&] { return logged >= Record::kMaxRevisions; });
   if (current) {
     if (!versions[current->value.seq].is_available) add(*current);
+    note_origin(versions[current->value.seq], current->value);
     versions[current->value.seq].is_current = true;
   }
+  for (const Revision& each : record.revisions) {
+    Version& version = versions[each.seq.value];
+    note_origin_of_copy(version, stored, each.copy);
+    if (version.status == Version::kWithdrawn) note_origin_of_trial(version, stored);
+  }
+  if (record.trial.is_open() && record.trial.value)
+    note_origin_of_copy(versions[record.candidate.seq.value], stored, record.trial.value);
   std::vector<Version> list;
   for (auto& [seq, version] : versions) list.push_back(std::move(version));
   return list;

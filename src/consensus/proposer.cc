@@ -4,6 +4,7 @@
 
 #include "wire/closing_entry.h"
 #include "wire/content_hash.h"
+#include "wire/counted_size.h"
 #include "wire/end_of_epoch.h"
 #include "wire/forced_jump.h"
 
@@ -23,11 +24,6 @@ size_t total_bytes(const std::deque<EntryPtr>& entries) {
   size_t bytes = 0;
   for (const EntryPtr& entry : entries) bytes += entry->bytes().size();
   return bytes;
-}
-
-size_t counted_size(const MessageView& message) {
-  const size_t hash_bytes = message.publish_id.empty() ? 0 : sizeof(StoredMessage::content_hash);
-  return std::max(encoded_size(uncompressed(message)) + hash_bytes, kLeastMessageBytes);
 }
 
 }  // namespace
@@ -64,7 +60,8 @@ void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
 
-tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
+tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
+  if (!context_.settings.is_at_third_level(batch_.header)) message.origin = {};
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
@@ -95,7 +92,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto earlier = ids_.find(message, seq);
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
-  if (!is_change && admission_ && !admission_->may_admit()) {
+  const size_t undelivered = replicator_->unsettled_bytes() + unsealed_bytes_ + batch_.body.size();
+  if (!is_change && admission_ && !admission_->may_admit(undelivered)) {
     // Pulled entries are slower. On a deep torus that alone would keep the controller held back.
     if (admission_->is_cluster_lagging()) batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
@@ -111,7 +109,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   // Room is judged first, so that a message that has to wait is compressed and hashed only once.
   const bool has_id = !message.publish_id.empty();
   auto operations = *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
-  std::span<const MessageView> messages = *transaction ? operations : std::span(&message, 1);
+  std::span<const MessageView> messages =
+      *transaction ? operations : std::span<const MessageView>(&message, 1);
   auto approved =
       stamper_ ? stamper_->approvals_for(message, messages) : std::vector<MessageView>();
   if (!approved) return tl::unexpected(std::move(approved.error()));
@@ -166,6 +165,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     ids_.remember(ids_after_batch_.extend(seq, id, content_hash));
   }
   if (admission_) {
+    // The mark also tells this controller's next run of the overload.
+    if (admission_->is_overloaded()) batch_.header.marks |= Header::kBacklogged;
     admission_->note_admitted(seq, size, batch_.body.size() - body_before,
                               batch_.header.count == messages.size());
   }
@@ -274,9 +275,13 @@ void Proposer::close_batch(const BlobOffers* offers) {
   owes_entry_ = false;
   if (notes_) {
     // If the very largest entry has no room for the note, an empty one follows with it.
-    owes_entry_ =
-        filled + stamp.size() + sizeof(SettleNote) > Entry::kMaxBodyBytes + kMaxStampBytes;
-    if (!owes_entry_) batch_.header.note = notes_->note_for(batch_.header);
+    const auto has_room = [&](size_t note_bytes) {
+      return filled + stamp.size() + note_bytes <= Entry::kMaxBodyBytes + kMaxStampBytes;
+    };
+    SettleNote& note = batch_.header.note;
+    if (has_room(SettleNote::kPlainBytes)) note = notes_->note_for(batch_.header);
+    owes_entry_ = !has_room(note.encoded_size());
+    if (owes_entry_) note.spans.clear();
   }
   is_last_awaited_ =
       batch_.header.count == 0 ? !offers : (batch_.header.marks & Header::kAwaited) != 0;

@@ -35,12 +35,17 @@ class Proposer {
   Recovery* recovery() { return recovery_ ? &*recovery_ : nullptr; }
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
-  tl::expected<Seq, Refusal> publish(const MessageView& message);
+  tl::expected<Seq, Refusal> publish(MessageView message);
   // A publisher waits for a message that has been admitted, just now or earlier, to settle.
   void mark_awaited();
   // It stays hurried until a seal has taken the open batch.
   void hurry_seal() { is_hurried_ |= batch_.header.count > 0; }
   bool is_hurried() const { return is_hurried_; }
+  size_t unsealed_messages() const {
+    size_t count = batch_.header.count;
+    for (const Draft& draft : drafts_) count += draft.header.count;
+    return count;
+  }
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);

@@ -4,7 +4,9 @@
 #include <sys/epoll.h>
 
 #include <csignal>
+#include <thread>
 
+#include "broadcast/bulk_receiver.h"
 #include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
@@ -49,7 +51,7 @@ class Daemon {
         committer_(core_, loop_, standby_),
         sealer_(loop_),
         clients_(core_, loop_, max_clients),
-        pacer_(core_.assembly().pacer()),
+        pacer_(core_.replica().pacer()),
         reloader_(reloader) {
     loop_.watch(signals, EPOLLIN, [this, signals](uint32_t) {
       while (const int number = take_signal(signals))
@@ -117,11 +119,20 @@ class Daemon {
   // Until its next turn a busy node minds only what is urgent, and frames wait in the sockets.
   // Returns how many events have broken the rest.
   size_t rest() {
-    const Duration left = pacer_.next() - steady_clock::now();
-    if (left <= 0s) return 0;
-    if (pacer_.allow_interruption()) return loop_.poll_urgent(left);
-    if (clients_.sleep_until(pacer_.next())) wake_ = Time::min();
-    return 0;
+    Time now = steady_clock::now();
+    if (now >= pacer_.next()) return 0;
+    const bool may_be_broken = pacer_.allow_interruption();
+    while (true) {
+      const Time end = std::min(pacer_.next(), clients_.next_look(now));
+      if (!may_be_broken) {
+        std::this_thread::sleep_until(end);
+      } else if (const size_t events = loop_.poll_urgent(end - now); events > 0) {
+        return events;
+      }
+      if (end == pacer_.next()) return 0;
+      if (clients_.look_for_publishes(steady_clock::now())) wake_ = Time::min();
+      if (now = steady_clock::now(); now >= pacer_.next()) return 0;
+    }
   }
 
   // Between two turns, a proposal takes its next step. No other link is written.
@@ -132,7 +143,8 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
-    core_.assembly().begin_turn(now, std::chrono::system_clock::now());
+    core_.replica().begin_turn(now, std::chrono::system_clock::now());
+    core_.mesh().ring_for_certificates(pacer_.long_interval() >= BulkReceiver::kLongTurn);
     return advance(now, pacer_.ports_to_write());
   }
 
@@ -173,16 +185,16 @@ class Daemon {
       pacer_.note_core_waits(take_core_waits(), now);
       ask_for_time_slice(time_slice_for(core_.settings(), pacer_.long_interval()));
     }
-    news_.report(core_.assembly(), now);
-    const Time watchdog = supervisor_.step(core_.assembly(), now);
-    if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once
+    news_.report(core_.replica(), now);
+    const Time watchdog = supervisor_.step(core_.replica(), now);
+    if (core_.replica().has_new_damage()) wake_ = now;  // so that its repair begins at once
     wake_ = std::min({wake_, clients, watchdog, now + kLongestSleep});
     return {};
   }
 
   // The thread starts with the first chore.
   void begin_chore(Time now) {
-    auto chore = core_.assembly().begin_chore(now, steady_wall_time());
+    auto chore = core_.replica().begin_chore(now, steady_wall_time());
     if (!chore) return;
     if (!chore_worker_) chore_worker_.emplace(loop_);
     chore_ = std::move(chore);
@@ -194,7 +206,7 @@ class Daemon {
     const Result<> ran = chore_worker_->collect();
     if (!ran) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
     if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
-    core_.assembly().finish_chore(std::move(chore_), steady_clock::now());
+    core_.replica().finish_chore(std::move(chore_), steady_clock::now());
     return {};
   }
 

@@ -27,7 +27,7 @@ Result<> ResultsFollower::begin(const request::FollowResults& request, Core& cor
   if (!request.resumes && core.node().is_recovering())
     return fail("this controller is recovering, and does not yet know its last seq; ask again");
   cursor_.next = std::min(request.resumes ? request.after : old_until_, Seq(INT64_MAX)) + 1;
-  stream_ = core.assembly().result_sweeper()->follow(request.timeout_ms * 1ms);
+  stream_ = core.replica().result_sweeper()->follow(request.timeout_ms * 1ms);
   if (!stream_)
     return fail("{} clients follow this controller's results, which is the most",
                 results::Sweeper::kMaxStreams);
@@ -69,7 +69,8 @@ void ResultsFollower::add_orders(const request::FollowResults& request, Core& co
       stream_->add({cursor_.source, seq, std::string(message.topic), results::hash_key(message.key),
                     /*is_state=*/false, entry.id()},
                    std::move(*nodes), seq <= old_until_, now);
-      if (seq <= old_until_) wake_at_ = now;  // for the step that sweeps
+      // The sweeper's next step sends a sweep for it, or takes the answers that it has kept.
+      if (seq <= old_until_ || stream_->has_early_answers_due()) wake_at_ = now;
     }
     cursor_.next = std::max(cursor_.next, each);
   }
@@ -79,7 +80,7 @@ Result<> ResultsFollower::feed(const request::FollowResults& request, Core& core
                                ClientSocket& socket, Time now) {
   wake_at_ = stream_ ? Time::max() : now;
   if (!stream_) TRY(begin(request, core));
-  results::Sweeper* sweeper = core.assembly().result_sweeper();
+  results::Sweeper* sweeper = core.replica().result_sweeper();
   if (!sweeper || stream_.use_count() == 1) return fail("this node is no longer a controller");
   if (const EntryPtr newest = core.log().newest(cursor_.source))
     sweeper->note_incarnation(newest->header().incarnation);

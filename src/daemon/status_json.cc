@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "daemon/disguised_state.h"
 #include "daemon/manifest_json.h"
 #include "daemon/quorum_json.h"
-#include "daemon/topic_owner.h"
+#include "read/disguised_state.h"
+#include "read/topic_owner.h"
 #include "state/approval_gate.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
@@ -132,7 +132,7 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
   for (const auto& [topic, since] : table.topics()) {
     const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
     if (slots.empty() || !state::keeps_topic(controller, table, topic)) continue;
-    if (is_deposed(controller.source, topic, core)) continue;
+    if (is_deposed(controller.source, topic, core.reads())) continue;
     std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
     const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
                                            ? keeper.read(controller.source, slots.front())
@@ -149,7 +149,8 @@ void add_unapproved(Json& kept, const Core& core, const Controller& controller) 
   const state::Table& table = core.keeper().table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
     const state::ApprovalGate gate(topic, core.settings(), core.keeper());
-    if (!gate.is_closed() || !gate.check_is_sure() || is_deposed(controller.source, topic, core))
+    if (!gate.is_closed() || !gate.check_is_sure() ||
+        is_deposed(controller.source, topic, core.reads()))
       continue;
     for (const auto& [seq, slot] : table.changed_after(topic, Seq(), kDefaultStateKeys)) {
       const std::optional<std::string>& key = table.rows().at(slot).key;
@@ -168,7 +169,7 @@ void add_taken_over(Json& kept, const Core& core, const Controller& controller,
   const state::Table& table = core.keeper().table(controller.source);
   for (const auto& [topic, group] : core.settings().standby_groups) {
     if (!group.members.contains(controller.source)) continue;
-    const Result<standby::LoggedRecord> owner = core.assembly().owners().owner(topic);
+    const Result<standby::LoggedRecord> owner = core.replica().owners().owner(topic);
     if (!owner) continue;
     const auto is_old_key = [&](const std::pair<Seq, state::Slot>& each) {
       return each.second != state::slot_of(topic, kTermKey) &&
@@ -221,10 +222,10 @@ Json describe_state(const Core& core) {
     add_withheld(kept.back(), core, *controller);
     add_unapproved(kept.back(), core, *controller);
     for (const auto& [topic, since] : table.topics()) {
-      if (has_restarted_topic(*controller, topic, core))
+      if (has_restarted_topic(*controller, topic, core.reads()))
         kept.back()["lost_topics"].push_back(topic);
     }
-    for (const auto& [topic, reason] : disguised_topics(*controller, core)) {
+    for (const auto& [topic, reason] : disguised_topics(*controller, core.reads())) {
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
       // An honest stamp lacks only the topics that the controller was given later.
       if (controller->right_under(table.manifest(), topic) == TopicRight::kState)
@@ -237,7 +238,7 @@ Json describe_state(const Core& core) {
 Json describe_owners(const Core& core) {
   Json owners = Json::array();
   for (const auto& [topic, group] : core.settings().standby_groups) {
-    const TopicOwner owner = describe_owner(topic, core);
+    const TopicOwner owner = describe_owner(topic, core.reads());
     owners.push_back({{"topic", topic},
                       {"source", owner.obstacle.empty() ? Json(owner.source.value) : Json()},
                       {"obstacle", owner.obstacle}});
@@ -302,7 +303,7 @@ std::string status_json(const Core& core, Time now) {
     sources.push_back(describe(source, config.shape));
     const auto own = core.settings().controller(source.source);
     sources.back()["topics"] = own->topics;
-    sources.back()["settled"] = core.assembly().quorum().settled_seq(source.source).value;
+    sources.back()["settled"] = core.replica().quorum().settled_seq(source.source).value;
     sources.back()["state_topics"] = own->state_topics;
     sources.back()["removed"] = own->is_removed();
   }
@@ -342,14 +343,14 @@ std::string status_json(const Core& core, Time now) {
                        {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
-                       {"quorum", describe_quorum(core.assembly().quorum().status(now))},
+                       {"quorum", describe_quorum(core.replica().quorum().status(now))},
                        {"crawls", status.crawls},
                        {"slow_neighbours", ids_of(status.slow_neighbours)},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
                        {"owners", describe_owners(core)},
                        {"large_values", describe_large_values(core)},
-                       {"appliers", describe_appliers(core.assembly().result_store(), now)},
+                       {"appliers", describe_appliers(core.replica().result_store(), now)},
                        {"lacks_a_source", status.lacked_manifest.has_value()},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},

@@ -297,6 +297,11 @@ void Node::Parts::begin_step(Time now) {
   if (now >= next_path_check) find_distant_links();
   for (ReadBudget& budget : context.reads) budget.renew(now);
   context.links.set_most_window(context.settings.most_bytes_under_way());
+  context.lag.review(now, [this](Time since) {
+    return std::ranges::count_if(streams,
+                                 [=](Stream* each) { return each->has_moved_since(since); });
+  });
+  context.links.set_behind(context.lag.is_behind());
   context.links.collect_credit(now);
   context.round_trips.step();
 }
@@ -479,6 +484,10 @@ void Node::hurry_seal() { parts_->proposer->hurry_seal(); }
 
 bool Node::is_seal_hurried() const { return parts_->proposer && parts_->proposer->is_hurried(); }
 
+size_t Node::unsealed_messages() const {
+  return parts_->proposer ? parts_->proposer->unsealed_messages() : 0;
+}
+
 bool Node::offer_blobs(const BlobOffers& offers) { return parts_->proposer->offer_blobs(offers); }
 
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }
@@ -589,6 +598,8 @@ StoppedAcceptor* Node::stopped_acceptor(Source source) {
   Acceptor* acceptor = parts_->acceptors.wake(*parts_->find(source));
   return acceptor && acceptor->has_stopped() ? acceptor : nullptr;
 }
+
+Duration Node::lag() const { return parts_->context.lag.value(); }
 
 bool Node::has_slow_links() const {
   const Context& context = parts_->context;

@@ -59,6 +59,8 @@ class Node final : public LinkListener {
   // next seal is then hurried: see SealPacer.
   void hurry_seal();
   bool is_seal_hurried() const;
+  // How many admitted messages wait for a seal to begin.
+  size_t unsealed_messages() const;
   // On a controller: adds an entry that replaces its offers. False if it cannot just now.
   bool offer_blobs(const BlobOffers& offers);
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.
@@ -104,6 +106,8 @@ class Node final : public LinkListener {
   LinkScheduler& link_scheduler();
   // How long it rests between two turns while it is busy.
   void set_turn_interval(Duration interval, Time now);
+  // See NodeLag::value().
+  Duration lag() const;
   // Whether its links are full, at a rate below that of a storm.
   bool has_slow_links() const;
   // What the last step has left that should not wait for a turn.

@@ -66,6 +66,7 @@ class QuorumService final : public Service, public Quorum {
 
   // It has frames of its own, and must be stepped after this.
   Service& ack_service() { return ack_relay_; }
+  void note_link_queueing(Port port, Duration wait) { ack_relay_.note_queueing(port, wait); }
   // On a controller: show it each entry that this run has sealed, before that leaves the node.
   void note_sealed(const Entry& entry, Time now);
 
@@ -75,6 +76,11 @@ class QuorumService final : public Service, public Quorum {
   void note_logged(const Entry& entry);
   // So much time has passed that the clock has not counted.
   void note_suspension(Duration length);
+  // The node is this far behind for lack of cores, or else it is zero.
+  void note_starved_lag(Duration lag) {
+    const bool is_starved = !self_ && lag >= (is_starved_ ? kRestFromLag / 2 : kRestFromLag);
+    has_work_ |= std::exchange(is_starved_, is_starved) != is_starved;
+  }
   // The neighbour has yet to read what was sent to it this long ago.
   void note_link_wait(Port port, Duration wait) {
     has_work_ |= gossip_.set_clogged(port, wait > kCloggedAfter);
@@ -232,6 +238,8 @@ class QuorumService final : public Service, public Quorum {
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
   bool is_lagging_ = false;
+  bool is_starved_ = false;
+  Time rests_until_ = Time::min();
   Time judge_lag_at_;
   Agreement has_manifest_;           // This node has the sentinel's version.
   Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`

@@ -29,6 +29,13 @@ struct AwaitedValue {
   bool is_gone = false;    // The key has been deleted, at `newest` or before.
   std::string withheld{};  // why the node does not hand the newest over, if it does not
   std::optional<std::string> key_text{};  // unless only its hash is known
+  // If it is set, this stands for all messages from that seq up to `seq`, whose keys are unknown.
+  std::optional<Seq> unknown_from{};
+  // The first seq of the keeper's present term. An earlier mark says nothing of what has gone
+  // since.
+  Seq term_first{};
+  // A later value of the source that is known to have this key, if `newest` is not known.
+  Seq replaced_at{};
 };
 
 }  // namespace toruscast::results

@@ -34,8 +34,9 @@ class BackPressure final : public AdmissionControl {
     uint64_t site_bytes_per_s = 0;  // of all controllers together
     double own_part = 1;            // of that rate, by this controller's weight
     uint64_t window_bytes = 0;
-    bool has_backstop = true;  // false if the logs keep less than that window
-    Duration retain_age{};     // or 0 if the logs have no such limit
+    bool has_backstop = true;     // false if the logs keep less than that window
+    Duration retain_age{};        // or 0 if the logs have no such limit
+    bool was_backlogged = false;  // The controller's last run ended while it was held back.
   };
 
   struct Status {
@@ -55,12 +56,16 @@ class BackPressure final : public AdmissionControl {
   explicit BackPressure(const Options& options);
   static size_t most_bytes(size_t nodes);
 
-  bool may_admit() override;
+  bool may_admit(size_t undelivered_bytes) override;
   bool is_cluster_lagging() const override { return is_cluster_lagging_; }
+  bool is_overloaded() const override;
   void note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) override;
   void note_no_room() override { has_lacked_room_ = true; }
   // Call for each entry of another controller that this node decides.
   void note_other_stream(size_t bytes, size_t stored_bytes);
+  // Call for each entry with messages of its own stream. A controller that has lost its disk learns
+  // only from those that it fetches how its last run ended.
+  void note_own_entry(Seq last, bool is_backlogged);
   // Call now and then with how many such entries a quorum has, and this node has yet to decide.
   void note_lacking(uint64_t entries);
 
@@ -78,6 +83,8 @@ class BackPressure final : public AdmissionControl {
   void set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s, double own_part);
   // Changes these two options, as when the disk has less room than it had.
   void set_window(uint64_t window_bytes, bool has_backstop);
+  // The most controllers that one of this controller's neighbours accepts entries for.
+  void set_controllers_at_a_neighbour(size_t count) { controllers_at_a_neighbour_ = count; }
   // How much of this controller's large values a node may lack.
   void set_value_share(ValueBackstop::Share share) { values_.set_share(share); }
 
@@ -104,15 +111,17 @@ class BackPressure final : public AdmissionControl {
   struct Round {
     Time begun;
     uint64_t fill = 0;
+    uint64_t total = 0;
     Seq committed;
     Seq trimmed;
   };
 
   // Fills, as of the last round.
   struct Backstops {
-    double cluster = kNever;  // the lowest once the slowest few are passed over
-    double slowest = kNever;  // the lowest of all; it binds above the site's rate
-    double savable = kNever;  // the lowest of those not yet lost; it binds in an overload
+    double cluster = kNever;   // the lowest once the slowest few are passed over
+    double slowest = kNever;   // the lowest of all; it binds above the site's rate
+    double savable = kNever;   // the lowest of those not yet lost
+    double overload = kNever;  // the same less some slack; it binds above the overload's floor
   };
 
   // What the controller knows of one node. Sizes are fills, and floats to save memory.
@@ -155,19 +164,22 @@ class BackPressure final : public AdmissionControl {
   void give_up(Follower& node, GivenUp reason);
   void tell(Follower& node, GivenUp reason);
   void note_left_behind(Follower& node);
-  void measure_cluster();
+  void measure_cluster(bool was_at_backstop);
 
   Options options_;
+  size_t controllers_at_a_neighbour_ = 1;
   Time now_;
   uint64_t fill_ = 0;
   bool has_other_entries_ = false;  // since the last step
   double other_entry_fill_ = 0;     // the mean of the latest
   uint64_t fill_in_advance_ = 0;    // for the entries that this node still lacks
   ByteOffsets fills_;               // the fill at which each message was admitted
-  ByteOffsets admitted_;            // this controller's bytes, as rates count them
+  uint64_t total_ = 0;              // the bytes of all streams, as rates count them
+  ByteOffsets totals_;              // the total at which each message was admitted
   Seq first_admitted_;              // 0 until this run has admitted a message
   Seq last_admitted_;
   Seq committed_;
+  Seq last_noted_;  // by note_own_entry()
 
   TokenBucket guarantee_;
   SharedRate site_rate_;
@@ -180,7 +192,7 @@ class BackPressure final : public AdmissionControl {
   double cluster_window_ = 0;
   bool has_open_backstops_ = true;  // some node lacks nothing, so the next message fixes its own
   bool is_cluster_lagging_ = false;
-  Seq cluster_position_;  // what all but the few had at the last round
+  uint64_t cluster_total_ = 0;  // what all but the few had at the last round
   bool has_given_up_ = false;
 
   std::deque<Round> rounds_;  // the latest ones

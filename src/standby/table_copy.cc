@@ -16,17 +16,24 @@ constexpr size_t kBytesInStep = 256 * KiB;
 }  // namespace
 
 TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
-                     Publish publish, BlobParts blobs)
+                     Publish publish, BlobParts blobs, Origin asker)
     : topic_(std::move(topic)),
       term_slot_(state::slot_of(topic_, kTermKey)),
       own_(own),
       donor_(donor),
       keeper_(keeper),
       publish_(std::move(publish)),
-      blobs_(blobs) {
+      blobs_(blobs),
+      asker_(asker) {
   for (const auto& [seq, slot] : keeper.table(own).changed_after(topic_, Seq(), SIZE_MAX)) {
     // planted: a-takeover-keeps-its-old-keys
     if (slot != term_slot_) stale_.insert(slot);
+  }
+  if (!blobs_.store) return;
+  const auto is_stale = [this](const blobs::Blob::Key& key) { return stale_.contains(key.slot); };
+  for (const auto& [id, blob] : blobs_.store->blobs()) {
+    if (id.source == own_ && std::ranges::any_of(blob.keys, is_stale))
+      stale_blob_bytes_ += id.ref.size;
   }
 }
 
@@ -133,9 +140,10 @@ Result<bool> TableCopy::delete_next() {
   }
   if (key && !is_approval_key(*key)) {
     const Bytes deletion = Transaction{{{.is_deletion = true, .key = *key}}}.encode();
-    const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+    const auto seq = try_publish({.topic = topic_, .transaction = deletion, .origin = asker_});
     TRY(seq);
     if (!*seq) return false;
+    if (**seq == Seq()) uncounted_bytes_ = stale_blob_bytes_;
   }
   stale_.erase(slot);
   copied_.erase(slot);
@@ -149,7 +157,7 @@ Result<bool> TableCopy::read_ahead(Time now) {
   // The blobs spread side by side, and their errors are told when they reach the front.
   size_t blobs = 0;
   for (Queued& each : queue_) {
-    if (each.blob && ++blobs <= kMaxOffers) std::ignore = each.blob->advance(now);
+    if (each.blob && ++blobs <= kMaxOffers) std::ignore = each.blob->advance(uncounted_bytes_, now);
   }
   if (queue_.size() > kReadAhead / 2) return false;
 
@@ -176,7 +184,8 @@ Result<bool> TableCopy::copy_approved_deletion(const StoredMessage& message) {
   if (!approval || approval->record.content != kDeletedContent) return true;
   const Bytes deletion =
       Transaction{{{.is_deletion = true, .key = approval->record.deleted_key}}}.encode();
-  const auto seq = try_publish({.topic = topic_, .transaction = deletion});
+  const auto seq =
+      try_publish({.topic = topic_, .transaction = deletion, .origin = message.origin});
   TRY(seq);
   return seq->has_value();
 }
@@ -188,7 +197,7 @@ Result<bool> TableCopy::publish_next(Time now) {
     return true;
   }
   if (next.blob) {
-    const Result<bool> is_safe = next.blob->advance(now);
+    const Result<bool> is_safe = next.blob->advance(uncounted_bytes_, now);
     if (next.blob->is_over_limit() && delete_stale_blobs()) return true;
     if (!is_safe.value_or(false)) return is_safe;
   }
@@ -205,7 +214,8 @@ Result<bool> TableCopy::publish_next(Time now) {
                                   .key = old.key,
                                   .expires_unix_ms = old.expires_unix_ms,
                                   .data = old.data,
-                                  .blob = old.blob});
+                                  .blob = old.blob,
+                                  .origin = old.origin});
     TRY(seq);
     if (!*seq) return false;
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
@@ -232,7 +242,8 @@ Result<bool> TableCopy::publish_next_record() {
     return found == copied_.end() ? CopiedKey() : found->second.seqs;
   };
   const std::string data = carry_over(record, key, find).encode();
-  const auto seq = try_publish({.topic = topic_, .key = record_key(key), .data = as_bytes(data)});
+  const auto seq = try_publish(
+      {.topic = topic_, .key = record_key(key), .data = as_bytes(data), .origin = asker_});
   TRY(seq);
   if (*seq) records_.erase(records_.begin());
   return seq->has_value();

@@ -18,8 +18,9 @@ using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
 class TableCopy {
  public:
   // Without a donor it only deletes. The keeper has all that `own` has published on the topic.
+  // A value keeps its origin. The deletions and the rollouts' records have that of the `asker`.
   TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
-            Publish publish, BlobParts blobs);
+            Publish publish, BlobParts blobs, Origin asker = {});
 
   enum class Progress { kMoving, kWaiting, kDone };
   // It does about a millisecond's work. An error says what it waits for: it goes on trying.
@@ -28,7 +29,7 @@ class TableCopy {
   Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
-  // The donor's keys that it could not copy, because their values have no approvals.
+  // The donor's keys that it could not copy, because an approved change has replaced their values.
   const std::set<state::Slot>& left_out() const { return left_out_; }
 
  private:
@@ -68,11 +69,15 @@ class TableCopy {
   state::Keeper& keeper_;
   const Publish publish_;
   const BlobParts blobs_;
+  const Origin asker_;
 
   std::vector<state::Slot> to_delete_;
   std::set<state::Slot> stale_;  // its own rows from before, until they are replaced or deleted
   std::map<state::Slot, Copied> copied_;
   std::set<state::Slot> left_out_;
+  uint64_t stale_blob_bytes_ = 0;  // of those rows, at the start
+  // Approvals can forbid it to delete them. They then count towards no limit, since they will go.
+  uint64_t uncounted_bytes_ = 0;
   std::deque<Queued> queue_;
   std::deque<Queued> unconfirmed_;  // large values whose messages have been published, in order
   Seq read_until_;

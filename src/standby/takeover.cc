@@ -31,7 +31,8 @@ const std::optional<LoggedRecord>& donor_of(const Ownership& ownership, bool acc
 tl::expected<Seq, Refusal> Takeover::write(TermRecord record, bool accepts_risk) {
   record.accepts_risk = {accepts_risk};
   const Bytes data = record.encode();
-  auto seq = parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data});
+  auto seq =
+      parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data, .origin = asker_});
   if (!seq) return seq;
   parts_.node.mark_awaited();
   return written_ = *seq;
@@ -47,7 +48,7 @@ Result<Ownership> Takeover::current_ownership() {
   return ownership;
 }
 
-tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
+tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk, Origin asker) {
   const Result<Ownership> ownership = current_ownership();
   if (!ownership) return refuse(Refusal::kNotReady, ownership.error());
   const Term newest = ownership->newest;
@@ -62,6 +63,7 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk) {
     return check_room(donor_of(*ownership, accepts_risk));
   });
   if (!is_possible) return refuse(Refusal::kInvalid, is_possible.error());
+  asker_ = asker;
   if (!has_claimed) return claim_above(*ownership, accepts_risk);
   accepts_risk_ = accepts_risk;
   return newest;
@@ -163,10 +165,20 @@ bool Takeover::takes_row(Source donor, const state::Row& row) const {
 
 size_t Takeover::count_keys_from(Source donor) const {
   const state::Slot term_slot = state::slot_of(topic_, kTermKey);
-  return std::ranges::count_if(parts_.keeper.table(donor).rows(), [&](const auto& each) {
-    const auto& [slot, row] = each;
-    return row.topic == topic_ && slot != term_slot && takes_row(donor, row);
-  });
+  const state::Table& table = parts_.keeper.table(donor);
+  const bool needs_approvals =
+      parts_.settings.approved_topics.find(topic_, parts_.settings.manifest);
+  size_t keys = 0;
+  for (const auto& [slot, row] : table.rows()) {
+    if (row.topic != topic_ || slot == term_slot || !takes_row(donor, row)) continue;
+    // The copy of a value from before approvals were required gets a record, which takes a key.
+    const bool gains_record =
+        needs_approvals && !is_reserved_key(row.key.value_or("")) &&
+        !table.approvals().record_in(slot) &&
+        !table.rows().contains(state::slot_of(topic_, approval_key(as_text(slot))));
+    keys += gains_record ? 2 : 1;
+  }
+  return keys;
 }
 
 Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
@@ -229,8 +241,10 @@ Time Takeover::step(Time now) {
     obstacle_ = ownership.error();
     return Time::max();
   }
-  if (must_renew(*ownership, now))
+  if (must_renew(*ownership, now)) {
+    asker_ = {};
     return claim_above(*ownership, /*accepts_risk=*/false) ? now : now + kRetryAfter;
+  }
   if (ownership->owner() || !ownership->is_claimed_by(parts_.own)) {
     donor_.reset();
     copy_.reset();
@@ -293,7 +307,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   // Only now does its own table have all that an earlier try has published.
   if (!copy_) {
     copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
-                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs);
+                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs, asker_);
   }
   const Result<TableCopy::Progress> progress =
       copy_->step(parts_.quorum.settled_seq(parts_.own), now);
@@ -305,6 +319,19 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
       parts_.quorum.holds(parts_.own).state < copy_->last_seq()) {
     parts_.node.mark_awaited();
     return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
+  }
+  if (parts_.settings.level < kThirdLevel && copy_->last_seq() > Seq()) {
+    const std::optional<bool> is_whole = parts_.were_whole(written_, copy_->last_seq());
+    if (!is_whole) {
+      parts_.node.mark_awaited();
+      return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
+    }
+    // Some may have skipped the copy, and nothing tells when they have fetched it. So it is made
+    // again.
+    if (!*is_whole) {
+      donor_.reset();
+      return true;
+    }
   }
 
   const bool is_fenced =

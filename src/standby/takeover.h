@@ -18,6 +18,9 @@ struct ControllerParts {
   // No later message of its own is of an earlier version. Nothing if one may yet come.
   std::function<std::optional<Seq>(ManifestVersion)> last_seq_before;
   BlobParts blobs;
+  // Whether a quorum has had its messages from the one seq to the other, or nothing until that is
+  // known. At level 2 the sentinels do not say what state they lack, so this stands in for it.
+  std::function<std::optional<bool>(Seq, Seq)> were_whole{};
 };
 
 // A takeover is three records in the controller's own table:
@@ -36,7 +39,7 @@ class Takeover {
   // Returns its term, which is a new one unless its own is already the highest. After a refusal
   // that is not kInvalid, ask again. With `accepts_risk` it takes the newest keys that it can find,
   // even if a later term may have replaced them.
-  tl::expected<Term, Refusal> claim(bool accepts_risk);
+  tl::expected<Term, Refusal> claim(bool accepts_risk, Origin asker = {});
   // Returns when to call it again.
   Time step(Time now);
   // What the last step has waited for.
@@ -72,6 +75,9 @@ class Takeover {
   const std::string topic_;
   Seq written_;  // the last record's seq
   bool accepts_risk_ = false;
+  // The origin of all that it publishes but the copies. It has none if nobody has asked since the
+  // controller started.
+  Origin asker_;
   std::optional<Donor> donor_;  // once it has noted that its rows are being replaced
   std::optional<TableCopy> copy_;
   std::string obstacle_;

@@ -14,6 +14,8 @@
 #include "wire/compression.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
+#include "wire/origin.h"
+#include "wire/settle_note.h"
 #include "wire/signing.h"
 #include "wire/term_claims.h"
 
@@ -48,10 +50,10 @@ struct MessageView {
   ByteSpan blob{};   // an encoded BlobRef in place of the data, if that is large; or empty
   Change change{};
   ByteSpan transaction{};  // only in a publish: an encoded Transaction in place of the key and data
-  // These three take level 3. Each is empty, or in an encoding that its own feature defines.
+  // These two take level 3. Each is empty, or in an encoding that its own feature defines.
   ByteSpan after{};      // the messages that must be applied before this one
   ByteSpan approvals{};  // only in a publish: signatures of those who have approved it
-  ByteSpan origin{};     // who published it, and when
+  Origin origin{};       // below level 3, the controller leaves it out
 };
 
 // A message as entries and the state's values hold it.
@@ -67,7 +69,7 @@ struct StoredMessage {
   ByteSpan blob{};
   Change change{};
   ByteSpan after{};
-  ByteSpan origin{};
+  Origin origin{};  // no attribute: a message that has one begins in another form
 };
 
 // The result points into the reader's input, and is well formed only if is_within_limits().
@@ -80,7 +82,7 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch);
 
 Result<> check_limits(const MessageView& message);
 bool is_within_limits(const StoredMessage& message);
-// Whether it has an attribute or a block that level 2 does not know.
+// Whether it has an origin, an attribute or a block that level 2 does not know.
 bool needs_third_level(const StoredMessage& message);
 size_t encoded_size(const StoredMessage& message);
 void append_stored(Bytes& body, const StoredMessage& message);
@@ -109,17 +111,6 @@ class MessageIterator {
   StoredMessage message_;
 };
 
-// What a controller knows of its earlier messages that a quorum of the sentinels may never have
-// had. It is in the stream so that it outlasts that controller's disk. A zero stands for none.
-struct SettleNote {
-  Seq first_unsettled{};  // It has not seen this message settle, nor any later one.
-  // These and some between them were trimmed before it had seen them settle.
-  Seq first_trimmed{};
-  Seq last_trimmed{};
-
-  bool operator==(const SettleNote&) const = default;
-};
-
 struct Header {
   Source source;
   Index index;
@@ -129,7 +120,7 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;        // the publish ids of the entries before this one
-  uint8_t marks = 0;  // any of the five below
+  uint8_t marks = 0;  // any of the six below
   // The version under which the entry was sealed, and by which it is judged for ever.
   ManifestVersion manifest = kFirstManifest;
   SettleNote note{};  // only from level 2 on
@@ -146,6 +137,8 @@ struct Header {
   static constexpr uint8_t kHasNote = 8;
   // It leaves out seqs after a forced start, which takes level 3. See forced_jump.h.
   static constexpr uint8_t kJumps = 16;
+  // Sealing sets this unless the note's spans are empty. It takes level 3.
+  static constexpr uint8_t kHasSpans = 32;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -159,6 +152,7 @@ void header_fields(auto& io, auto& header) {
   if (header.marks & Header::kNamesManifest) io(header.manifest);
   if (header.marks & Header::kHasNote)
     io(header.note.first_unsettled, header.note.first_trimmed, header.note.last_trimmed);
+  if (header.marks & Header::kHasSpans) io(header.note.spans);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.
@@ -292,6 +286,15 @@ class Entry {
 
   // What the signature is over: the digest before the stretch, and then each entry's content hash.
   ByteSpan signed_digests() const { return stretch_.empty() ? ByteSpan(alone_) : stretch_; }
+  // These two come right before the body. Only their sizes are kept, since the cache counts on the
+  // size of an Entry.
+  ByteSpan signature() const {
+    return bytes().last(signature_bytes_ + body_bytes_).first(signature_bytes_);
+  }
+  ByteSpan countersignature() const {
+    return {signature().data() - sizeof(uint32_t) - countersignature_bytes_,
+            countersignature_bytes_};
+  }
 
   Bytes bytes_;
   uint32_t body_bytes_ = 0;
@@ -300,6 +303,8 @@ class Entry {
   uint32_t data_bytes_ = 0;
   // Where in the body each topic first occurs. The count stops at one more than there are places.
   std::array<uint32_t, 4> topic_places_{};
+  uint16_t countersignature_bytes_ = 0;
+  uint16_t signature_bytes_ = 0;
   uint8_t topic_count_ = 0;
   bool names_blobs_ = false;
   bool needs_third_level_ = false;
@@ -311,8 +316,6 @@ class Entry {
   Digest seal_digest_{};
   std::array<uint8_t, 2 * sizeof(Digest)> alone_{};  // header_.previous, and the content hash
   ByteSpan stretch_;  // empty in a stretch of one, whose header says it all
-  ByteSpan countersignature_;
-  ByteSpan signature_;
   ByteSpan stamp_;
   mutable IdChain ids_after_;
 };

@@ -39,6 +39,9 @@ endforeach()
 add_library(faulty_disk MODULE faulty_disk.cc)
 set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+add_library(lagging MODULE lagging.cc)
+set_target_properties(lagging PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 add_library(jumping_clock MODULE jumping_clock.cc)
 set_target_properties(jumping_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
@@ -89,7 +92,7 @@ endforeach()
 foreach(group Cpp Python Daemon)
   toruscast_python_test(resending/${group} ${group})
 endforeach()
-foreach(group Renumbering Mishaps)
+foreach(group Renumbering AfterTheEnd Mishaps)
   toruscast_python_test(renumbering/${group} ${group})
 endforeach()
 foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)
@@ -135,7 +138,9 @@ foreach(group AtLevelOne RiseInAStop AtLevelTwo)
   toruscast_python_test(samples/${group} ${group})
 endforeach()
 
-foreach(group Commands Readers)
+toruscast_python_test(origins)
+
+foreach(group Commands Readers Takeovers)
   toruscast_python_test(approvals/${group} ${group})
 endforeach()
 

@@ -1,11 +1,15 @@
 """Real clusters for the tests in this folder. TORUSCAST_BIN names the folder with the programs."""
 
 import base64
+import errno
 import functools
 import json
 import os
+import random
+import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -28,7 +32,7 @@ def run(program, *arguments, input=b""):
 def succeed(program, *arguments, input=b""):
     done = run(program, *arguments, input=input)
     if done.returncode != 0:
-        raise AssertionError(f"{program} {arguments} failed: {done.stderr.decode()}")
+        raise AssertionError(f"{program} {arguments} failed with {done.returncode}: {done.stderr.decode()}")
     return done.stdout
 
 
@@ -36,18 +40,39 @@ def json_lines(output):
     return [json.loads(line) for line in output.splitlines()]
 
 
+def without_waits(said):
+    """What `apply` has said, except that it waits, as it may for a moment on any node that is a little late."""
+    return "".join(line for line in said.splitlines(keepends=True)
+                   if not re.match(r"toruscast: (waiting until this node|\S+ waits: )", line))
+
+
 def message_line(data, topic="launch", key="k", **more):
     fields = {"topic": topic, "key": key, "data": base64.b64encode(data).decode(), **more}
     return json.dumps(fields).encode() + b"\n"
 
 
-def wait_until(condition, what):
+def wait_until(condition, what, every_s=0.05):
     deadline = time.monotonic() + PATIENCE_S
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise AssertionError(f"gave up waiting until {what}")
-        time.sleep(0.05)
+        time.sleep(every_s)
     return result
+
+
+def reserve_subnet():
+    """Returns the A and B of 127.A.B.0/24, which no other test takes while this process lives."""
+    while True:
+        subnet, reservation = (random.randrange(64, 250), random.randrange(250)), socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0toruscast-test-subnet-{subnet}")
+        except OSError as error:
+            reservation.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            reservation.detach()
+            return subnet
 
 
 def known_issue(symptom):
@@ -62,12 +87,25 @@ def known_issue(symptom):
     return mark
 
 
-def is_running(pid):
+def has_thread_outside(pid, states):
+    """The states are the kernel's letters."""
     try:
         threads = list(Path(f"/proc/{pid}/task").iterdir())
-        return any("State:\tZ" not in (thread / "status").read_text() for thread in threads)
+        return any((thread / "status").read_text().partition("State:\t")[2][0] not in states for thread in threads)
     except (FileNotFoundError, ProcessLookupError):
         return Path(f"/proc/{pid}").exists()
+
+
+def is_running(pid):
+    return has_thread_outside(pid, "Z")
+
+
+def signal_all(pids, number):
+    """One thread takes a SIGSTOP and stops the others, which go on while it waits for a core. This awaits them all."""
+    for pid in pids:
+        os.kill(pid, number)
+    if number == signal.SIGSTOP:
+        wait_until(lambda: not any(has_thread_outside(pid, "TtDZ") for pid in pids), "they have stopped", 0.002)
 
 
 class Node:
@@ -82,7 +120,7 @@ class Node:
         return int((self.folder / "pid").read_text())
 
     def send_signal(self, number):
-        os.kill(self.pid(), number)
+        signal_all([self.pid()], number)
 
     def stop(self, number=signal.SIGKILL):
         pid = self.pid()
@@ -126,6 +164,12 @@ class Node:
 
     def publish_lines(self, lines, *arguments):
         return json_lines(self.command("publish", "--jsonl", *arguments, input=b"".join(lines)))
+
+    def publish_in_step(self, lines, nodes):
+        """Returns once these nodes have the lines. An acknowledgement alone lets a late node fall past retention."""
+        last = self.publish_lines(lines)[-1]
+        for node in nodes:
+            node.wait_delivered(last["source"], last["seq"])
 
     def dump(self):
         return json_lines(succeed("toruscast", "log", "dump", "--data", self.data, "--jsonl"))

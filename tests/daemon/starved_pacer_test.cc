@@ -1,7 +1,7 @@
 // The pacer of a node on a deep torus whose machine lacks cores.
 #include <gtest/gtest.h>
 
-#include "assembly/pacer.h"
+#include "replica/pacer.h"
 
 namespace toruscast {
 namespace {
@@ -40,6 +40,16 @@ struct BusyNode {
 TEST(StarvedPacer, TakesTheLongIntervalOnlyOnADeepTorus) {
   EXPECT_EQ(BusyNode("16x16x16").run_for(2s, 1ms), 10ms);
   EXPECT_EQ(BusyNode("4x4x3").run_for(2s, 1ms), 5ms);
+}
+
+TEST(StarvedPacer, LengthensItsTurnsWithItsLagOnlyWhileItLacksCores) {
+  BusyNode node("16x16x16");
+  ASSERT_EQ(node.run_for(2s, 15ms), 20ms);
+  node.pacer.set_lag(400ms);
+  EXPECT_EQ(node.run_for(2s, 15ms), 40ms);
+  node.pacer.set_lag(10s);
+  EXPECT_EQ(node.run_for(2s, 15ms), 80ms);
+  EXPECT_EQ(node.run_for(2s, 1ms), 10ms);
 }
 
 TEST(StarvedPacer, KeepsItWhileItHidesTheLackOfCoresAndNoLonger) {
