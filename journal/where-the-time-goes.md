@@ -106,11 +106,32 @@ To see whether the new code had made the slow machine worse, de73b5bb and ac4ed4
 That shows neither a gain nor a loss, since the hypervisor took up to 5 cores from the slow machine's neighbours, and a different amount in each run. Only the first run of de73b5bb has a verdict, which was good.
 The lab's check of the logs takes over a minute on such a machine, so we ended the others before it, and two more runs never got under way together.
 
+## The runs of da83f2fd
+
+It is bc9ebe6c without the wave. It and de73b5bb, which has the data path of c8185a82, played the same seed on the same machines, once each.
+
+| | the floor | [de73b5bb](../bench/fleet/reports/0.4-pair-old.json) | [da83f2fd](../bench/fleet/reports/0.4-pair-new.json) | [with 27 dead nodes and three failing machines](../bench/fleet/reports/0.4-failures-2.json) |
+|---|--:|--:|--:|--:|
+| on the first node's disk | 3.8 / 44 | 81 / 175 | 60 / 159 | 58 / 156 |
+| half of the machines had finished | **40** / 152 | **201** / 324 | **175** / 285 | 182 / 282 |
+| 90% had | 193 / 562 | 237 / 365 | 211 / 337 | 226 / 340 |
+| the last had | | 435 / 1,203 | 418 / 1,007 | 453 / 2,015 |
+| the publisher had its answer | | 261 / 390 | 235 / 361 | 246 / 390 |
+| the quickest 90%, in cores: nodes; lab; kernel and tunnels; stolen; idle | | 2.7; 0.25; 1.1; 0.6; 3.4 | 2.5; 0.25; 0.9; 0.7; 3.6 | 2.6; 0.26; 1.0; 0.65; 3.6 |
+| ... a node runs; waits for a core, % | | 8.6; 10.5 | 7.7; 9.1 | 8.0; 9.6 |
+| the last machine: cores stolen; a node waits for a core, %; a write, ms | | 4.3; 35; 6.9 | 4.1; 35; 5.2 | 4.7; 37; 8.1 |
+| copies on spares, millions | | 5.9 | 14.3 | 18.3 |
+
+- **Four fifths of the gain in the wait came before the first disk,** as the new seals were meant to give. The way down the trees is as long as before.
+- **Three failing machines raised the median machine's p99 from 272 to 308 ms,** against the calm of the same run. The last node's rose from 771 to 1,636 ms. That was a starved machine without a fault, which fell behind for a few seconds while the first failed machine caught up. We do not know whether that caused it.
+- The 37 million spares of bc9ebe6c were thus partly the wave or that run's slow machine, and partly the shorter timeout.
+- [After a power cut of all machines](../bench/fleet/reports/0.4-blackout-2.json) nothing acknowledged was lost, and the whole load flowed again 5 s after the restart. Two machines came up last, and needed 20 s to catch up.
+
 ## What stands in the way now
 
-The typical order takes 4.8 times as long as on the floor to reach half of the machines, so we are not within twice the limit.
+The typical order takes 4.4 times as long as on the floor to reach half of the machines, so we are not within twice the limit.
 
-- **Up to the 90%, nodes mostly wait, and for one another's turns.** Nearly half of the cores are idle. Of the 193 ms, 73 pass before the first disk, as an order waits for a seal every 100 ms and for three turns of agreement. The other 120 are about 6 ms a hop.
-  Turns are long because a deep torus goes to 10 ms at the first wait for a core, so that starved machines keep up. The next step is to let a path through machines with idle cores run on short turns, and a controller with idle cores seal sooner.
+- **Up to the 90%, nodes mostly wait, and for one another's turns.** Nearly half of the cores are idle. Of the 175 ms, 60 pass before the first disk, as an order waits for its seal and for three turns of agreement. The other 115 are about 6 ms a hop.
+  Turns are long because a deep torus goes to 10 ms at the first wait for a core, so that starved machines keep up. The next step is to let a path through machines with idle cores run on short turns.
 - **The long tail is one machine that has under three cores left for 32 nodes.** On one machine its nodes now take half the CPU for a MB, but no run at full size has shown that gain. They also read 68 MB/s back from their slow disk to supply one another, since the cache holds half a second. They should take such entries from a neighbour outside, or keep them in memory until the block has them.
 - **A node's 0.077 core is spread thinly.** In a profile of a healthy machine no function had 3% of the busy time. 32 daemons share the caches, and the same work takes 0.052 core on one machine with 512 nodes.
