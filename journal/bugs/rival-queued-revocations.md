@@ -12,7 +12,7 @@ But each node obeyed only the draft that it had logged first, and served the oth
 The sentinels still certify one draft. The other's controller is then free until that revocation is signed again, as its push says when it is repeated.
 To go on obeying a draft that has lost would stop a controller with no way to undo that.
 
-**What is left.** Of two drafts that are pushed at the same moment, one may be refused as a second draft after its controller has published it. It can still win. That is a race, and has no test.
+Of two drafts that were pushed at the same moment, one could be refused as a second draft after its controller had published it, and still win. A controller now refuses only a draft that it has neither sent nor logged. The other waits, and is told of its rival.
 
 **Cost.** Two controllers that revoke each other both stop. If no third is left, the revocation must be installed in a stop.
 

@@ -253,7 +253,7 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, c
     return {WaitStatus::kFailed, *reason};
   // The owner's value of that key may then be the older of the two.
   if (is_of_earlier_term && !has_come_down)
-    return {WaitStatus::kFailed, "a take-over has left it out"};
+    return {WaitStatus::kFailed, "a take-over may have left it out"};
   return parts.results.wait_status_of(value);
 }
 

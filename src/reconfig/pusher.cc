@@ -96,12 +96,22 @@ Result<ChangeProgress> Pusher::queue(const ManifestChange& change, Time now, Ori
                           obstacle.empty() ? "this controller has yet to deliver it" : obstacle};
   }
   if (queued->id() != change.id()) {
-    return fail(
-        "it is a second draft of version {}, for which another waits. Sign it again after that",
-        change.version);
+    if (!may_be_logged(change)) {
+      return fail(
+          "it is a second draft of version {}, for which another waits. Sign it again after that",
+          change.version);
+    }
+    wait += ". Another draft of its version waits too, and only one can win";
   }
   if (!change.revoked.empty()) wait += ". Meanwhile it stops the controllers that it revokes";
   return ChangeProgress{kValid, wait};
+}
+
+// Such a draft can still win, so it must not be refused.
+bool Pusher::may_be_logged(const ManifestChange& change) const {
+  const Digest id = change.id();
+  return queued_.has(id) || published_.contains(id) ||
+         (pending_.id == id && !pending_.data.empty());
 }
 
 // Checks the way from the queue's end to this change, and returns its first step.
@@ -209,6 +219,7 @@ Time Pusher::step(Time now) {
   if (!seq) return wake;
   pending_.data = Bytes();
   pending_.published_at = now;
+  published_.insert(pending_.id);
   return now;
 }
 

@@ -54,6 +54,7 @@ class Pusher {
   // Returns what keeps it from being published, if anything does.
   std::string publish(const ManifestChange& change, bool confirms, Time now, Origin asker);
   Result<ChangeProgress> queue(const ManifestChange& change, Time now, Origin asker);
+  bool may_be_logged(const ManifestChange& change) const;
   Result<const ManifestChange*> first_to_queue(const ManifestChange& change) const;
   Time push_queued(Time now);
   Result<ChangeProgress> follow_certified(const ManifestChange& change, Time now) const;
@@ -66,6 +67,7 @@ class Pusher {
   const QueuedRevocations& queued_;
   const Publish publish_;
   Pending pending_;
+  std::set<Digest> published_;  // Only changes that the site keys have signed get in.
   std::map<ManifestVersion, ManifestChange> waiting_;  // pushed here while a fence waited
   Time pushed_queued_at_ = Time::min();
   size_t repeats_ = 0;

@@ -31,6 +31,8 @@ class QueuedRevocations {
 
   // With any other changes that they follow.
   const std::vector<ManifestChange>& changes() const { return changes_; }
+  // Whether it is one of those, or a rival of one.
+  bool has(const Digest& id) const { return ids_.contains(id); }
   bool revokes(Source source) const;
   // The version that one more would have to follow. Null if nothing waits.
   const ManifestPtr& last_version() const { return last_; }

@@ -106,7 +106,7 @@ class OtherOwners(WaitingTest):
         change = sign(self, options=["--base", self.dir / "base", "--state-of", 0, "--good-state-until", receipt])
         run("toruscast", "config", "push", change, "--socket", self.nodes[4].socket)  # It exits 1 for this topic.
         wait_until(lambda: manifest_version(self.node) > version, "the good seq is in force")
-        self.assert_unmet(self.launch("job", table), "job", "a take-over has left it out")
+        self.assert_unmet(self.launch("job", table), "job", "a take-over may have left it out")
 
     def test_a_value_that_was_dropped_before_its_source_became_a_standby_fails_the_job(self):
         change_manifest(self, controller_setting(0, **KEEPS_TABLES), controller_setting(4, **KEEPS_TABLES))

@@ -1,5 +1,6 @@
 // Two drafts of one version revoke different controllers while an earlier fence waits.
 #include "manifest/encoding.h"
+#include "reconfig/tuning.h"
 #include "tests/standby/standby_fixture.h"
 
 namespace toruscast::lab {
@@ -7,13 +8,33 @@ namespace {
 
 class RivalRevocations : public Standby {
  protected:
-  // As a controller does that has logged no other draft.
-  void publish_revocation(Source source, const Manifest& parent) {
+  reconfig::ManifestService& manifests() { return at(world.kCarrier).manifests(); }
+  Result<reconfig::ChangeProgress> push(const ManifestChange& change) {
+    return manifests().pusher().push(change, world.clock().now());
+  }
+  // Returns the version that a further change must follow.
+  ManifestPtr revoke_without_a_fence() {
+    world.kill(world.host(a));
+    for (const Port port : {Port(0), Port(2), Port(4)})
+      world.kill(world.shape().neighbour(world.host(a), port));
+    const ManifestChange first = world.sign_revocation({a});
+    const auto waits = [&] {
+      std::ignore = push(first);
+      return manifests().queued().last_version() != nullptr;
+    };
+    EXPECT_TRUE(world.run_until(waits, 10s));
+    return manifests().queued().last_version();
+  }
+  ManifestChange sign_revocation(std::vector<Revocation> revoked, const Manifest& parent) {
     ManifestChange change = change_after(parent);
-    change.revoked = {{source}};
+    change.revoked = std::move(revoked);
     change = SimSite::sign(std::move(change));
     world.ledger().manifest_audit().note_signed(change);
-    const Bytes data = encode_change(change);
+    return change;
+  }
+  // As a controller does that has logged no other draft.
+  void publish_revocation(Source source, const Manifest& parent) {
+    const Bytes data = encode_change(sign_revocation({{source}}, parent));
     world.ledger().manifest_audit().note_published(data);
     const std::string key = reconfig::message_key(parent.version);
     force(world.kCarrier, {.topic = kManifestTopic, .key = key, .data = data});
@@ -27,17 +48,8 @@ class RivalRevocations : public Standby {
 };
 
 TEST_F(RivalRevocations, BothAreObeyedAlsoAfterARestart) {
-  world.kill(world.host(a));
-  for (const Port port : {Port(0), Port(2), Port(4)})
-    world.kill(world.shape().neighbour(world.host(a), port));
-  const ManifestChange first = world.sign_revocation({a});
-  reconfig::ManifestService& manifests = at(world.kCarrier).manifests();
-  const auto waits = [&] {
-    std::ignore = manifests.pusher().push(first, world.clock().now());
-    return manifests.queued().last_version() != nullptr;
-  };
-  ASSERT_TRUE(world.run_until(waits, 10s));
-  const ManifestPtr parent = manifests.queued().last_version();
+  const ManifestPtr parent = revoke_without_a_fence();
+  ASSERT_TRUE(parent);
 
   for (const Source source : {b, c}) {
     publish_revocation(source, *parent);
@@ -48,6 +60,28 @@ TEST_F(RivalRevocations, BothAreObeyedAlsoAfterARestart) {
   world.machine(kReader).start();
   EXPECT_TRUE(is_stopped_at_reader(b));
   EXPECT_TRUE(is_stopped_at_reader(c));
+}
+
+TEST_F(RivalRevocations, OnlyADraftThatWasNeverSentIsRefused) {
+  const ManifestPtr parent = revoke_without_a_fence();
+  ASSERT_TRUE(parent);
+  world.run_for(reconfig::kPushPatience);
+  const ManifestChange second = sign_revocation({{c}}, *parent);
+  publish_revocation(b, *parent);
+
+  bool was_refused = false;
+  const auto both_are_logged = [&] {
+    was_refused |= !push(second);
+    return manifests().queued().revokes(b) && manifests().queued().revokes(c);
+  };
+  ASSERT_TRUE(world.run_until(both_are_logged, 10s));
+  ASSERT_NE(manifests().queued().changes().back().id(), second.id());
+  EXPECT_FALSE(was_refused);
+
+  // By now the controller has gone back to repeating the queue, and has forgotten that push.
+  world.run_for(reconfig::kPushPatience + reconfig::kRepeatQueuedEvery);
+  EXPECT_TRUE(push(second));
+  EXPECT_FALSE(push(sign_revocation({{b}, {c}}, *parent)));
 }
 
 }  // namespace
