@@ -359,7 +359,7 @@ Two cases of `test_trimmed_unsettled.py` failed in CI because a retry was acknow
 
 ## Long turns
 
-No second reader has checked these yet. They test the pacer's rules, which [have changed](long-turns.md), and no fault.
+They test the pacer's rules, which [have changed](long-turns.md), and no fault. A second reader found that each still pins an exact figure, and that every rule which remains has a case.
 
 - `Pacer.RestsLongerOnAMachineThatIsShortOfCores` expects 10 ms in place of 2.5 for waits of 0.6 ms on a deep torus. `StarvedPacer.TakesItSoonAfterAMachineFills` keeps the old figure for a shallow one.
 - `Pacer.KeepsToAFixedInterval` is now `KeepsToTheSitesPaceWhileCoresSuffice` and `DoublesTheSitesPaceWhenTheyDoNot`, since `pace_us` no longer pins the interval. `GathersMessagesLonger...` gets its 2.5 ms from slow links.
@@ -479,9 +479,39 @@ The slowest nodes of an overloaded cluster are now [held at half of their window
 ## An entry that was not yet everywhere
 
 Seed 240 at level 2 called a node falsely ready for lacking an entry "which every node once had". That entry had first been decided 0.8 ms before, as the calm was ending, and the node had never had it.
-The ledger now takes an entry for being everywhere only if each running node has it on disk. No seed plays differently. A second reader has yet to check this.
+The ledger now takes an entry for being everywhere only if each running node has it on disk. No seed plays differently.
+
+A second reader agrees that the old ledger was wrong. The mark falls only to what a running node has on disk, just after the calm has made every node deliver every seq. So it excuses no entry that all once had.
 
 ## A plane that was ready beside unsettled orders
 
 `test_a_plane_that_is_cut_off_says_so_and_catches_up` failed once, when a node was `ready` while three of the four trees had brought it the first of 100 orders. Those had only the early answer, and could not settle during the cut.
-[`ready` says nothing of such orders](../docs/design/readiness.md#what-ready-does-not-say), so the test had passed only by missing that moment. It now pauses the plane until they have been settled for 2 s, and then asserts what it did before. A second reader has yet to check this.
+[`ready` says nothing of such orders](../docs/design/readiness.md#what-ready-does-not-say), so the test had passed only by missing that moment. It now pauses the plane until they have been settled for 2 s, and then asserts what it did before.
+
+A second reader agrees that the test was wrong, and not the system. The limits of 0.3.0 also said that `ready` says nothing of an unsettled order.
+Its stricter rule, that a node awaits what three trees name, held only while the stream had moved there within 0.5 s. This stream had not moved at all, so by our reading 0.3.0 would have said `ready` too.
+The old and the new form each ran three times with two planted bugs. Both always caught old statements that keep a node ready. Neither caught a node that is ready as soon as it hears a quorum, since the plane catches up within one poll. The simulator has a planted bug for that.
+
+## A second reading of the checks that went between 7f65d954 and de73b5bb
+
+A model that had written none of these changes read them, and ran the old forms of the back-pressure tests.
+
+- **Back-pressure.** With node 13 at a quarter of the capacity, `OneSlowNodeMore…` still keeps its lag within 105 MiB. That node is now waited for, as documented, so the old rate and list of names were rightly given up. The first 45 s are under the same bound.
+  The rack's outage of 1 s still passes, and had gone without cause. Answers for only 200 ms fail, because they fall between two calls and such nodes are simply silent. So 500 ms is the same fault as before: one answer in each spell.
+  The bounds of `deep_torus_test` are looser by design, and stay below the point at which a node loses a message.
+- **Cursors.** The tests that went demanded that a copy is a second cursor, which the changelog withdraws. Each that forbade a repeated order has a successor in `test_cursor_lineage` or `test_moved_cursor`, and the expected failures there must now pass. `test_apply_reports` demands a refusal where it expected a failure.
+- **`test_resending`** lost a case for daemons of 0.2.0, which the clients no longer support. Its plain ids are in `test_plain_ids`.
+- **`test_trimmed_unsettled`** runs its cases of level 1 at levels 2 and 3, and two expected failures must now pass. `ShortOutage` accepts an acknowledgement only with the holders to prove it.
+- **`test_forgery`** demands the same phrase, in the field that keeps it. `alerts_test.yml` keeps every input and time.
+- **The samples** of 0.1.0 and their tests remain, and only the scripts that made them went. **Looser:** no sample of 0.2.0 or 0.3.0 had its power cut in mid-traffic, as one of 0.1.0 had.
+- **`tests/planted/run`** checks the catching seed without the bug, where it swept all seeds without any. That proves the same. `.ci/run` still fails if any stage does, and what it leaves to `make soak` is listed above.
+
+## The last races
+
+Each old form was made to fail by the delay that is named, and the new form passes with it.
+
+- **`test_in_a_race_with_the_trees…`** (7 s before the neighbours start). A publish that is refused after its whole hold of 5 s is now followed by another. The answer must still be seq 5.
+- **`test_dropped_topic`** (12 s more of the cut). If the publish ends unsettled, which it may after 5 s, its retry waits in its place. Neither may be acknowledged, and the last must name the dropped keys.
+- **The liar of `test_back_pressure`** (4 s before each batch) now also creeps by one seq a second, so it is never given up for standing still.
+- **`scenario/frame-flood`** (one core) counted no overdraft, and none was due, since no neighbour could spend a tenth of its time on the flood. The scenario keeps its load and its other checks. `cluster/frame_flood` waits for the overdraft, and fails without the flood.
+- **The known issue of `test_passed_descriptors`** (one stop of a splicing process) is skipped if it does not show and a splice has been interrupted. If none has, that still fails the test.

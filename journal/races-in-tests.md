@@ -51,15 +51,13 @@ Three tests went on too early in other ways: one wiped a running node, one kille
 
 **A group is near CTest's limit.** `cluster/renumbering/Renumbering` took 192 of its 300 s, and is now two groups.
 
+**The product's own patience is taken to suffice.** A publish is held for 5 s and waits 10 s for a quorum, and a node that stands still is given up after 10 s. [Five tests](changed-tests.md#the-last-races) now go on past such a limit, or wait for the event itself.
+
 ## What we left
 
 These failed in those runs too. Each takes a delay that CI should not have.
 
 - A node whose links lag by 400 ms all the time calls them slow now and then, as it should, and `get` refuses.
-- A recovering controller holds a publish for 5 s, within which `test_in_a_race_with_the_trees…` must start six neighbours. It failed once, when the test itself stood still for 4 s and then for 3 s.
-- `test_dropped_topic` must push a change and mend its cables within the 10 s for which a controller waits for a quorum. It failed twice, once with delays of 2 s in the test and once on starved cores.
-- The liar of `test_back_pressure` is given up if fewer than 100 messages are published in 10 s, as with a controller whose links lag.
 - `BesideSlowSentinels` needs its five large values to take under 10 s, and a rise of the level needs every node to answer a roll call within 3 s.
-- Under `tests/jitter` the known issue in `test_passed_descriptors` did not show once. Our guess is that the hold interrupted the `splice` that keeps the pipe locked, which a busy machine does not do.
 
 Our first guess was that stalls of the clients would find the most, since the tests of `apply` assert exact lists. They found nothing new.

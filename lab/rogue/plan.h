@@ -39,8 +39,10 @@ struct Act {
   Kind kind = kLie;
   Time from = Time::min();
   Time until = Time::max();
-  uint64_t gang = 0;         // liars of one gang tell the same lie
-  uint64_t per_s = 0;        // ids that it invents, or times that it closes and reopens the spares
+  uint64_t gang = 0;  // liars of one gang tell the same lie
+  // Ids that it invents, times that it closes and reopens the spares, or seqs that it admits to
+  // beyond `percent`.
+  uint64_t per_s = 0;
   uint64_t ahead = 0;        // it calls overdue the entry that lies this far past its next one
   bool into_spares = false;  // it sprays into every family, whether the lanes are open or not
   Duration delay{};          // of its shards, or of its syncs

@@ -180,9 +180,12 @@ void Rogue::change_acts(Time now) {
 // The first report of an answer is the node's own.
 void Rogue::claim_to_be_slow(const Act& act, Port port, RollAnswer answer) {
   rollcall::PositionReport own = rollcall::read_position(answer.reports, 0);
-  std::optional<uint32_t>& from = stream_of(*newest_settings_.controller(answer.source)).slow_from;
-  if (!from) from = own.next_seq;
-  own.next_seq = *from + uint32_t((own.next_seq - *from) * act.percent / 100);
+  auto& from = stream_of(*newest_settings_.controller(answer.source)).slow_from;
+  if (!from) from.emplace(own.next_seq, stepped_at_);
+  const auto [first_seq, since] = *from;
+  const uint32_t taken = own.next_seq - first_seq;
+  const double crept = double(act.per_s) * ((stepped_at_ - since) / 1.0s);
+  own.next_seq = first_seq + uint32_t(std::min<double>(taken, taken * act.percent / 100 + crept));
   scratch_.clear();
   append_report(scratch_, own);
   const ByteSpan others = answer.reports.subspan(scratch_.size());

@@ -44,7 +44,8 @@ class Rogue final : public LinkLayer {
     std::vector<Trees> families;
     std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link and in every family
     Index spares_asked_at;                // this node's next entry when it last asked for them
-    std::optional<uint32_t> slow_from;    // its first position since it began to claim to be slow
+    // Its first position since it began to claim to be slow, and when it gave that.
+    std::optional<std::pair<uint32_t, Time>> slow_from;
   };
   struct LateShard {
     Port port;

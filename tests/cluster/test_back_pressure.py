@@ -62,7 +62,8 @@ class SlowNode(faults.FaultTest):
         controller, liar = self.at(0, 13)
         faults.stop([controller, liar], signal.SIGTERM)
         faults.configure(controller, log={"retain_bytes": 64 << 20})
-        faults.start_rogue(liar, {"kind": "claim-slow", "percent": 1})
+        # It creeps on however slowly the test publishes, since a node that stands still for 10 s is given up.
+        faults.start_rogue(liar, {"kind": "claim-slow", "percent": 1, "per_s": 1})
         controller.start()
         controller.wait_ready()
         return controller

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import raw_client as raw
 from faults import (FaultTest, begin_again, configure, copy_folder, links_up, read_config, send_signal, start, stop,
@@ -224,10 +225,15 @@ class RestoredRack(Rack):
         for node in self.rack:
             copy_folder(node.folder / "backup", node.data)
 
-    def begin_to_publish(self, data):
-        (self.dir / "data").write_bytes(data)
-        return self.spawn("publish", "--socket", self.controller.socket, "--topic", "launch", "--json",
-                          self.dir / "data", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    def keep_a_publish_waiting(self, data: bytes) -> dict:
+        """A recovering controller refuses a publish once it has held it for 5 s, and the next takes its place."""
+        def answer() -> dict | None:
+            began = time.monotonic()
+            done = self.controller.try_command("publish", "--topic", "launch", "--json", input=data)
+            said = json.loads(done.stdout)
+            return None if said.get("outcome") == "refused" and time.monotonic() >= began + 5 else said
+
+        return wait_until(answer, "the controller takes it")
 
     def expect_it_to_say_that_it_has_forked(self):
         wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
@@ -268,10 +274,10 @@ class RestoredRack(Rack):
     def test_in_a_race_with_the_trees_a_waiting_publish_never_gets_a_used_seq(self):
         self.restore_after_three_more_messages()
         start([self.controller])
-        client = self.begin_to_publish(b"new")
-        start(self.acceptors)
-        answer, _ = client.communicate(timeout=PATIENCE_S)
-        self.assertEqual(json.loads(answer), {"source": 0, "seq": 5})
+        with ThreadPoolExecutor() as pool:
+            answer = pool.submit(self.keep_a_publish_waiting, b"new")
+            start(self.acceptors)
+        self.assertEqual(answer.result(), {"source": 0, "seq": 5})
         self.sent[0].append(b"new")
         self.publish(1)
         self.assert_delivered()

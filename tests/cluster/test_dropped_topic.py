@@ -1,6 +1,7 @@
 """A controller loses a state topic while it is cut off, and a client of it goes on publishing."""
 
 import subprocess
+import time
 import unittest
 
 import test_fence
@@ -24,6 +25,7 @@ class CutOffKeeper(FaultTest):
         self.give_topic_to(26, other=0)
         cut = self.lay_cables()
         before = keeper.publish(b"", "--wait", "all", topic="routes")["seq"]
+        cut_at = time.monotonic()
         cut.set()
         self.give_topic_to(0, other=26)
         publish = self.spawn(
@@ -31,8 +33,14 @@ class CutOffKeeper(FaultTest):
         )
         wait_until(lambda: keeper.delivered(26) > before or publish.poll() is not None, "its plane has the message")
         cut.clear()
-        self.assertIn(b"has dropped this controller's keys", publish.communicate(timeout=PATIENCE_S)[1])
-        self.assertNotEqual(publish.returncode, 0)
+        said, code = publish.communicate(timeout=PATIENCE_S)[1], publish.returncode
+        # A publish gives up on a quorum after 5 s at the soonest, and its retry then waits in its place.
+        while b"is not settled" in said and cut_at + 5 < time.monotonic() < cut_at + PATIENCE_S:
+            self.assertNotEqual(code, 0)
+            retry = keeper.try_command("publish", *LOCK)
+            said, code = retry.stderr, retry.returncode
+        self.assertIn(b"has dropped this controller's keys", said)
+        self.assertNotEqual(code, 0)
 
         self.give_topic_to(26, other=0)
         self.assert_fails(keeper.try_command("publish", *LOCK), "has dropped this controller's keys")

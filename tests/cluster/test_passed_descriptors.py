@@ -34,6 +34,10 @@ def has_stopped(thread: Path) -> bool:
     return "State:\tT" in status or ("State:\tD" in status and f"Tgid:\t{thread.name}\n" not in status)
 
 
+def times_asleep(process: subprocess.Popen[bytes]) -> int:
+    return int(Path(f"/proc/{process.pid}/status").read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+
 class PassedDescriptors(ClusterTest):
     SHAPE = "3"
     CONTROLLERS = (0,)
@@ -44,7 +48,7 @@ class PassedDescriptors(ClusterTest):
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.node = self.nodes[0]
-        self.splicers: list[subprocess.Popen[bytes]] = []
+        self.splicers: dict[subprocess.Popen[bytes], int] = {}  # Each had slept so often when it took its pipe.
         self.node.stop()
         self.start_on_an_old_kernel()
         self.never_reads = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=256))
@@ -157,9 +161,9 @@ class PassedDescriptors(ClusterTest):
         self.enterContext(unread)
         self.enterContext(splicer)
         self.addCleanup(splicer.kill)
-        self.splicers.append(splicer)
         splicer.stdout.readline()
         wait_until(lambda: "State:\tS" in Path(f"/proc/{splicer.pid}/status").read_text(), "it holds the pipe")
+        self.splicers[splicer] = times_asleep(splicer)
         return ends
 
     def connect_as(self, user: int) -> socket.socket:
@@ -231,6 +235,8 @@ class PassedDescriptors(ClusterTest):
     def test_nor_do_any_number_of_them_from_a_user_who_cannot_be_barred(self) -> None:
         self.pass_what_cannot_be_closed(MORE_THAN_THE_THREADS_TAKE)
         self.ask_as_a_plain_client()
+        if any(times_asleep(splicer) > before for splicer, before in self.splicers.items()):
+            self.skipTest("a tracer or a freezer has interrupted a splice, which lets the closes end")
 
 
 if __name__ == "__main__":
