@@ -241,4 +241,4 @@ It marks every stream as **in doubt**, and keeps a file `catching-up` in its dat
 The doubt about a stream ends once its log has all that a quorum have stated, of which eight are not in doubt. They must have spoken at least 2.5 s after the loss, since until then its old word can still settle an entry. It is not `ready` before that.
 So eight sentinels can be reimaged at once. It does not end while they have a version of the manifest that it lacks, or old images could make them all forget that version. Damage that may have taken the end of a stream puts that stream in doubt, in the same way.
 If the log has kept some entries, the file is `catching-up-after-damage`, and the doubt also ends once it has all that every sentinel has stated, sound or not.
-A [first boot](../docs/reference/configuration.md#first-boot) causes none.
+A [first boot](../docs/guide/install.md#4-first-boot-once) causes none.

@@ -53,7 +53,7 @@ A design without this limit would have the manifest only *allow* a level, and a 
 Larger batches were not tried. The model must pass each batch without the spare trees, which open only after a wait, and a batch that fails is halved. Planning for 40 controllers and checking the plan takes the unit test about a second.
 A hard limit of 64 nodes gave 65 batches, since the last nodes fitted none that had room.
 
-[The manual](../docs/guide/upgrades.md#what-a-roll-costs) has the waits during a roll.
+[A later section](#what-a-roll-costs) has the waits during a roll.
 
 ## The test's next release
 
@@ -90,6 +90,18 @@ If the whole cluster has that manifest, it takes no change but the rise, and mar
 | `tests/cluster/test_upgrade.py` | So do three sites of 0.1.0, after the changelog's steps. |
 | `tests/cluster/test_levels.py` | A cluster rolls to `toruscastd-next`, whose level 4 has another frame and other names for its segments. |
 | `make upgrade-test` | A cluster of the last release's programs, which it builds from Git's history, rolls forward under load, back, forward again and through the rise. CI does not run it. |
+
+## What a roll costs
+
+`bench/upgrade` rolls a cluster under load, with messages of 10 KB on average. The times are until the last healthy node has a message. All nodes shared four cores of a busy AMD EPYC host, with their logs on tmpfs.
+
+| Nodes | Messages a second | Restarts | Median | 99% | Longest |
+|--:|--:|--:|--:|--:|--:|
+| 48 | 300 | none | 41 ms | 100 ms | 169 ms |
+| 48 | 300 | 144, in each of three runs | 56 to 72 ms | 153 to 194 ms | 258 to 604 ms |
+| 256 | 10 | 768 | 181 ms | 620 ms | 912 ms |
+
+No message was lost or wrong. A roll has not been measured on 4,096 nodes or at the peak load.
 
 ## Details and rare cases
 
