@@ -9,6 +9,7 @@ include_directories(${PROJECT_SOURCE_DIR})
 toruscast_lab_folder(disk     toruscast_log toruscast_blobs)
 toruscast_lab_folder(rogue    toruscast_daemon)
 toruscast_lab_folder(sim      toruscast_lab_disk toruscast_lab_rogue)
+toruscast_lab_folder(appliers toruscast_lab_sim toruscast_apply)
 
 # Real clusters. Each folder depends only on those above it.
 toruscast_lab_folder(host     toruscast_base Threads::Threads)
@@ -24,7 +25,7 @@ toruscast_lab_folder(fleet    toruscast_lab_run toruscast_daemon)
 # A model of tail stalls, checked against the simulator.
 toruscast_lab_folder(stalls   toruscast_lab_sim toruscast_rollcall)
 
-toruscast_lab_folder(cli      toruscast_lab_fleet toruscast_lab_stalls)
+toruscast_lab_folder(cli      toruscast_lab_fleet toruscast_lab_stalls toruscast_lab_appliers)
 add_executable(toruscast-lab cli/main.cc)
 target_link_libraries(toruscast-lab PRIVATE toruscast_lab_cli)
 # The model of stalls and the real clusters each have an Outage.

@@ -9,6 +9,7 @@
 #include <sstream>
 #include <thread>
 
+#include "lab/appliers/apply_storm.h"
 #include "lab/cli/commands.h"
 #include "lab/sim/campaigns.h"
 
@@ -22,6 +23,7 @@ struct SimArguments {
   unsigned jobs = std::thread::hardware_concurrency();
   bool pairs = false;
   bool full_size = false;
+  bool apply = false;
   bool trace = false;
   bool keep_going = false;
   bool early_answers = false;
@@ -53,6 +55,10 @@ struct Totals {
   uint64_t acknowledged = 0;
   uint64_t large_values = 0;
   uint64_t reads = 0;
+  uint64_t orders_run = 0;
+  uint64_t restores = 0;
+  uint64_t revocations = 0;
+  uint64_t cursors_in_doubt = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
@@ -86,6 +92,10 @@ struct Totals {
     acknowledged += outcome.acknowledged;
     large_values += outcome.large_values;
     reads += outcome.reads;
+    orders_run += outcome.orders_run;
+    restores += outcome.restores;
+    revocations += outcome.revocations;
+    cursors_in_doubt += outcome.cursors_in_doubt;
     frames += outcome.frames;
     fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -123,7 +133,10 @@ Result<std::vector<uint64_t>> read_seeds(const std::string& path) {
 // Runs the `listed` seeds, or else the range in `options`. Seeds are handed out in order, so the
 // first that fails is found however many jobs there are.
 Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed) {
-  const auto run = options.pairs ? run_pair : options.full_size ? run_full_size : run_storm;
+  const auto run = options.pairs       ? run_pair
+                   : options.full_size ? run_full_size
+                   : options.apply     ? run_apply_storm
+                                       : run_storm;
   std::atomic<uint64_t> next = 0;
   const uint64_t end = listed.empty() ? options.count : listed.size();
   std::mutex mutex;
@@ -150,19 +163,7 @@ Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed)
   return totals;
 }
 
-Result<> simulate(SimArguments options) {
-  if (options.pairs && options.first + options.count > kPairs) {
-    return fail("there are {} pairs, numbered from 0", kPairs);
-  }
-  const auto listed =
-      options.seeds_file.empty() ? std::vector<uint64_t>() : read_seeds(options.seeds_file);
-  if (!listed) return fail("{}", listed.error());
-  std::signal(SIGABRT, name_the_seed);
-  std::signal(SIGSEGV, name_the_seed);
-  const Totals totals = run_all(options, *listed);
-  for (const auto& [seed, outcome] : totals.failures) {
-    fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
-  }
+void print_totals(const Totals& totals) {
   fmt::print(
       "{} runs, {} failed, {} stranded and {} excused by retention; "
       "{} messages acknowledged, {} frames\n",
@@ -195,9 +196,33 @@ Result<> simulate(SimArguments options) {
       "settling {} ms (bound {})\n",
       totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
       kDeliveryBound / 1ms, totals.slowest_settling / 1ms, kSettlingBound / 1ms);
+}
+
+void print_apply_totals(const Totals& totals) {
+  fmt::print("{} runs, {} failed; {} orders were run, beside {} restores and {} revocations\n",
+             totals.runs, totals.failures.size(), totals.orders_run, totals.restores,
+             totals.revocations);
+  fmt::print("{} cursors were in doubt, and were removed\n", totals.cursors_in_doubt);
+  fmt::print("fingerprint of all traffic: {:016x}\n", totals.fingerprint);
+}
+
+Result<> simulate(SimArguments options) {
+  if (options.pairs && options.first + options.count > kPairs) {
+    return fail("there are {} pairs, numbered from 0", kPairs);
+  }
+  const auto listed =
+      options.seeds_file.empty() ? std::vector<uint64_t>() : read_seeds(options.seeds_file);
+  if (!listed) return fail("{}", listed.error());
+  std::signal(SIGABRT, name_the_seed);
+  std::signal(SIGSEGV, name_the_seed);
+  const Totals totals = run_all(options, *listed);
+  for (const auto& [seed, outcome] : totals.failures) {
+    fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
+  }
+  options.apply ? print_apply_totals(totals) : print_totals(totals);
   if (totals.failures.empty()) return {};
-  return fail("a promise was broken; replay it with --seed {} --trace",
-              totals.failures.begin()->first);
+  return fail("a promise was broken; replay it with {}--seed {} --trace",
+              options.apply ? "--apply " : "", totals.failures.begin()->first);
 }
 
 }  // namespace
@@ -213,6 +238,9 @@ Action define_sim(CLI::App& command) {
       ->check(CLI::ExistingFile)
       ->excludes(seed, seeds, pairs);
   command.add_flag("--full-size", options->full_size, "16x16x16 with 40 sources")->excludes(pairs);
+  command
+      .add_flag("--apply", options->apply, "Run `apply` through crashes, restores and revocations")
+      ->excludes(pairs, "--full-size");
   command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--early-answers", options->early_answers,

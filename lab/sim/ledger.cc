@@ -147,9 +147,9 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
   std::vector<StoredMessage> parts;  // of one offer
   for (const StoredMessage& got : entry.messages()) {
-    if (Bytes scratch;
-        got.topic == left_out_ || (got.topic == kManifestTopic &&
-                                   manifest_audit_.note_published(decompress(got.data, scratch)))) {
+    if (Bytes scratch; left_out_.contains(got.topic) ||
+                       (got.topic == kManifestTopic &&
+                        manifest_audit_.note_published(decompress(got.data, scratch)))) {
       ++seq;
       continue;
     }
@@ -255,7 +255,9 @@ EntryPtr SimLedger::last_entry(Source source) const {
 }
 
 bool SimLedger::is_forced_jump(Source source, Seq first, Seq end) const {
-  if (!has_forced_ || end <= first || !has_forced_jump(end - first)) return false;
+  if (end <= first) return false;
+  const bool is_of_successors = has_unused_seqs_ && (end - first) % kSafeUnusedSeqs == 0;
+  if (!is_of_successors && !(has_forced_ && has_forced_jump(end - first))) return false;
   return std::ranges::none_of(streams_.at(source).decided, [&](const auto& each) {
     const Header& header = each.second->header();
     return header.count > 0 && header.first_seq < end && header.next_seq() > first;

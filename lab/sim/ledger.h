@@ -100,7 +100,7 @@ class SimLedger {
   // A node has adopted the fence that the sentinels have set before this generation.
   void fenced(Source source, Generation generation, const EntryId& last);
   // For a test that has clients of its own on this topic, and audits its messages itself.
-  void leave_out(std::string topic) { left_out_ = std::move(topic); }
+  void leave_out(std::string topic) { left_out_.insert(std::move(topic)); }
   // For a test that goes past the budget, where acceptors may vote for rival entries.
   void allow_rival_votes() { rival_votes_allowed_ = true; }
   // For a test in which a compromised controller makes nodes skip entries that none has decided.
@@ -121,7 +121,9 @@ class SimLedger {
   EntryPtr last_entry(Source source) const;
   Seq last_seq(Source source) const;
   void note_forced_recovery() { has_forced_ = true; }
-  // Whether a forced start has left out all the seqs from `first` to just before `end`.
+  void note_unused_seqs() { has_unused_seqs_ = true; }
+  // Whether a forced start or a successor has left out all the seqs from `first` to just before
+  // `end`.
   bool is_forced_jump(Source source, Seq first, Seq end) const;
   const std::vector<EntryPtr>& proposals(Source source) { return streams_[source].proposals; }
   uint64_t acknowledgements() const { return acknowledgements_; }
@@ -174,7 +176,8 @@ class SimLedger {
   bool rival_votes_allowed_ = false;
   bool skips_past_the_end_allowed_ = false;
   bool has_forced_ = false;
-  std::string left_out_;
+  bool has_unused_seqs_ = false;
+  std::set<std::string, std::less<>> left_out_;
   std::string violation_;
 };
 

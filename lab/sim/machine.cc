@@ -128,6 +128,7 @@ void Machine::start() {
   process_->trickster.set_seed(tricks_);
   if (!plan_.empty()) set_plan(plan_);
   network_.attach(id(), this);
+  if (clients_) clients_->note_started(*process_->replica);
   show_subscriber();
   wake();
 }
@@ -171,6 +172,7 @@ void Machine::adopt_while_running(Settings next) {
   if (process_->node().steps_down(next)) publisher_->lose_connection();
   process_->replica->adopt(std::move(next), clock_.now());
   process_->witness.note_new_sources();
+  if (clients_) clients_->note_adopted();
   for (size_t i = process_->subscriber.size(); i < settings_.controllers.size(); ++i)
     process_->subscriber.push_back({settings_.controllers[i].source});
 }
@@ -249,6 +251,7 @@ void Machine::end_process() {
   ledger_.supply().stopped(settings_);
   abandon_blob_jobs();
   if (publisher_) publisher_->lose_connection();
+  if (clients_) clients_->note_stopping();
   process_.reset();
   blob_disk_.jobs.clear();
   network_.attach(id(), nullptr);

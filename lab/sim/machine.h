@@ -4,6 +4,7 @@
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
 #include "lab/sim/interceptor.h"
+#include "lab/sim/local_clients.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
 #include "lab/sim/site.h"
@@ -58,6 +59,10 @@ class Machine final : public Host {
   // Asks for the value of that message's key, unless the node is down. The ledger judges the
   // answer.
   void read(MessageId id);
+  // It is told of all that happens from now on, unless it is null.
+  void set_clients(LocalClients* clients) { clients_ = clients; }
+  // The node takes a step soon, unless it is down.
+  void wake();
   void skip_gaps();
   bool force_recovery(std::optional<Source> source = {});
 
@@ -85,6 +90,7 @@ class Machine final : public Host {
 
   // From the next start on.
   void set_log_limits(LogLimits limits) { options_.log = limits; }
+  const LogLimits& log_limits() const { return options_.log; }
   Settings& settings() { return settings_; }
   void install(std::shared_ptr<const ManifestHistory> history) { installed_ = std::move(history); }
 
@@ -127,7 +133,6 @@ class Machine final : public Host {
   // Runs the method later, unless the process has died by then.
   template <void (Machine::*method)()>
   void schedule(Time when);
-  void wake();
   Time next_turn();
   void set_timer(Time when);
   void timer_fired();
@@ -177,6 +182,7 @@ class Machine final : public Host {
   blobs::MemoryDisk blob_disk_;
   bool is_blob_disk_hung_ = false;
   std::optional<Publisher> publisher_;
+  LocalClients* clients_ = nullptr;
 
   std::unique_ptr<Process> process_;
   uint64_t life_ = 0;  // counts starts and stops

@@ -105,6 +105,10 @@ void Machine::step() {
     if (due) *due <= now ? wake() : set_timer(*due);
     return !due;
   });
+  if (clients_) {
+    const Time due = clients_->serve(now);
+    due <= now ? wake() : set_timer(due);
+  }
   if (ever_damaged_) check_readiness();
   check_quorum();
   // A repair in place leaves nothing for the next start to find, so this cannot wait until then.
@@ -157,6 +161,7 @@ void Machine::finish_commit() {
   process_->replica->finish_commit(std::move(process_->commit), clock_.now());
   ledger_.quorum_audit().note_disk(settings_, process_->log);
   show_subscriber();
+  if (clients_) clients_->note_commit();
   if (process_->urgency.disk) process_->has_urgent_work = true;
   wake();
 }

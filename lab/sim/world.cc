@@ -27,7 +27,7 @@ World::World(WorldOptions options)
   for (NodeId node : options_.controllers) {
     const KeyPair key = make_key(options_.algorithm, node, Generation());
     signing_keys_[Source(node.value)] = key.signer;
-    settings.controllers.push_back({Source(node.value), node, {"routes"}, {{key.verifier}}});
+    settings.controllers.push_back({Source(node.value), node, options_.topics, {{key.verifier}}});
     settings.controllers.back().state_topics = options_.state_topics;
     settings.controllers.back().rate.guaranteed_bytes_per_s = options_.guaranteed_bytes_per_s;
   }

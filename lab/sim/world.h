@@ -34,6 +34,7 @@ struct WorldOptions {
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output
   Level level = kThirdLevel;
+  std::vector<std::string> topics{"routes"};  // of each controller
 };
 
 class World {

@@ -6,9 +6,10 @@
 
 #include "apply/apply.h"
 #include "apply/order_reader.h"
+#include "apply/process_runner.h"
 #include "apply/ran_orders_file.h"
-#include "apply/stop_requests.h"
 #include "apply/unsaved_results.h"
+#include "client/env.h"
 #include "client/failed_start.h"
 #include "client/state_keys.h"
 #include "client/while_waiting.h"
@@ -20,7 +21,6 @@ namespace toruscast::cli {
 namespace {
 
 using client::Delivery;
-using std::chrono::steady_clock;
 
 // This often it asks the node how its streams stand, and saves a cursor that has only passed other
 // messages. Losing that much of the cursor repeats nothing.
@@ -42,8 +42,11 @@ constexpr int kCannotRun = 127;
 // gets a turn in it while a key is due.
 class Applier {
  public:
-  Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held, RanOrdersFile& ran)
-      : options_(options),
+  Applier(const ApplyOptions& options, ProcessRunner& runner, CursorFile& cursor, HeldKeys& held,
+          RanOrdersFile& ran)
+      : stops_(runner.catch_stop_requests()),
+        options_(options),
+        runner_(runner),
         cursor_(cursor),
         ran_(ran),
         restore_check_(options, cursor),
@@ -101,12 +104,12 @@ class Applier {
   }
 
   void talk_to_node() try {
-    const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
+    const client::WaitLimit limit(client::env().now() + trials_.time_left());
     give_up_at_ = Time::max();
     const client::WhileWaiting chore([this] { mind_runs(); });
     report_version_if_due();
     if (is_stopping_) return;
-    if (steady_clock::now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
+    if (client::env().now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_) ask_about_prerequisites();
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
@@ -118,7 +121,7 @@ class Applier {
     reader_.reset();
     queue_.set_waiting_aside();
     end_of_log_ = {};  // it is found again, after the orders that were waiting before it
-    refresh_at_ = steady_clock::now() + kRetryEvery;
+    refresh_at_ = client::env().now() + kRetryEvery;
   }
 
   // For every wait for the daemon. It throws once a request to stop has waited long enough.
@@ -126,7 +129,7 @@ class Applier {
     finish_ended_runs();
     save_results();
     keep_alive();
-    const Time now = steady_clock::now();
+    const Time now = client::env().now();
     if (is_stopping_) give_up_at_ = std::min(give_up_at_, now + kLastAnswerWait);
     if (now >= give_up_at_)
       throw client::Error("the daemon does not answer, and `apply` is stopping");
@@ -135,18 +138,18 @@ class Applier {
 
   // Until the witnesses have the version, a restored cursor would run the latest orders again.
   void report_version_if_due() {
-    if (!reader_ || steady_clock::now() < restore_check_.report_due_at()) return;
+    if (!reader_ || client::env().now() < restore_check_.report_due_at()) return;
     const client::WhileWaiting chore([this] { mind_runs(); });
     restore_check_.report();
   }
 
   // An answer about state can wait for the sentinels for seconds, and orders do not need those.
   void ask_about_state(const std::function<void()>& ask) {
-    const Time slow_at = steady_clock::now() + kRetryEvery;
+    const Time slow_at = client::env().now() + kRetryEvery;
     std::exception_ptr failure;  // It is kept from the Reconciler, which would only try again.
     const client::WhileWaiting chore([&] {
       mind_runs();
-      if (failure || steady_clock::now() < slow_at) return;
+      if (failure || client::env().now() < slow_at) return;
       try {
         const client::WhileWaiting inner_chore([this] { mind_runs(); });
         if (may_read()) stop_reading_at(reader_->read_orders());
@@ -163,16 +166,16 @@ class Applier {
   }
 
   void ask_about_prerequisites() {
-    const std::vector<MessageName> names = queue_.gate().take_questions(steady_clock::now());
+    const std::vector<MessageName> names = queue_.gate().take_questions(client::env().now());
     std::vector<std::pair<uint32_t, uint64_t>> after;
     for (const auto& [source, seq] : names) after.emplace_back(source.value, seq.value);
     const std::vector<client::Prerequisite> answers = client::prerequisites(options_.socket, after);
     for (size_t i = 0; i < names.size(); ++i) queue_.gate().note_answer(names[i], answers[i]);
-    queue_.pass_gate(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+    queue_.pass_gate(client::env().unix_ms());
   }
 
   void report_overdue_orders() {
-    const Time now = steady_clock::now();
+    const Time now = client::env().now();
     if (options_.stuck_after_s == 0 || (now < overdue_at_ && queue_.gate().size() > 0)) return;
     overdue_at_ = now + kRetryEvery;
     auto phrases = queue_.gate().overdue(
@@ -209,7 +212,7 @@ class Applier {
     }
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();
-    refresh_at_ = steady_clock::now() + (!reader_->is_subscribed()    ? kPollEvery
+    refresh_at_ = client::env().now() + (!reader_->is_subscribed()    ? kPollEvery
                                          : reader_->awaits_a_source() ? kRetryEvery
                                                                       : kRefreshEvery);
   }
@@ -225,7 +228,7 @@ class Applier {
 
   void refresh_after_failure() {
     if (reader_ && queue_.has_waiting_order()) reader_->refresh_after_failure();
-    refresh_at_ = steady_clock::now() + kRefreshEvery;
+    refresh_at_ = client::env().now() + kRefreshEvery;
   }
 
   void stop_reading_at(Result<> outcome) {
@@ -244,7 +247,7 @@ class Applier {
       if (reconciler.owes_report() && !queue_.has_state_turn(topic))
         reconciler.report_passed_deletions();
       reconciler.report_passed_values();
-      if (state_due_at(topic) <= steady_clock::now())
+      if (state_due_at(topic) <= client::env().now())
         queue_.add({{.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true});
     }
     start_waiting_runs(/*only_orders=*/false);
@@ -380,8 +383,8 @@ class Applier {
   }
 
   void launch(Run& run) {
-    Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock(),
-                                             trials_.is_on_trial(run.delivery));
+    Result<Handler> handler = runner_.start(options_.command, run.delivery, cursor_.lock(),
+                                            trials_.is_on_trial(run.delivery));
     run.holds_up_others = run.is_serial;
     reporter_.began(run.delivery, run.holds_up_others);
     run.delivery.message.data = std::string();  // a job may last for days
@@ -392,9 +395,9 @@ class Applier {
 
   // Until there is something to do. It finishes the runs that have ended.
   void wait() {
-    std::vector<pollfd> events{{stops_.fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
+    std::vector<pollfd> events{{stops_->fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
     for (const auto& run : queue_.running()) events.push_back({run->handler->fd(), POLLIN});
-    const Time now = steady_clock::now();
+    const Time now = client::env().now();
     Time wake = is_stopping_ ? save_at_ : std::min(save_at_, refresh_at_);
     wake = std::min(wake, now + trials_.time_left());
     if (reader_ && !is_stopping_) wake = std::min(wake, queue_.gate().next_question_at());
@@ -404,12 +407,12 @@ class Applier {
     }
     if (may_read() && reader_->has_more()) wake = now;
     const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
-    ::poll(events.data(), events.size(), static_cast<int>(patience.count()));
+    client::env().poll(events, patience);
     finish_ended_runs();
   }
 
   void take_stop_request() {
-    const StopRequests::Sender sender = stops_.take();
+    const StopRequests::Sender sender = stops_->take();
     is_stopping_ |= sender != StopRequests::kNobody;
     // The runs are outside the terminal's group, so Ctrl-C would not reach them by itself.
     for (const auto& run : queue_.running()) {
@@ -504,8 +507,8 @@ class Applier {
   }
 
   void save_if_due() {
-    if (steady_clock::now() < save_at_) return;
-    save_at_ = steady_clock::now() + kRefreshEvery;
+    if (client::env().now() < save_at_) return;
+    save_at_ = client::env().now() + kRefreshEvery;
     save();
   }
 
@@ -535,8 +538,9 @@ class Applier {
     }
   }
 
-  StopRequests stops_;  // first, so that a stop takes effect last
+  const std::unique_ptr<StopRequests> stops_;  // first, so that a stop takes effect last
   const ApplyOptions& options_;
+  ProcessRunner& runner_;
   CursorFile& cursor_;
   RanOrdersFile& ran_;
   RestoreCheck restore_check_;
@@ -566,7 +570,7 @@ class Applier {
   bool has_checked_ = false;  // the node's streams, at least once
 };
 
-Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
+Result<> open_and_run(const ApplyOptions& options, ProcessRunner& runner, bool& has_started) try {
   if (options.name.size() > kMaxNameBytes)
     return fail("--name has at most {} bytes", kMaxNameBytes);
   if (options.only.bytes() > KeyFilter::kMostBytes) return fail("{}", KeyFilter::kTooLarge);
@@ -604,7 +608,7 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
   has_started = true;
-  return Applier(options, *cursor, *held, *ran).run();
+  return Applier(options, runner, *cursor, *held, *ran).run();
 } catch (const client::Error& error) {
   return fail("{}", error.what());
 }
@@ -612,8 +616,13 @@ Result<> open_and_run(const ApplyOptions& options, bool& has_started) try {
 }  // namespace
 
 Result<> apply(const ApplyOptions& options) {
+  ProcessRunner runner;
+  return apply_with(options, runner);
+}
+
+Result<> apply_with(const ApplyOptions& options, ProcessRunner& runner) {
   bool has_started = false;
-  Result<> outcome = open_and_run(options, has_started);
+  Result<> outcome = open_and_run(options, runner, has_started);
   if (!outcome && !has_started) {
     client::report_failed_start(
         options.socket, options.name.empty() ? name_of_cursor(options.cursor) : options.name,

@@ -11,6 +11,8 @@
 
 namespace toruscast::cli {
 
+class ProcessRunner;
+
 struct ApplyOptions {
   std::string socket;
   std::vector<std::string> topics;
@@ -52,5 +54,6 @@ struct ApplyOptions {
 
 // Returns its failure, or throws client::Error.
 Result<> apply(const ApplyOptions& options);
+Result<> apply_with(const ApplyOptions& options, ProcessRunner& runner);
 
 }  // namespace toruscast::cli

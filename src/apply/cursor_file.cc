@@ -5,8 +5,8 @@
 
 #include <cstring>
 #include <nlohmann/json.hpp>
-#include <random>
 
+#include "client/env.h"
 #include "command/json.h"
 #include "command/message_line.h"
 #include "command/output.h"
@@ -299,8 +299,7 @@ void CursorFile::rename(std::string name) {
 }
 
 void CursorFile::make_secret() {
-  std::random_device entropy;
-  while (secret_.size() < 32) secret_ += fmt::format("{:08x}", entropy());
+  while (secret_.size() < 32) secret_ += fmt::format("{:08x}", client::env().random());
 }
 
 bool CursorFile::set_digest(const Digest& digest) {

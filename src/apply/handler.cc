@@ -19,19 +19,12 @@
 #include <set>
 
 #include "base/time.h"
+#include "client/env.h"
 #include "command/json.h"
 #include "command/output.h"
 
 namespace toruscast::cli {
 namespace {
-
-// What a guard writes to `apply`, in one piece.
-struct Report {
-  int start_error = 0;  // an errno
-  int status = 0;       // as from waitpid()
-  size_t error_bytes = 0;
-  char error[256] = {};
-};
 
 struct Pipe {
   Pipe() {
@@ -59,7 +52,7 @@ struct SocketPair {
 };
 
 [[noreturn]] void give_up_starting(int report) {
-  const Report failure{.start_error = errno};
+  const GuardReport failure{.start_error = errno};
   ::_exit(::write(report, &failure, sizeof failure) > 0 ? 127 : 1);
 }
 
@@ -230,7 +223,7 @@ class ErrorRelay {
     const ssize_t got = ::read(from_.get(), text.data(), bytes);
     if (got == 0) from_ = Fd();
     text.resize(std::max<ssize_t>(got, 0));
-    start_ += text.substr(0, sizeof Report::error - start_.size());
+    start_ += text.substr(0, sizeof GuardReport::error - start_.size());
     unwritten_ += text;
   }
 
@@ -239,9 +232,9 @@ class ErrorRelay {
   std::string unwritten_;
 };
 
-// Runs between `apply` and the program, and writes a Report. If `apply` is killed or the program
-// fails, it ends all that the program has started, which could otherwise install an old message
-// after a newer one. It shares the cursor's lock, so the next `apply` waits for that.
+// Runs between `apply` and the program, and writes a GuardReport. If `apply` is killed or the
+// program fails, it ends all that the program has started, which could otherwise install an old
+// message after a newer one. It shares the cursor's lock, so the next `apply` waits for that.
 [[noreturn]] void guard(std::vector<std::string>& command, int input, int report, int lock,
                         pid_t apply) {
   sigset_t all;
@@ -261,7 +254,7 @@ class ErrorRelay {
   errors.writing = Fd();
 
   ErrorRelay relay(std::move(errors.reading));
-  Report outcome;
+  GuardReport outcome;
   bool is_killed = false;
   while (::getppid() == apply && !has_ended(program, outcome.status)) {
     pollfd events[] = {{signals.get(), POLLIN}, relay.wanted(), {is_killed ? -1 : report, POLLIN}};
@@ -299,7 +292,7 @@ bool raise_file_limit(size_t files) {
 }
 
 bool has_expired(const client::Delivery& delivery) {
-  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const uint64_t now_ms = client::env().unix_ms();
   return delivery.message.expires_unix_ms > 0 && delivery.message.expires_unix_ms <= now_ms;
 }
 
@@ -332,9 +325,7 @@ Result<Handler> Handler::start(std::vector<std::string> command, const client::D
     close_all_but(kept);
     guard(command, input.get(), report.writing.get(), lock, parent);
   }
-  Handler handler;
-  handler.report_ = std::move(report.reading);
-  return handler;
+  return Handler(std::move(report.reading));
 }
 
 void Handler::kill() const { ::shutdown(fd(), SHUT_WR); }
@@ -342,7 +333,7 @@ void Handler::kill() const { ::shutdown(fd(), SHUT_WR); }
 void Handler::interrupt() const { ::send(fd(), "i", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 
 Result<Exit> Handler::finish() const {
-  Report report;
+  GuardReport report;
   ssize_t got = ::read(fd(), &report, sizeof report);
   // A guard that has ended with an interruption unread leaves this error ahead of its report.
   if (got < 0 && errno == ECONNRESET) got = ::read(fd(), &report, sizeof report);

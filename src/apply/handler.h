@@ -23,6 +23,14 @@ struct Exit {
   std::string describe() const;
 };
 
+// What the process that guards a run writes to `apply` at its end, in one piece.
+struct GuardReport {
+  int start_error = 0;  // an errno
+  int status = 0;       // as from waitpid()
+  size_t error_bytes = 0;
+  char error[256] = {};
+};
+
 // One run of the program, in a session and process group of its own. If the program fails or this
 // process dies, all that the program has started is killed.
 class Handler {
@@ -31,6 +39,8 @@ class Handler {
   // the run has ended, even if this process does not.
   static Result<Handler> start(std::vector<std::string> command, const client::Delivery& delivery,
                                int lock, bool is_on_trial = false);
+  // For a run whose guard holds the other end of this socket.
+  explicit Handler(Fd report) : report_(std::move(report)) {}
 
   // It is readable once the run has ended.
   int fd() const { return report_.get(); }

@@ -1,6 +1,7 @@
 #include "apply/order_reader.h"
 
 #include "apply/ran_orders.h"
+#include "client/env.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "command/output.h"
@@ -285,7 +286,7 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
       print_of(order, frame.blob.is_set() ? std::optional(frame.blob.value.sha256) : std::nullopt);
   queue_.add({.delivery = std::move(order),
               .is_serial = !is_job,
-              .check = {frame.blob.value.sha256, std::chrono::steady_clock::now()},
+              .check = {frame.blob.value.sha256, client::env().now()},
               .print = print});
   return {};
 }

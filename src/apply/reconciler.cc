@@ -4,6 +4,7 @@
 #include <sysexits.h>
 
 #include "apply/handler.h"
+#include "client/env.h"
 #include "client/state_keys.h"
 #include "command/output.h"
 #include "state/value.h"
@@ -13,7 +14,6 @@ namespace toruscast::cli {
 namespace {
 
 using client::Delivery;
-using std::chrono::steady_clock;
 
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kSlowestRetry = 60s;
@@ -296,7 +296,7 @@ void Reconciler::report_passed_deletions() {
 
 // With many keys still to come, they are gone through only once a second.
 void Reconciler::report_passed_values() {
-  const Time now = steady_clock::now();
+  const Time now = client::env().now();
   size_t keys_to_count = queue_.size() + expired_.size();
   for (const auto& [source, slots] : set_aside_) keys_to_count += slots.size();
   if (!knows_every_source_ || (keys_to_count > DueKeys::kFew && now < count_passed_at_)) return;
@@ -393,7 +393,7 @@ void Reconciler::forget(Source source) {
 
 void Reconciler::note_change(const Digest& slot) {
   keys_.at(slot).backoff = {};
-  queue_.note_change(slot, steady_clock::now());
+  queue_.note_change(slot, client::env().now());
 }
 
 Time Reconciler::due_at() const {
@@ -402,7 +402,7 @@ Time Reconciler::due_at() const {
 }
 
 std::optional<Delivery> Reconciler::take_next() {
-  if (due_at() > steady_clock::now()) return std::nullopt;
+  if (due_at() > client::env().now()) return std::nullopt;
   const Digest slot = queue_.take_next();
   std::optional<Delivery> chosen = begin_turn(slot);
   if (!chosen) end_turn(/*is_still_owed=*/true);
@@ -421,7 +421,7 @@ std::optional<Delivery> Reconciler::begin_turn(const Digest& slot) try {
   return chosen;
 } catch (const client::Error& error) {
   report_waiting(error.what());
-  queue_.put_off(slot, steady_clock::now() + kFirstRetry);
+  queue_.put_off(slot, client::env().now() + kFirstRetry);
   return std::nullopt;
 }
 
@@ -583,7 +583,7 @@ void Reconciler::note_trial_run(const Delivery& value) {
   const auto found = keys_.find(state::slot_of(topic_, value.message.key));
   if (found != keys_.end() && (found->second.rejected || value.seq == 0) &&
       !queue_.contains(found->first))
-    queue_.put_off(found->first, steady_clock::now() + kFirstRetry);
+    queue_.put_off(found->first, client::env().now() + kFirstRetry);
   if (turn_ == state::slot_of(topic_, value.message.key)) end_turn(/*is_still_owed=*/true);
 }
 
@@ -693,11 +693,11 @@ void Reconciler::back_off(const Digest& slot, std::string_view reason) {
   Duration& backoff = keys_.at(slot).backoff;
   backoff = std::clamp(2 * backoff, kFirstRetry, kSlowestRetry);
   warn(fmt::format("{}; trying again in {} s, or when the key changes", reason, backoff / 1s));
-  queue_.put_off(slot, steady_clock::now() + backoff);
+  queue_.put_off(slot, client::env().now() + backoff);
 }
 
 void Reconciler::report_waiting(const std::string& reason) {
-  const Time now = steady_clock::now();
+  const Time now = client::env().now();
   std::erase_if(quiet_until_, [&](const auto& each) { return each.second <= now; });
   if (quiet_until_.emplace(reason, now + kSlowestRetry).second) warn(topic_ + " waits: " + reason);
 }

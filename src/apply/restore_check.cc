@@ -1,5 +1,6 @@
 #include "apply/restore_check.h"
 
+#include "client/env.h"
 #include "client/state_keys.h"
 #include "command/node_status.h"
 #include "command/output.h"
@@ -7,7 +8,6 @@
 namespace toruscast::cli {
 namespace {
 
-using std::chrono::steady_clock;
 using enum reply::CursorRegistered::Evidence;
 
 constexpr Duration kOverdueAfter = 3s;
@@ -87,7 +87,7 @@ Result<> RestoreCheck::advance() {
     for (auto& [source, place] : cursor_.places) place.in_doubt_until = Seq();
   } else if (known.evidence == kAwaited) {
     // Even a cursor that is known to be old waits, since a restored rack alone has an old present.
-    if (steady_clock::now() > started_ + kOverdueAfter && !std::exchange(is_overdue_, true)) {
+    if (client::env().now() > started_ + kOverdueAfter && !std::exchange(is_overdue_, true)) {
       warn(
           fmt::format("waiting until this node's neighbours and the sentinels have confirmed "
                       "that {} is not from a backup",
@@ -102,7 +102,7 @@ Result<> RestoreCheck::advance() {
     cursor_.version = leap_past(std::max({cursor_.version, known.version, known.former_version}));
   if (!cursor_.has_secret() || known.generation > cursor_.generation || follows_a_restore) {
     // The clock stands in for witnesses that have not been waited for.
-    const uint64_t clock = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    const uint64_t clock = client::env().unix_ms();
     cursor_.generation = std::max({known.generation + 1, cursor_.generation + 1, clock});
     has_guessed_generation_ = is_chosen;
     cursor_.make_secret();
@@ -177,7 +177,7 @@ void RestoreCheck::send_report(bool is_last) {
   request::RegisterCursor request = cursor_.registration();
   request.is_trusted = true;
   request.is_last = is_last;
-  reported_at_ = steady_clock::now();
+  reported_at_ = client::env().now();
   reply::CursorRegistered known = client::register_cursor(options_.socket, request);
   if (has_moved()) {
     request::RegisterCursor of_path = registration_of_path(cursor_);

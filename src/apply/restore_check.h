@@ -4,6 +4,7 @@
 #include "apply/apply.h"
 #include "apply/cursor_file.h"
 #include "base/time.h"
+#include "client/env.h"
 
 namespace toruscast::cli {
 
@@ -53,7 +54,7 @@ class RestoreCheck {
 
   const ApplyOptions& options_;
   CursorFile& cursor_;
-  const Time started_ = std::chrono::steady_clock::now();
+  const Time started_ = client::env().now();
   bool is_done_ = false;
   bool is_overdue_ = false;
   bool is_confirmed_ = false;  // the witnesses that spoke in time found the cursor current

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "client/env.h"
 
 namespace toruscast::cli {
 namespace {
@@ -69,14 +70,13 @@ bool RunQueue::is_full() const {
 void RunQueue::add(Run run) {
   if (!run.is_order()) return enqueue(std::move(run));
   const size_t cost = std::max(cost_of(run.delivery.message), kMostWaitingBytes / kMostWaitingRuns);
-  if (auto free = gate_.admit(std::move(run), cost, std::chrono::steady_clock::now()))
-    enqueue(std::move(*free));
+  if (auto free = gate_.admit(std::move(run), cost, client::env().now())) enqueue(std::move(*free));
 }
 
 void RunQueue::pass_gate(uint64_t unix_ms) {
   for (Run& run : gate_.release(unix_ms)) enqueue(std::move(run));
   // An order keeps its data at least until the node has been asked about it.
-  if (gate_.next_question_at() > std::chrono::steady_clock::now() || is_full())
+  if (gate_.next_question_at() > client::env().now() || is_full())
     gate_.shed(kMostWaitingBytes / 2);
 }
 

@@ -13,18 +13,25 @@ class StopRequests {
  public:
   enum Sender { kNobody, kProcess, kTerminal };
 
-  StopRequests()
+  virtual ~StopRequests() = default;
+  virtual int fd() const = 0;
+  // Takes the next request, without waiting.
+  virtual Sender take() = 0;
+};
+
+class StopSignals final : public StopRequests {
+ public:
+  StopSignals()
       : stops_(stop_signal_set()), fd_(::signalfd(-1, &stops_, SFD_CLOEXEC | SFD_NONBLOCK)) {
     ::sigprocmask(SIG_BLOCK, &stops_, &before_);
   }
-  ~StopRequests() {
+  ~StopSignals() override {
     if (taken_ != 0) ::kill(::getpid(), taken_);
     ::sigprocmask(SIG_SETMASK, &before_, nullptr);
   }
 
-  int fd() const { return fd_.get(); }
-  // Takes the next request, without waiting.
-  Sender take() {
+  int fd() const override { return fd_.get(); }
+  Sender take() override {
     signalfd_siginfo request{};
     if (::read(fd(), &request, sizeof request) != sizeof request) return kNobody;
     taken_ = static_cast<int>(request.ssi_signo);

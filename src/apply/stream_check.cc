@@ -1,5 +1,6 @@
 #include "apply/stream_check.h"
 
+#include "client/env.h"
 #include "client/state_keys.h"
 
 namespace toruscast::cli {
@@ -17,7 +18,7 @@ StreamCheck::Verdict StreamCheck::check(const StreamDescription& stream, const P
                         stream.newest.index < anchor.index;
   // Nodes do not catch up on a dropped source, so its stream may be short and yet the same.
   if (is_short && stream.is_ready && stream.is_configured) {
-    const Time now = std::chrono::steady_clock::now();
+    const Time now = client::env().now();
     const Time since = short_since_.emplace(source, now).first->second;
     return now - since > kLongerThanAnyLag ? kDiffers : kNotYet;
   }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/result.h"
+#include "client/env.h"
 #include "client/while_waiting.h"
 
 namespace toruscast::cli {
@@ -15,7 +16,7 @@ constexpr Duration kCheckLasts = 100ms;
 }  // namespace
 
 bool ValueCheck::is_intact(const client::ValueFile& file) const {
-  if (std::chrono::steady_clock::now() < passed_at + kCheckLasts) return true;
+  if (client::env().now() < passed_at + kCheckLasts) return true;
   const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context(EVP_MD_CTX_new(),
                                                                    EVP_MD_CTX_free);
   INVARIANT(context && EVP_DigestInit(context.get(), EVP_sha256()) == 1);

@@ -1,5 +1,6 @@
 #include "apply/way_back.h"
 
+#include "client/env.h"
 #include "rollout/tuning.h"
 #include "state/value.h"
 
@@ -54,7 +55,7 @@ Duration time_to_go_back(const Delivery& earlier) {
   constexpr Duration kLong = 24h;
   const uint64_t expiry_ms = earlier.message.expires_unix_ms;
   if (expiry_ms == 0) return kLong;
-  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const uint64_t now_ms = client::env().unix_ms();
   const int64_t left_ms = std::min<uint64_t>(expiry_ms - std::min(expiry_ms, now_ms), kLong / 1ms);
   return left_ms * 1ms - rollout::kExpiryMargin;
 }

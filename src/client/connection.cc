@@ -1,6 +1,7 @@
 #include "client/connection.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <cstring>
@@ -8,7 +9,7 @@
 
 #include "base/limits.h"
 #include "base/operator_socket.h"
-#include "base/unix_socket.h"
+#include "client/env.h"
 #include "client/while_waiting.h"
 #include "toruscast/client.h"
 #include "wire/frame_set.h"
@@ -20,8 +21,6 @@ constexpr size_t kReadBytes = 32 * KiB;
 // A daemon that is waiting for a core reads nothing. So a socket that has once been full is widened
 // to what a controller can take at one go. The kernel doubles this, within `net.core.wmem_max`.
 constexpr int kWideSendBytes = 1 * MiB;
-// connect() waits only when a stopped daemon's backlog is full.
-constexpr timeval kConnectTimeout{.tv_sec = 5};
 
 // A request gets this long even past its WaitLimit.
 constexpr std::chrono::milliseconds kShortestWait = 1s;
@@ -29,8 +28,7 @@ thread_local Time wait_limit = kNever;
 
 std::chrono::milliseconds within_wait_limit(std::chrono::milliseconds timeout) {
   if (wait_limit == kNever) return timeout;
-  const auto left =
-      std::chrono::ceil<std::chrono::milliseconds>(wait_limit - std::chrono::steady_clock::now());
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(wait_limit - env().now());
   return std::min(timeout, std::max(left, kShortestWait));
 }
 
@@ -51,22 +49,17 @@ std::string default_socket() {
 void prefer_operator_socket() { prefers_operator_socket = true; }
 
 Time deadline_after(std::chrono::milliseconds timeout) {
-  return timeout > 24h * 365 ? kNever : std::chrono::steady_clock::now() + timeout;
+  return timeout > 24h * 365 ? kNever : env().now() + timeout;
 }
 
 WaitLimit::WaitLimit(Time end) : before_(wait_limit) { wait_limit = std::min(wait_limit, end); }
 
 WaitLimit::~WaitLimit() { wait_limit = before_; }
 
-Connection::Connection(const std::string& socket)
-    : socket_(socket), fd_(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  int error = fd_ ? 0 : errno;
-  if (error == 0) {
-    ::setsockopt(fd(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
-    if (!prefers_operator_socket ||
-        at_unix_path(::connect, fd(), operator_socket_beside(socket)) != 0)
-      error = at_unix_path(::connect, fd(), socket);
-  }
+Connection::Connection(const std::string& socket) : socket_(socket) {
+  int error = 0;
+  if (!prefers_operator_socket || env().connect(operator_socket_beside(socket), fd_) != 0)
+    error = env().connect(socket, fd_);
   if (error != 0) {
     throw Error("cannot connect to " + socket + ": " + std::generic_category().message(error) +
                 "; " + std::string(advice(error)));
@@ -214,12 +207,12 @@ bool Connection::receive() {
 
 bool Connection::wait_for(short events, Time deadline) const {
   while (true) {
-    const Time now = std::chrono::steady_clock::now();
+    const Time now = env().now();
     if (now >= deadline) return false;
     const auto nap = std::chrono::ceil<std::chrono::milliseconds>(
         std::min<Duration>(deadline - now, WhileWaiting::run_chore()));
     pollfd wanted{.fd = fd(), .events = events};
-    if (::poll(&wanted, 1, static_cast<int>(nap.count())) > 0) return true;
+    if (env().poll({&wanted, 1}, nap) > 0) return true;
   }
 }
 

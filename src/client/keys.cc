@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "client/connection.h"
+#include "client/env.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
 
@@ -20,7 +21,7 @@ std::string receive_keys(const std::string& socket, const request::ReadKeys& req
   Connection connection(socket);
   const Time deadline = deadline_after(timeout);
   std::optional<Reply> reply = connection.ask(request, timeout);
-  for (; reply && std::chrono::steady_clock::now() < deadline; reply = connection.read(deadline)) {
+  for (; reply && env().now() < deadline; reply = connection.read(deadline)) {
     if (const auto* refused = std::get_if<reply::Refused>(&*reply))
       throw Error(std::string(refused->reason));
     if (const auto* end = std::get_if<reply::KeysRead>(&*reply)) return std::string(end->warning);

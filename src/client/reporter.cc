@@ -1,10 +1,9 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
-#include <random>
-#include <thread>
 
 #include "client/connection.h"
+#include "client/env.h"
 #include "client/failed_start.h"
 #include "client/sharing.h"
 #include "toruscast/results.h"
@@ -12,8 +11,6 @@
 
 namespace toruscast::client {
 namespace {
-
-using std::chrono::steady_clock;
 
 constexpr size_t kErrorBytes = 200;
 constexpr size_t kNameBytes = 256;
@@ -92,8 +89,8 @@ struct Reporter::Parts {
   // Writes and reads what it can. It waits until `deadline` for all requests to be answered.
   void exchange(Time deadline = Time::min()) {
     if (connection) talk(deadline);
-    if (connection || steady_clock::now() < connect_at) return;
-    connect_at = steady_clock::now() + kConnectEvery;
+    if (connection || env().now() < connect_at) return;
+    connect_at = env().now() + kConnectEvery;
     try {
       connection.emplace(socket);
     } catch (const Error&) {
@@ -114,17 +111,17 @@ struct Reporter::Parts {
       const size_t left = connection->write_some(unwritten, 0ms).size();
       unwritten.erase(unwritten.begin(), unwritten.end() - static_cast<std::ptrdiff_t>(left));
       if (left > kMaxUnwrittenBytes) connection->give_up("the daemon reads nothing");
-      const Time until = std::min(deadline, steady_clock::now() + 10ms);
+      const Time until = std::min(deadline, env().now() + 10ms);
       while (const auto reply = connection->read(unanswered > 0 ? until : Time::min()))
         take(*reply);
-    } while (unanswered > 0 && steady_clock::now() < deadline);
+    } while (unanswered > 0 && env().now() < deadline);
   } catch (const Error&) {
     connection.reset();
   }
 
   void take(const Reply& reply) {
     if (const auto* refused = std::get_if<reply::Refused>(&reply)) {
-      const Time now = steady_clock::now();
+      const Time now = env().now();
       refused_since = refusal == refused->reason ? std::min(refused_since, now) : now;
       refusal = refused->reason;
       refused_at = now;
@@ -139,16 +136,16 @@ struct Reporter::Parts {
 
   // A daemon that restarts meanwhile is told again.
   void flush(bool leaves) {
-    const Time deadline = steady_clock::now() + kFlushPatience;
+    const Time deadline = env().now() + kFlushPatience;
     while (true) {
       connect_at = Time::min();
       exchange();
       send(encode(request::KeepAlive{.waits_until_saved = true, .leaves = leaves}));
       if (connection) talk(deadline);
       if (connection || unsaved.empty() || !refusal.empty() ||
-          steady_clock::now() + kConnectEvery > deadline)
+          env().now() + kConnectEvery > deadline)
         return;
-      std::this_thread::sleep_for(kConnectEvery);
+      env().sleep(kConnectEvery);
     }
   }
 
@@ -184,9 +181,8 @@ Reporter::Reporter(std::string socket, const std::string& name,
                    const std::vector<std::string>& topics, std::chrono::seconds stuck_after,
                    const std::vector<std::string>& keys, const std::vector<std::string>& prefixes)
     : parts_(new Parts{.socket = std::move(socket)}) {
-  std::random_device random;
   request::BeginApplying greeting{.name = shortened(name),
-                                  .run = uint64_t{random()} << 32 | random(),
+                                  .run = uint64_t{env().random()} << 32 | env().random(),
                                   .stuck_after_s = static_cast<uint32_t>(
                                       std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
                                   .topics = {topics.begin(), topics.end()},
@@ -202,11 +198,11 @@ Reporter::~Reporter() {
 void Reporter::wait_for_name() {
   Parts& parts = *parts_;
   const auto lock = parts.begin_call();
-  const Time deadline = steady_clock::now() + kPredecessorGoneAfter + 3s;
+  const Time deadline = env().now() + kPredecessorGoneAfter + 3s;
   while (true) {
     if (parts.connection) parts.talk(deadline);
-    if (parts.refusal != kNameInUse || is_name_taken() || steady_clock::now() >= deadline) return;
-    std::this_thread::sleep_for(kConnectEvery);
+    if (parts.refusal != kNameInUse || is_name_taken() || env().now() >= deadline) return;
+    env().sleep(kConnectEvery);
     parts.connect_at = Time::min();
     parts.exchange();
   }
@@ -310,7 +306,7 @@ std::optional<std::string> Reporter::keep_alive() {
   Parts& parts = *parts_;
   const auto lock = parts.begin_call();
   if (parts.has_left) return std::nullopt;
-  if (const Time now = steady_clock::now(); now >= parts.keep_alive_at) {
+  if (const Time now = env().now(); now >= parts.keep_alive_at) {
     parts.keep_alive_at = now + kKeepAliveEvery;
     parts.send(encode(request::KeepAlive{}));
   }

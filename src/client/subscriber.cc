@@ -1,5 +1,6 @@
 #include "base/limits.h"
 #include "client/connection.h"
+#include "client/env.h"
 #include "client/follow.h"
 #include "client/open_value.h"
 #include "client/sharing.h"
@@ -57,7 +58,7 @@ void read_into_memory(Message& message) {
 
 std::chrono::milliseconds time_until(Time deadline) {
   return std::chrono::ceil<std::chrono::milliseconds>(
-      std::min<Duration>(deadline - std::chrono::steady_clock::now(), 1h));
+      std::min<Duration>(deadline - env().now(), 1h));
 }
 
 }  // namespace

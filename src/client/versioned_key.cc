@@ -1,10 +1,10 @@
 #include "client/versioned_key.h"
 
 #include <future>
-#include <thread>
 
 #include "base/limits.h"
 #include "client/connection.h"
+#include "client/env.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "rollout/tuning.h"
@@ -18,7 +18,7 @@ using rollout::Copy;
 using rollout::Record;
 
 VersionedKey::GivesUp at(Time deadline) {
-  return [deadline] { return std::chrono::steady_clock::now() >= deadline; };
+  return [deadline] { return env().now() >= deadline; };
 }
 
 void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& attempt) {
@@ -28,7 +28,7 @@ void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& a
     } catch (const Error&) {
       if (gives_up()) throw;
     }
-    std::this_thread::sleep_for(rollout::kAskAgainAfter);
+    env().sleep(rollout::kAskAgainAfter);
   }
 }
 

@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "client/env.h"
+
 namespace toruscast::cli {
 namespace {
 
@@ -54,8 +56,7 @@ Result<> flush_output() {
 }
 
 void warn(std::string_view sentence) {
-  std::fflush(stdout);
-  std::fputs(fmt::format("toruscast: {}\n", sentence).c_str(), stderr);
+  client::env().write_error(fmt::format("toruscast: {}\n", sentence));
 }
 
 std::string printable(std::string_view text) {

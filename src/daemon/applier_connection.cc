@@ -17,8 +17,8 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
                                  .stuck_after = request.stuck_after_s * 1s,
                                  .may_take_reserved_place = rights.applies_any_topic,
                                  .only = request.only.value};
-  for (const Controller& controller : core_.settings().controllers) {
-    greeting.delivered.emplace_back(controller.source, core_.log().delivered(controller.source));
+  for (const Controller& controller : replica_.settings().controllers) {
+    greeting.delivered.emplace_back(controller.source, replica_.log().delivered(controller.source));
   }
   for (const std::string_view topic : std::set(request.topics.begin(), request.topics.end())) {
     results::ApplierName name{std::string(topic), std::string(request.name)};
@@ -63,24 +63,24 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   reports_ += outcome != Outcome::kRunning;
   if (request.seq == Seq() && outcome == Outcome::kExpired) {
     const std::optional<SkippedSeqs> seqs = SkippedSeqs::from_note(request.error);
-    if (seqs && seqs->last <= core_.log().delivered(request.source)) {
+    if (seqs && seqs->last <= replica_.log().delivered(request.source)) {
       store().note_skipped(*name, request.source, *seqs);
       last_version_ = store().version();
     }
   }
   if (request.seq == Seq() && outcome == Outcome::kRunning) {
     const std::optional<PassedValues> passed = PassedValues::from_note(request.error);
-    if (passed && core_.settings().controller(request.source))
+    if (passed && replica_.settings().controller(request.source))
       store().note_passed(*name, request.source, *passed);
     const std::optional<PassedOrders> orders = PassedOrders::from_note(request.error);
-    if (orders && orders->last <= core_.log().delivered(request.source) &&
-        core_.settings().controller(request.source))
+    if (orders && orders->last <= replica_.log().delivered(request.source) &&
+        replica_.settings().controller(request.source))
       store().note_passed_orders(*name, request.source, *orders);
     if (request.error.starts_with(kOverdueNote))
       store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
   }
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
-  if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
+  if (request.seq == Seq() || request.seq > replica_.log().delivered(request.source)) return {};
   const std::string error(request.error.substr(0, results::kMaxErrorBytes));
   // A deletion's run that fails is always tried again, so a final failure is of no run.
   const bool is_of_a_run =
@@ -134,7 +134,7 @@ uint64_t ApplierConnection::saved_reports() {
 
 void ApplierConnection::end(bool on_purpose) {
   for (const results::ApplierName& name : std::exchange(names_, {})) {
-    store().disconnect(name, on_purpose, core_.time_for_answer());
+    store().disconnect(name, on_purpose, clock_());
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/core.h"
 #include "daemon/rights.h"
+#include "replica/replica.h"
 #include "wire/client_frames.h"
 
 namespace toruscast {
@@ -9,7 +9,9 @@ namespace toruscast {
 // A client that reports what it does with messages. Its appliers are connected while this lives.
 class ApplierConnection {
  public:
-  explicit ApplierConnection(Core& core) : core_(core) {}
+  // `clock` gives the time at which the connection ends.
+  ApplierConnection(Replica& replica, std::function<Time()> clock)
+      : replica_(replica), clock_(std::move(clock)) {}
   ApplierConnection(const ApplierConnection&) = delete;
   ApplierConnection& operator=(const ApplierConnection&) = delete;
   ~ApplierConnection() { end(/*on_purpose=*/false); }
@@ -29,11 +31,12 @@ class ApplierConnection {
   uint64_t saved_reports();
 
  private:
-  results::ResultStore& store() const { return core_.replica().result_store(); }
-  uint64_t saved_version() const { return core_.replica().result_file().saved_version(); }
+  results::ResultStore& store() const { return replica_.result_store(); }
+  uint64_t saved_version() const { return replica_.result_file().saved_version(); }
   void end(bool on_purpose);
 
-  Core& core_;
+  Replica& replica_;
+  const std::function<Time()> clock_;
   std::vector<results::ApplierName> names_;
   Result<> permission_;
   uint64_t reports_ = 0;

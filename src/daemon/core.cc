@@ -102,7 +102,8 @@ Result<> Core::open() {
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   suspended_time_ = suspended_time();
   replica_.start(log(), links, std::chrono::steady_clock::now());
-  clerk().reporter().delivered_unix_ns = std::bind_front(&DeliveryTimes::unix_ns, &delivery_times_);
+  clerk().reporter().delivered_unix_ns =
+      std::bind_front(&DeliveryTimes::unix_ns, &log_feed_.delivery_times());
   clerk().on_giving_up = [](std::span<const NodeId> nodes, std::string_view reason) {
     constexpr size_t kMostNamed = 32;
     spdlog::warn(
@@ -155,11 +156,7 @@ Result<> Core::open_log() {
   for (const std::string& finding : log().findings()) spdlog::warn("log: {}", finding);
   if (const std::string& error = keeper().shelf().first_read_error(); !error.empty())
     spdlog::warn("state: {}. The neighbours are asked for each value that cannot be read", error);
-  for (const Controller& controller : settings_.controllers) {
-    delivery_times_.note(controller.source, log().delivered(controller.source),
-                         std::chrono::system_clock::now());
-  }
-  log_version_ += 2;
+  log_feed_.note_opened(std::chrono::system_clock::now());
   return {};
 }
 
@@ -196,20 +193,15 @@ void Core::adopt(Settings next, Time now) {
   if (!keys().problem().empty()) spdlog::warn("{}", keys().problem());
   targets_ = TargetResolver(manifest());
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
-  log_version_ += 2;
+  log_feed_.note_adopted();
   spdlog::info("adopted version {} of the manifest", settings_.manifest);
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit) {
   trace({.event = TraceEvent::kCommitEnded});
   replica_.finish_commit(std::move(commit), std::chrono::steady_clock::now());
-  const auto& [synced_at, sources] = log().last_delivery();
-  for (const Source source : sources) {
-    delivery_times_.note(source, Seq(), synced_at);  // in case the manifest has just added it
-    delivery_times_.note(source, log().delivered(source), synced_at);
-  }
+  log_feed_.note_commit();
   delivered_bytes_ = appended_bytes_;
-  ++log_version_;
 }
 
 }  // namespace toruscast

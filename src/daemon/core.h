@@ -3,7 +3,7 @@
 #include "config/cursor_registry.h"
 #include "daemon/blob_workers.h"
 #include "daemon/daemon.h"
-#include "daemon/delivery_times.h"
+#include "daemon/log_feed.h"
 #include "daemon/settings_updater.h"
 #include "daemon/shared_buffer.h"
 #include "daemon/target_resolver.h"
@@ -65,17 +65,14 @@ class Core {
   void trace(const TraceRecord& record) const {
     if (trace_) trace_->add(record);
   }
-  const DeliveryTimes& delivery_times() const { return delivery_times_; }
+  const LogFeed& log_feed() const { return log_feed_; }
   rollcall::AdmissionTimes& admission_times() { return admission_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
   // About what it takes to send one subscriber all that was logged until the last commit ended.
   uint64_t delivered_bytes() const { return delivered_bytes_; }
   size_t memory_bound_bytes() const { return memory_bound_bytes_; }
   bool has_volatile_log() const { return has_volatile_log_; }
-  // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
-  // last_delivery() then tells all that has changed, and by more when the log is opened or a large
-  // value arrives.
-  uint64_t log_version() const { return log_version_ + 2 * large_values().store().version(); }
+  uint64_t log_version() const { return log_feed_.log_version(); }
 
  private:
   Result<> open_trace();
@@ -101,12 +98,11 @@ class Core {
   TargetResolver targets_{manifest()};
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   SharedBuffer shared_buffer_;
-  DeliveryTimes delivery_times_;
+  LogFeed log_feed_{replica_};
   rollcall::AdmissionTimes admission_times_;
   uint64_t payload_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
-  uint64_t log_version_ = 0;
   size_t memory_bound_bytes_ = 0;
   bool has_volatile_log_ = false;
   Duration suspended_time_{};

@@ -9,7 +9,7 @@ rollcall::Report with_latency(rollcall::Report report, NodeId node, rollcall::Ro
   const auto admitted_unix_ns = [&core](Seq seq) -> uint64_t {
     const std::optional<Source> own = core.node().own_source();
     const uint64_t admitted = core.admission_times().unix_ns(seq);
-    return admitted == 0 && own ? core.delivery_times().unix_ns(*own, seq) : admitted;
+    return admitted == 0 && own ? core.log_feed().delivery_times().unix_ns(*own, seq) : admitted;
   };
   std::array<rollcall::Report, kMaxLinks> room;
   const std::optional<Duration> latency = rollcall::believe_latency(

@@ -313,14 +313,14 @@ Session::Progress Session::handle(const request::KeepOrder& /*request*/, Turn /*
 }
 
 bool Session::is_hungry() const {
-  return subscription_ && !leaving_ && subscription_->may_have_more(core_);
+  return subscription_ && !leaving_ && subscription_->may_have_more(core_.log_feed());
 }
 
 Time Session::end_turn(Time now) {
   const bool was_full = !socket_.has_room();
   socket_.flush(now);
   const Time progress_at = subscription_ && !leaving_
-                               ? subscription_->report_progress(core_, socket_, now)
+                               ? subscription_->report_progress(core_.log_feed(), socket_, now)
                                : Time::max();
   socket_.wait_for(starved_ && !leaving_);
   if (std::exchange(needs_step_, false)) return now;

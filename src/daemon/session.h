@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/applier_connection.h"
+#include "daemon/core.h"
 #include "daemon/eviction.h"
 #include "daemon/fair_queue.h"
 #include "daemon/results_request.h"
@@ -57,7 +58,9 @@ class Session {
   // The client is a subscriber that has not been sent all that the log has.
   bool is_hungry() const;
   Subscription& subscription() { return *subscription_; }
-  size_t feed(size_t budget, Time now) { return subscription_->feed(budget, core_, socket_, now); }
+  size_t feed(size_t budget, Time now) {
+    return subscription_->feed(budget, core_.log_feed(), socket_, now);
+  }
 
   // If the client has hung up, this takes the results that it has sent, without answering.
   void take_last_reports(Time now);

@@ -1,6 +1,7 @@
 // The handlers of the requests that read the log and the current state.
 #include "daemon/memory_bounds.h"
 #include "daemon/session.h"
+#include "read/find_entry.h"
 
 namespace toruscast {
 namespace {
@@ -38,26 +39,16 @@ Session::Progress Session::subscribe(const request::Subscribe& request, bool fol
   }
   if (request.only.value.bytes() > KeyFilter::kMostBytes)
     return answer(reply::Refused{KeyFilter::kTooLarge});
-  subscription_.emplace(request, /*announces_gaps=*/follows, core_);
+  subscription_.emplace(request, /*announces_gaps=*/follows, core_.log_feed());
   if (request.takes_shared_buffer.value && may_share_memory(core_.settings()))
     subscription_->share(core_.shared_buffer().share_with(socket_));
   return answer(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
 }
 
-Session::Progress Session::handle(const request::FindEntry& request, Turn) {
-  const Cursor cursor{request.source, request.seq};
-  const NextEntry found = request.index > Index()
-                              ? core_.log().try_read_from(request.source, request.index)
-                              : core_.log().try_read_next({&cursor, 1});
-  waits_for_entry_ = found.waits_for_disk;
-  if (waits_for_entry_) return Progress::kWaiting;
-  if (!found.entry) return answer(reply::Done{});
-  const Header& header = found.entry->header();
-  reply::FoundEntry reply{header.index, header.first_seq, found.entry->digest(), header.previous};
-  for (const auto& [topic, since] : state::decode_stamp(found.entry->stamp()).topics) {
-    reply.state_topics.push_back(topic);
-  }
-  return answer(reply);
+Session::Progress Session::handle(const request::FindEntry& request, Turn turn) {
+  SocketReplies replies(socket_, turn.now);
+  waits_for_entry_ = !answer_find_entry(request, core_.reads(), replies);
+  return waits_for_entry_ ? Progress::kWaiting : Progress::kTaken;
 }
 
 Session::Progress Session::handle(const request::Get& request, Turn turn) {

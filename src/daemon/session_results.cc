@@ -5,7 +5,9 @@
 namespace toruscast {
 
 ApplierConnection& Session::applier() {
-  if (!applier_) applier_ = std::make_unique<ApplierConnection>(core_);
+  if (!applier_)
+    applier_ = std::make_unique<ApplierConnection>(
+        core_.replica(), [&core = core_] { return core.time_for_answer(); });
   return *applier_;
 }
 

@@ -35,17 +35,18 @@ ReplyBatch& shared_batch() {
 }
 
 // The log may hold a retired controller's stream, and nothing yet of a new one's.
-std::set<Source> all_sources(const Core& core) {
-  const std::vector<Source> logged = core.log().sources();
+std::set<Source> all_sources(const LogFeed& log_feed) {
+  const std::vector<Source> logged = log_feed.log().sources();
   std::set<Source> sources(logged.begin(), logged.end());
-  for (const Controller& controller : core.settings().controllers)
+  for (const Controller& controller : log_feed.settings().controllers)
     sources.insert(controller.source);
   return sources;
 }
 
 }  // namespace
 
-Subscription::Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core)
+Subscription::Subscription(const request::Subscribe& request, bool announces_gaps,
+                           const LogFeed& log_feed)
     : with_data_(request.with_data),
       announces_gaps_(announces_gaps),
       options_(request.options.value),
@@ -62,11 +63,11 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
     for (const std::string& topic : *topics_) topic_bytes_ += sizeof(std::string) + topic.size();
   }
 
-  const std::set<Source> sources = all_sources(core);
+  const std::set<Source> sources = all_sources(log_feed);
   positions_.reserve(sources.size());
   behind_.reserve(sources.size());
   for (const Source source : sources) {
-    const Seq after = request.from_start ? Seq(0) : core.log().delivered(source);
+    const Seq after = request.from_start ? Seq(0) : log_feed.log().delivered(source);
     positions_.push_back({.source = source, .next = after + 1});
   }
   for (const auto& [source, seq] : request.after) {
@@ -74,9 +75,9 @@ Subscription::Subscription(const request::Subscribe& request, bool announces_gap
     if (Position* position = find(source)) position->next = std::min(seq, Seq(UINT64_MAX - 1)) + 1;
   }
   topic_bytes_ += (positions_.size() - sources.size()) * kBytesPerSource;
-  find_sources_with_news(core);
+  find_sources_with_news(log_feed);
   if (behind_.empty()) {
-    ended_at_version_ = core.log_version();
+    ended_at_version_ = log_feed.log_version();
   } else {
     behind_since_ = Time();
   }
@@ -89,9 +90,10 @@ void Subscription::add(Source source) {
 }
 
 // Each is followed from its start, since the node has delivered nothing of it so far.
-void Subscription::add_new_sources(const Core& core) {
-  if (std::exchange(manifest_, core.settings().manifest) == core.settings().manifest) return;
-  for (const Controller& controller : core.settings().controllers) add(controller.source);
+void Subscription::add_new_sources(const LogFeed& log_feed) {
+  if (std::exchange(manifest_, log_feed.settings().manifest) == log_feed.settings().manifest)
+    return;
+  for (const Controller& controller : log_feed.settings().controllers) add(controller.source);
 }
 
 std::vector<std::pair<Source, Seq>> Subscription::after() const {
@@ -102,46 +104,47 @@ std::vector<std::pair<Source, Seq>> Subscription::after() const {
   return after;
 }
 
-size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket, Time now) {
+size_t Subscription::feed(size_t budget, const LogFeed& log_feed, ClientSocket& socket, Time now) {
   ReplyBatch& batch = shared_batch();
   batch.begin(socket, shared_.get(), now);
-  find_sources_with_news(core);
-  pass_gaps_at_the_end(core, batch);
+  find_sources_with_news(log_feed);
+  pass_gaps_at_the_end(log_feed, batch);
   waits_for_disk_ = false;
   size_t work = 0;
-  while (work + batch.total_bytes() < budget && may_have_more(core) && !waits_for_disk_ &&
+  while (work + batch.total_bytes() < budget && may_have_more(log_feed) && !waits_for_disk_ &&
          batch.make_room()) {
-    NextEntry next = core.log().try_read_next(behind_);
+    NextEntry next = log_feed.log().try_read_next(behind_);
     work += kWorkPerEntry;
     waits_for_disk_ = next.waits_for_disk;
     const Entry* entry = next.entry.get();
     if (entry) {
       if (next.is_from_disk) work += entry->bytes().size();
       batch.borrow_from(std::move(next.entry));
-      work += queue_messages(*entry, core, batch);
+      work += queue_messages(*entry, log_feed, batch);
     } else {
-      pass_gaps_at_the_end(core, batch);
+      pass_gaps_at_the_end(log_feed, batch);
     }
     const bool is_at_end = entry ? behind_.empty() : !waits_for_disk_ && batch.make_room();
-    if (is_at_end) ended_at_version_ = core.log_version();
+    if (is_at_end) ended_at_version_ = log_feed.log_version();
   }
   batch.end();
   if (batch.total_bytes() > 0) work += batch.total_bytes() + kWorkPerWrite;
-  if (!may_have_more(core)) behind_since_ = Time::max();
+  if (!may_have_more(log_feed)) behind_since_ = Time::max();
   return work;
 }
 
 // If the socket fills, the cursor stays inside the entry. Returns the work, apart from the bytes.
-size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyBatch& batch) {
+size_t Subscription::queue_messages(const Entry& entry, const LogFeed& log_feed,
+                                    ReplyBatch& batch) {
   const Source source = entry.source();
   Position& position = *find(source);
   Seq seq = entry.header().first_seq;
-  if (seq > position.next) pass_gap(position, seq, core, batch);
+  if (seq > position.next) pass_gap(position, seq, log_feed, batch);
 
   size_t work = 0;
   bool waits_for_value = false;
   using Verdict = read::MessageJudge::Verdict;
-  read::MessageJudge judge(entry, core.reads());
+  read::MessageJudge judge(entry, log_feed.reads());
   const auto is_state = [&](std::string_view topic) { return judge.is_state(seq, topic); };
   const auto is_hidden = [&](const StoredMessage& message) {
     if (message.change.is_deletion && !has(kDeletions)) return true;
@@ -158,12 +161,12 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
       if (!batch.make_room()) break;
       position.next = seq;
       const Addressee whom =
-          addressee(message.targets, core.settings().epoch, core.settings().self);
+          addressee(message.targets, log_feed.settings().epoch, log_feed.settings().self);
       const Verdict verdict = judge.judge(seq, message);
       if (verdict.kind != Verdict::kTrusted && !takes_withheld_) {
         waits_for_value = verdict.kind == Verdict::kAwaitsFence;
         if (waits_for_value) break;
-        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/false, verdict.reason);
+        pass_gap(position, seq + 1, log_feed, batch, /*is_of_earlier_epoch=*/false, verdict.reason);
       } else if (whom == Addressee::kThisNode || has(kAllTargets)) {
         const int flags =
             (has(kAttributes) && is_state(message.topic) ? judge.state_flags(seq, message.topic)
@@ -172,11 +175,11 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
             (verdict.kind != Verdict::kUnapproved
                  ? 0
                  : reply::Delivery::kOutOfForce | reply::Delivery::kWithheld);
-        waits_for_value = !queue_delivery(position, entry, message, flags, core, batch);
+        waits_for_value = !queue_delivery(position, entry, message, flags, log_feed, batch);
         if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {
         // It may have been for this host, so it must not vanish in silence.
-        pass_gap(position, seq + 1, core, batch, /*is_of_earlier_epoch=*/true);
+        pass_gap(position, seq + 1, log_feed, batch, /*is_of_earlier_epoch=*/true);
       }
     }
     ++seq;
@@ -187,14 +190,14 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, ReplyB
   const auto cursor = std::ranges::find(behind_, source, &Cursor::source);
   position.next = cursor->next = std::max(position.next, seq);
   // The other sources go on meanwhile. A value or a fence that comes raises the log's version.
-  position.is_behind = !waits_for_value && position.next <= core.log().delivered(source);
+  position.is_behind = !waits_for_value && position.next <= log_feed.log().delivered(source);
   if (!position.is_behind) behind_.erase(cursor);
   return work;
 }
 
 // The message is the one at the position.
 bool Subscription::queue_delivery(Position& position, const Entry& entry, StoredMessage message,
-                                  uint8_t flags, const Core& core, ReplyBatch& batch) {
+                                  uint8_t flags, const LogFeed& log_feed, ReplyBatch& batch) {
   if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0)) {
     message.data = {};
     message.blob = {};
@@ -203,13 +206,13 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   if (blob) {
     using read::ValueAvailability;
     const auto [kind, reason] =
-        has(kLargeValues) ? core.reads().values->find_value(entry, position.next, *blob)
+        has(kLargeValues) ? log_feed.reads().values->find_value(entry, position.next, *blob)
                           : ValueAvailability{ValueAvailability::kMissing, kNeedsNewerClient};
     if (kind == ValueAvailability::kMissing)
-      pass_gap(position, position.next + 1, core, batch, /*is_of_earlier_epoch=*/false, reason);
+      pass_gap(position, position.next + 1, log_feed, batch, /*is_of_earlier_epoch=*/false, reason);
     if (kind != ValueAvailability::kHere) return kind == ValueAvailability::kMissing;
   }
-  if (has(kProgress)) batch.queue(progress_of(position, core));
+  if (has(kProgress)) batch.queue(progress_of(position, log_feed));
   // A subscriber that decodes for itself takes that work off the loop, and two thirds of the bytes
   // off its socket. See journal/cost-of-a-delivery.md.
   const bool stays_compressed = has(kCompressedData) && message.data.is_compressed() &&
@@ -222,7 +225,7 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
       .source = position.source,
       .seq = position.next,
       .gap = std::exchange(position.gap, 0),
-      .durable_unix_ns = core.delivery_times().unix_ns(position.source, position.next),
+      .durable_unix_ns = log_feed.delivery_times().unix_ns(position.source, position.next),
       .message = decompress(message, scratch),
       .decoded_size = {decoded_size},
       .is_zstd = {is_zstd}};
@@ -241,18 +244,18 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   return true;
 }
 
-reply::Progress Subscription::progress_of(const Position& position, const Core& core) {
-  const EntryPtr newest = core.log().newest(position.source);
+reply::Progress Subscription::progress_of(const Position& position, const LogFeed& log_feed) {
+  const EntryPtr newest = log_feed.log().newest(position.source);
   return {position.source, position.next - 1, newest ? newest->id() : EntryId{}};
 }
 
-Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time now) {
+Time Subscription::report_progress(const LogFeed& log_feed, ClientSocket& socket, Time now) {
   if (!owes_progress_ || !socket.has_room()) return Time::max();
   if (now < next_progress_at_) return next_progress_at_;
   // These reports must not take the room that a busy subscriber's deliveries need.
   if (socket.is_backed_up()) return next_progress_at_ = now + kProgressEvery;
   for (Position& position : positions_) {
-    if (std::exchange(position.has_moved, false)) socket.queue(progress_of(position, core));
+    if (std::exchange(position.has_moved, false)) socket.queue(progress_of(position, log_feed));
   }
   socket.flush(now);
   owes_progress_ = false;
@@ -260,9 +263,9 @@ Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time 
   return Time::max();
 }
 
-void Subscription::pass_gap(Position& position, Seq end, const Core& core, ReplyBatch& batch,
+void Subscription::pass_gap(Position& position, Seq end, const LogFeed& log_feed, ReplyBatch& batch,
                             bool is_of_earlier_epoch, std::string_view missing_value) const {
-  if (has(kProgress)) batch.queue(progress_of(position, core));
+  if (has(kProgress)) batch.queue(progress_of(position, log_feed));
   if (announces_gaps_) {
     batch.queue(reply::Gap{position.source,
                            position.next,
@@ -275,14 +278,14 @@ void Subscription::pass_gap(Position& position, Seq end, const Core& core, Reply
 }
 
 // No later message would show these, for as long as their controller is quiet.
-void Subscription::pass_gaps_at_the_end(const Core& core, ReplyBatch& batch) {
+void Subscription::pass_gaps_at_the_end(const LogFeed& log_feed, ReplyBatch& batch) {
   for (auto cursor = behind_.begin(); cursor != behind_.end() && batch.make_room();) {
-    if (!core.log().lacks_all_from(*cursor)) {
+    if (!log_feed.log().lacks_all_from(*cursor)) {
       ++cursor;
       continue;
     }
     Position& position = *find(cursor->source);
-    pass_gap(position, core.log().delivered(position.source) + 1, core, batch);
+    pass_gap(position, log_feed.log().delivered(position.source) + 1, log_feed, batch);
     position.is_behind = false;
     cursor = behind_.erase(cursor);
   }
@@ -295,17 +298,17 @@ Subscription::Rank Subscription::rank(Time now) {
 
 bool Subscription::is_live(Time now) const { return now - std::min(behind_since_, now) < kLiveFor; }
 
-void Subscription::find_sources_with_news(const Core& core) {
+void Subscription::find_sources_with_news(const LogFeed& log_feed) {
   const auto look_at = [&](Position& position) {
-    if (position.is_behind || position.next > core.log().delivered(position.source)) return;
+    if (position.is_behind || position.next > log_feed.log().delivered(position.source)) return;
     position.is_behind = true;
     behind_.push_back({position.source, position.next});
   };
-  add_new_sources(core);
-  const uint64_t commits = core.log_version() - behind_at_version_;
-  behind_at_version_ = core.log_version();
+  add_new_sources(log_feed);
+  const uint64_t commits = log_feed.log_version() - behind_at_version_;
+  behind_at_version_ = log_feed.log_version();
   if (commits == 1) {
-    for (const Source source : core.log().last_delivery().sources) {
+    for (const Source source : log_feed.log().last_delivery().sources) {
       if (Position* position = find(source)) look_at(*position);
     }
   } else if (commits > 1) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/core.h"
+#include "daemon/log_feed.h"
 #include "daemon/reply_batch.h"
 
 namespace toruscast {
@@ -12,7 +12,7 @@ class Subscription {
   // What it keeps for each source.
   static constexpr size_t kBytesPerSource = 40;
 
-  Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core);
+  Subscription(const request::Subscribe& request, bool announces_gaps, const LogFeed& log_feed);
 
   // Its replies may go through this from now on.
   void share(std::unique_ptr<SharedBuffer::Writer> writer) { shared_ = std::move(writer); }
@@ -21,16 +21,18 @@ class Subscription {
   std::vector<std::pair<Source, Seq>> after() const;
 
   // Whether feed() may have something to send, now or once the disk has been read.
-  bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
+  bool may_have_more(const LogFeed& log_feed) const {
+    return ended_at_version_ != log_feed.log_version();
+  }
   // The last feed() stopped at an entry that is on its way from the disk.
   bool waits_for_disk() const { return waits_for_disk_; }
   // Sends messages until none are left, the socket is full, or the work has come to `budget`.
   // Returns the work, which is counted in bytes copied, or in bytes that would take as long.
-  size_t feed(size_t budget, const Core& core, ClientSocket& socket, Time now);
+  size_t feed(size_t budget, const LogFeed& log_feed, ClientSocket& socket, Time now);
   // For a subscriber that has asked for Progress: whether it has passed messages unannounced.
   bool owes_progress() const { return owes_progress_; }
   // Announces them, unless it has lately. Returns when to call it again.
-  Time report_progress(const Core& core, ClientSocket& socket, Time now);
+  Time report_progress(const LogFeed& log_feed, ClientSocket& socket, Time now);
 
   // When there is too much to send, the lowest rank goes first: the live subscribers, and among
   // them those that take no data. Ask only while may_have_more(), since it notes when that began.
@@ -50,19 +52,19 @@ class Subscription {
   };
   static_assert(sizeof(Position) + sizeof(Cursor) <= kBytesPerSource);
 
-  size_t queue_messages(const Entry& entry, const Core& core, ReplyBatch& batch);
+  size_t queue_messages(const Entry& entry, const LogFeed& log_feed, ReplyBatch& batch);
   // False if the message has to wait for its large value.
   bool queue_delivery(Position& position, const Entry& entry, StoredMessage message, uint8_t flags,
-                      const Core& core, ReplyBatch& batch);
-  static reply::Progress progress_of(const Position& position, const Core& core);
-  void pass_gap(Position& position, Seq end, const Core& core, ReplyBatch& batch,
+                      const LogFeed& log_feed, ReplyBatch& batch);
+  static reply::Progress progress_of(const Position& position, const LogFeed& log_feed);
+  void pass_gap(Position& position, Seq end, const LogFeed& log_feed, ReplyBatch& batch,
                 bool is_of_earlier_epoch = false, std::string_view missing_value = {}) const;
   // Whether the subscriber has asked for this one of the request's options.
   bool has(uint8_t option) const { return (options_ & option) != 0; }
-  void pass_gaps_at_the_end(const Core& core, ReplyBatch& batch);
-  void find_sources_with_news(const Core& core);
+  void pass_gaps_at_the_end(const LogFeed& log_feed, ReplyBatch& batch);
+  void find_sources_with_news(const LogFeed& log_feed);
   void add(Source source);
-  void add_new_sources(const Core& core);
+  void add_new_sources(const LogFeed& log_feed);
   Position* find(Source source);
   bool wants(std::string_view topic) const;
 

@@ -26,6 +26,10 @@ class ManifestStore {
   // then never be up to date again.
   std::optional<Level> lacked_level() const { return lacked_level_; }
   VoteChecker checker() const { return {*history_.newest(), make_verifier_}; }
+  // For the key that the node has in the newest version.
+  std::shared_ptr<const Verifier> verifier_of(NodeId node) const {
+    return make_verifier_(node_key_text(history_.newest()->node_keys[node]));
+  }
 
   // Appends the next version. A change that is refused leaves the history as it is.
   Result<> add(ManifestChange change, std::vector<Vote> votes);

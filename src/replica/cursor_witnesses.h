@@ -30,9 +30,7 @@ class CursorWitnesses final : private results::CursorService::Environment {
   }
   size_t quorum() const override { return quorum_.size(); }
   bool is_signed_by(NodeId node, ByteSpan text, ByteSpan signature) const override {
-    if (!manifests_) return false;
-    const auto key = parse_verifier(node_key_text(manifests_->history().newest()->node_keys[node]));
-    return key && (*key)->verify(text, signature);
+    return manifests_ && manifests_->verifier_of(node)->verify(text, signature);
   }
   uint64_t saved_version() const override { return file_.saved_version(); }
 

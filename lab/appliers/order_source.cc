@@ -1,0 +1,92 @@
+#include "lab/appliers/order_source.h"
+
+#include "lab/appliers/apply_audit.h"
+#include "wire/targets.h"
+
+namespace toruscast::lab {
+
+void OrderSource::publish_any() {
+  const Source source = random_.pick(world_.sources());
+  if (random_.one_in(4)) {
+    const std::string key = fmt::format("table-{}-{}", source, random_.below(2));
+    return publish(source, {.topic = kValueTopic, .key = key, .data = next_data()});
+  }
+  // A client that has lost its answer tries again, perhaps on the other controller.
+  if (last_with_id_ && random_.one_in(6)) return publish(source, *last_with_id_);
+  const Draft order = draft_order();
+  if (!order.id.empty()) last_with_id_ = order;
+  publish(source, order);
+}
+
+void OrderSource::publish_plain_order() {
+  publish(random_.pick(world_.sources()), {.topic = kOrderTopic, .data = next_data()});
+}
+
+bool OrderSource::is_decided(Source source) {
+  const auto [seq, nonce] = admitted_[source];
+  return nonce != world_.controller(source).settings().nonce ||
+         seq <= world_.ledger().last_seq(source);
+}
+
+OrderSource::Draft OrderSource::draft_order() {
+  Draft order{.topic = kOrderTopic, .data = next_data()};
+  if (random_.one_in(3)) order.id = std::to_string(drafts_);
+  if (random_.one_in(2)) {
+    std::vector<NodeId> nodes = random_.sample(appliers_, random_.between(1, appliers_.size()));
+    std::ranges::sort(nodes);
+    order.targets = Targets::encode(world_.machine(nodes[0]).settings().epoch, nodes);
+  }
+  if (random_.one_in(4)) order.after = pick_prerequisites();
+  // Most keys never have an order that waits, so that their orders must keep their places.
+  if (random_.one_in(2))
+    order.key = fmt::format("job-{}", order.after.empty() ? random_.below(3) : 0);
+  if (random_.one_in(10)) {
+    const WallTime expiry = world_.clock().wall() + random_.spread(1ms, 2s);
+    order.expires_unix_ms = expiry.time_since_epoch() / 1ms;
+  }
+  return order;
+}
+
+Bytes OrderSource::pick_prerequisites() {
+  std::vector<MessageName> names;
+  for (size_t left = random_.between(1, 2); left > 0; --left) {
+    const Source source = random_.pick(world_.sources());
+    const uint64_t last = world_.ledger().last_seq(source).value;
+    const uint64_t back = random_.spread(1, 8) - 1;
+    if (back < last) names.emplace_back(source, Seq(last - back));
+  }
+  return world_.options().level == kThirdLevel ? encode_prerequisites(names) : Bytes();
+}
+
+void OrderSource::publish(Source source, const Draft& draft) {
+  Machine& controller = world_.controller(source);
+  if (!controller.running() || controller.is_paused()) return;
+  Node& node = controller.replica().node();
+  if (!node.own_source()) return;
+  const auto seq = node.publish({.topic = draft.topic,
+                                 .key = draft.key,
+                                 .publish_id = draft.id,
+                                 .expires_unix_ms = draft.expires_unix_ms,
+                                 .data = as_bytes(draft.data),
+                                 .targets = draft.targets,
+                                 .after = draft.after});
+  if (!seq) return;
+  node.hurry_seal();
+  if (is_decided(source) || *seq > admitted_[source].first)
+    admitted_[source] = {*seq, controller.settings().nonce};
+  std::string after;
+  for (const auto names = decode_prerequisites(draft.after); const auto& [other, its_seq] : *names)
+    after += fmt::format(" --after {}:{}", other, its_seq);
+  world_.clock().trace("{}:{} is published: --topic {} --key '{}' --id '{}'{}{}", source, *seq,
+                       draft.topic, draft.key, draft.id, draft.targets.empty() ? "" : " --to",
+                       after);
+}
+
+std::string OrderSource::next_data() {
+  std::string data = fmt::format("{} ", ++drafts_);
+  for (size_t left = random_.spread(1, largest_data_); left > 0; --left)
+    data += static_cast<char>(random_.next());
+  return data;
+}
+
+}  // namespace toruscast::lab
