@@ -6,7 +6,7 @@
 #include "node/node.h"
 #include "publish/unsettled_trims.h"
 #include "quorum/quorum_service.h"
-#include "state/notary.h"
+#include "state/state_digester.h"
 
 namespace toruscast::publish {
 
@@ -18,7 +18,7 @@ struct Parts {
   const quorum::QuorumService& quorum;
   UnsettledTrims& trims;  // Its owner saves it.
   state::Keeper& keeper;
-  state::Notary& notary;
+  state::StateDigester& digester;
   // These two are null on a node that carries no large values.
   blobs::BlobStore* blobs;
   blobs::Outbox* outbox;

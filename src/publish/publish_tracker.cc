@@ -33,7 +33,7 @@ void PublishTracker::step(Time now) {
 }
 
 Pending PublishTracker::pending(Seq seq, std::string_view topic, bool wants_early_answer) const {
-  const bool is_state = parts_.notary.keeps(topic);
+  const bool is_state = parts_.digester.keeps(topic);
   return {seq, is_state, is_state || !wants_early_answer, standby_.ticket_for(topic)};
 }
 

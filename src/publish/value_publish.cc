@@ -14,7 +14,7 @@ ValuePublish::ValuePublish(const Parts& parts, const MessageView& message, uint6
                            bool only_hashes, Time now)
     : parts_(parts),
       size_(size),
-      slot_(parts.notary.keeps(message.topic)
+      slot_(parts.digester.keeps(message.topic)
                 ? std::optional(state::slot_of(message.topic, message.key))
                 : std::nullopt),
       awaits_id_until_(message.publish_id.empty() ? now : now + kPatienceForIds),
@@ -67,7 +67,7 @@ Result<ByteSpan> ValuePublish::attribute(const MessageView& message) const {
   // planted: a-message-goes-ahead-of-its-value
   if (outgoing_ && outgoing_->phase != blobs::Outgoing::kSafe) return ByteSpan();
   // It has been neither held against the limit on state, nor brought to a quorum of the sentinels.
-  if (!slot_ && parts_.notary.keeps(message.topic))
+  if (!slot_ && parts_.digester.keeps(message.topic))
     return fail("the topic has become state while the value was on its way; publish it again");
   if (is_retry_ && !parts_.node.may_be_retry(message))
     return fail("this controller has forgotten the id while the value was on its way");

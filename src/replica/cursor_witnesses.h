@@ -3,7 +3,7 @@
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_store.h"
 #include "results/cursor_service.h"
-#include "results/file.h"
+#include "results/record_file.h"
 
 namespace toruscast {
 
@@ -19,7 +19,7 @@ class CursorWitnesses final : private results::CursorService::Environment {
         service_(settings, links, store_, *this) {}
 
   results::CursorService& service() { return service_; }
-  results::ResultFile& file() { return file_; }
+  results::RecordFile& file() { return file_; }
 
  private:
   std::optional<uint64_t> run_of(quorum::SentinelId sentinel, Time now) const override {
@@ -37,7 +37,7 @@ class CursorWitnesses final : private results::CursorService::Environment {
   const quorum::QuorumService& quorum_;
   const reconfig::ManifestStore* manifests_;
   results::WitnessStore store_;
-  results::ResultFile file_;
+  results::RecordFile file_;
   results::CursorService service_;
 };
 

@@ -105,16 +105,16 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
     manifests_ = std::make_unique<reconfig::ManifestService>(settings_, *options_.manifests, disk_,
                                                              quorum_options_.has_lost_disk);
   }
-  version_marks_file_ = std::make_unique<results::ResultFile>(
+  version_marks_file_ = std::make_unique<results::RecordFile>(
       disk_, version_marks_, settings_,
-      results::ResultFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
-  results::ResultFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
+      results::RecordFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
+  results::RecordFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
   if (options_.manifests) {
     of_trims.former_ids =
         former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
   }
   unsettled_trims_file_ =
-      std::make_unique<results::ResultFile>(disk_, unsettled_trims_, settings_, of_trims);
+      std::make_unique<results::RecordFile>(disk_, unsettled_trims_, settings_, of_trims);
   // Release 0.2.0 wrote no such file, so one that says nothing is damaged, or is another node's.
   if (options.own_source && !unsettled_trims_.accounted(*options.own_source) &&
       disk_.open(of_trims.name)) {
@@ -126,11 +126,11 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   disk_budget_.set_log(*log_, limits);
   if (large_values_) large_values_->note_log(*log_);
   give_up_retired_holes();
-  auto of_results = results::ResultFile::for_results();
+  auto of_results = results::RecordFile::for_results();
   if (options_.manifests)
     of_results.former_ids =
         former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
-  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_, of_results);
+  result_file_ = std::make_unique<results::RecordFile>(disk_, result_store_, settings_, of_results);
   return keeper_->open(*log_);
 }
 
@@ -217,9 +217,9 @@ void Replica::start(Store& store, Links& links, Time now) {
 
 void Replica::equip_controller() {
   const std::optional<Source> own = node_->own_source();
-  if (!own || notary_) return;
-  notary_ = std::make_unique<state::Notary>(*keeper_, settings_, *own);
-  node_->set_stamper(*notary_);
+  if (!own || digester_) return;
+  digester_ = std::make_unique<state::StateDigester>(*keeper_, settings_, *own);
+  node_->set_stamper(*digester_);
   settle_window_ =
       std::make_unique<SettleWindow>(*own, *log_, *quorum_, *node_, *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
@@ -240,8 +240,8 @@ void Replica::equip_controller() {
   }
   standby_ = std::make_unique<standby::StandbyService>(parts);
   publishes_ = std::make_unique<publish::PublishTracker>(
-      publish::Parts{settings_, *own, *node_, *log_, *quorum_, unsettled_trims_, *keeper_, *notary_,
-                     large_values_ ? &large_values_->store() : nullptr,
+      publish::Parts{settings_, *own, *node_, *log_, *quorum_, unsettled_trims_, *keeper_,
+                     *digester_, large_values_ ? &large_values_->store() : nullptr,
                      large_values_ ? large_values_->outbox() : nullptr},
       *standby_);
 }
@@ -270,7 +270,7 @@ void Replica::adopt(Settings next, Time now) {
     publishes_.reset();
     standby_.reset();
     settle_window_.reset();
-    notary_.reset();
+    digester_.reset();
   }
   if (standby_) standby_->adopt();
   if (publishes_) publishes_->adopt();
@@ -361,9 +361,9 @@ Time Replica::step(Time now) {
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (publishes_) publishes_->step(now);
-  if (notary_) wake = std::min(wake, notary_->step(now));
+  if (digester_) wake = std::min(wake, digester_->step(now));
   if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
-    for (const results::ResultFile* file : small_files())
+    for (const results::RecordFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));
   }
   return std::min(wake, keeper_->step(now, log_->waits_for_state()));

@@ -11,13 +11,13 @@
 #include "replica/lost_disk_mark.h"
 #include "replica/pacer.h"
 #include "replica/settle_window.h"
-#include "results/file.h"
 #include "results/logged_results.h"
+#include "results/record_file.h"
 #include "results/service.h"
 #include "rollcall/clerk.h"
 #include "standby/standby_service.h"
 #include "state/courier.h"
-#include "state/notary.h"
+#include "state/state_digester.h"
 
 namespace toruscast {
 
@@ -92,7 +92,7 @@ class Replica {
   standby::StandbyService* standby() const { return standby_.get(); }
   results::ResultStore& result_store() { return result_store_; }
   const results::ResultStore& result_store() const { return result_store_; }
-  const results::ResultFile& result_file() const { return *result_file_; }
+  const results::RecordFile& result_file() const { return *result_file_; }
   results::Collector* result_collector() const { return result_service_->collector(); }
   results::Sweeper* result_sweeper() const { return result_service_->sweeper(); }
   results::CursorService& cursor_service() const { return cursors_->service(); }
@@ -100,7 +100,7 @@ class Replica {
   Pacer& pacer() { return pacer_; }
 
  private:
-  std::array<results::ResultFile*, 4> small_files() const {
+  std::array<results::RecordFile*, 4> small_files() const {
     return {version_marks_file_.get(), &cursors_->file(), result_file_.get(),
             unsettled_trims_file_.get()};
   }
@@ -122,12 +122,12 @@ class Replica {
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
   VersionMarks version_marks_;
-  std::unique_ptr<results::ResultFile> version_marks_file_;
+  std::unique_ptr<results::RecordFile> version_marks_file_;
   publish::UnsettledTrims unsettled_trims_;
-  std::unique_ptr<results::ResultFile> unsettled_trims_file_;
+  std::unique_ptr<results::RecordFile> unsettled_trims_file_;
   bool has_lost_disk_ = false;  // until its mark is removed
   Lsn owned_up_at_;
-  std::unique_ptr<state::Notary> notary_;  // on a controller
+  std::unique_ptr<state::StateDigester> digester_;  // on a controller
   std::unique_ptr<Node> node_;
   std::unique_ptr<Router> router_;
   quorum::QuorumOptions quorum_options_;
@@ -142,7 +142,7 @@ class Replica {
   std::unique_ptr<standby::StandbyService> standby_;    // on a controller
   std::unique_ptr<publish::PublishTracker> publishes_;  // on a controller
   results::ResultStore result_store_;
-  std::unique_ptr<results::ResultFile> result_file_;
+  std::unique_ptr<results::RecordFile> result_file_;
   std::unique_ptr<results::LoggedResults> logged_results_;
   std::unique_ptr<results::ResultService> result_service_;
   std::unique_ptr<CursorWitnesses> cursors_;

@@ -7,7 +7,7 @@
 namespace toruscast::results {
 
 // A table that writes each lasting change as a record, and that replaying the records rebuilds.
-// ResultFile keeps those on the disk.
+// RecordFile keeps those on the disk.
 class RecordStore {
  public:
   virtual ~RecordStore() = default;

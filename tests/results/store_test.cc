@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/disk/sim_disk.h"
-#include "results/file.h"
+#include "results/record_file.h"
 #include "results/store.h"
 #include "wire/forced_jump.h"
 
@@ -51,7 +51,7 @@ class Store : public testing::Test {
   SimDisk disk{1};
   Time now = Time() + 1h;
   std::optional<ResultStore> store;
-  std::optional<ResultFile> file;
+  std::optional<RecordFile> file;
 };
 
 TEST_F(Store, DoesNotCountAForcedStartsJumpAmongTheSkippedMessages) {
@@ -304,7 +304,7 @@ TEST_F(Store, AFloodOfLaunchesPushesOutOnlyTheOldestLaunches) {
     if (seq % 300 == 0 && seq < 90'000) save();
   }
   save();
-  EXPECT_LE(*disk.open("results").value()->size(), ResultFile::kMaxFileBytes);
+  EXPECT_LE(*disk.open("results").value()->size(), RecordFile::kMaxFileBytes);
   for (int run = 0; run < 2; ++run, restart()) {
     EXPECT_EQ(result(kRoutes, 1), kFailure);
     EXPECT_EQ(result(kFirst, 2).outcome, kForgotten);

@@ -7,7 +7,8 @@
 
 namespace toruscast::lab {
 
-// It takes the Notary's place, refuses nothing, and otherwise writes what an honest one would.
+// It takes the StateDigester's place, refuses nothing, and otherwise writes what an honest one
+// would.
 class ThiefStamper final : public Stamper {
  public:
   ThiefStamper(Replica& replica, Source source)

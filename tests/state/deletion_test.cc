@@ -248,7 +248,7 @@ TEST(Tombstones, AreBoundedInNumberAndInBytes) {
 TEST_F(Deletion, MakesRoomForThePutsOfItsTransaction) {
   for (size_t key = 0; key < kDefaultStateKeys; ++key) put(std::to_string(key));
   const auto check = [&](std::string_view deleted) {
-    return author_.notary->check("routes", {.operations = {{false, "new"}, {true, deleted}}});
+    return author_.digester->check("routes", {.operations = {{false, "new"}, {true, deleted}}});
   };
   EXPECT_FALSE(check("7"));
   EXPECT_THAT(check("absent").value().reason, HasSubstr("would keep 4097 keys"));

@@ -259,23 +259,23 @@ TEST(Courier, ANeighbourThatAsksWithoutEndIsHeldToItsAllowance) {
   EXPECT_LT(outside.sent_bytes, 2 * kStateBurstBytes);
 }
 
-TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
+TEST(StateDigester, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
   Author author;
   author.publish("routes", "a", "1");
   Holder reimaged;
   ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
 
   author.controller.state_topics = {"policy"};
-  Notary notary(*reimaged.keeper, author.settings, kKeeping);
-  EXPECT_FALSE(notary.resume(author.last, {}));
-  EXPECT_TRUE(notary.admit({.topic = "routes"}, Index(3), Seq(3)));
-  EXPECT_TRUE(notary.admit({.topic = "policy"}, Index(3), Seq(3)));
-  EXPECT_FALSE(notary.admit({.topic = "launch"}, Index(3), Seq(3)));
-  EXPECT_TRUE(same_bytes(notary.stamp(), author.last->stamp()));
+  StateDigester digester(*reimaged.keeper, author.settings, kKeeping);
+  EXPECT_FALSE(digester.resume(author.last, {}));
+  EXPECT_TRUE(digester.admit({.topic = "routes"}, Index(3), Seq(3)));
+  EXPECT_TRUE(digester.admit({.topic = "policy"}, Index(3), Seq(3)));
+  EXPECT_FALSE(digester.admit({.topic = "launch"}, Index(3), Seq(3)));
+  EXPECT_TRUE(same_bytes(digester.stamp(), author.last->stamp()));
 }
 
 // Or `apply` would pass over those orders.
-TEST(Notary, WithoutItsStateItAdmitsNoTopicThatItsStampCallsRetired) {
+TEST(StateDigester, WithoutItsStateItAdmitsNoTopicThatItsStampCallsRetired) {
   Author author({"policy", "routes"});
   author.publish("policy", "a", "1");
   author.publish("routes", "a", "1");
@@ -284,16 +284,16 @@ TEST(Notary, WithoutItsStateItAdmitsNoTopicThatItsStampCallsRetired) {
   ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
 
   author.change({"routes"});
-  Notary notary(*reimaged.keeper, author.settings, kKeeping);
-  notary.resume(author.last, {});
-  ASSERT_EQ(decode_stamp(notary.stamp()).dropped, (DroppedTopics{{"policy", kRetired}}));
-  const auto refusal = notary.admit(uncompressed({.topic = "policy"}), Index(4), Seq(4));
+  StateDigester digester(*reimaged.keeper, author.settings, kKeeping);
+  digester.resume(author.last, {});
+  ASSERT_EQ(decode_stamp(digester.stamp()).dropped, (DroppedTopics{{"policy", kRetired}}));
+  const auto refusal = digester.admit(uncompressed({.topic = "policy"}), Index(4), Seq(4));
   ASSERT_TRUE(refusal);
   EXPECT_EQ(refusal->kind, Refusal::kNotReady);
-  EXPECT_FALSE(notary.admit(uncompressed({.topic = "launch"}), Index(4), Seq(4)));
+  EXPECT_FALSE(digester.admit(uncompressed({.topic = "launch"}), Index(4), Seq(4)));
 }
 
-TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
+TEST(StateDigester, NamesTheTopicsThatItNoLongerKeeps) {
   Author author;
   const auto dropped = [&] {
     return decode_stamp(author.publish("launch", "", "")->stamp()).dropped;
@@ -315,7 +315,7 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
 }
 
-TEST(Notary, AnEarlierRetirementDropsNoLaterKeys) {
+TEST(StateDigester, AnEarlierRetirementDropsNoLaterKeys) {
   Author author;
   author.publish("routes", "a", "1");
   author.restart({}, {"launch"});
@@ -331,7 +331,7 @@ TEST(Notary, AnEarlierRetirementDropsNoLaterKeys) {
   EXPECT_TRUE(author.rows().empty());
 }
 
-TEST(Notary, DropsATopicThatWasTakenOutAndPutBackWhileItWasDown) {
+TEST(StateDigester, DropsATopicThatWasTakenOutAndPutBackWhileItWasDown) {
   Author author({"policy", "routes"});
   author.publish("policy", "a", "1");
   author.publish("routes", "a", "1");
@@ -348,14 +348,14 @@ TEST(Notary, DropsATopicThatWasTakenOutAndPutBackWhileItWasDown) {
   EXPECT_TRUE(author.rows().contains(slot_of("policy", "a")));
 }
 
-TEST(Notary, ADropOutlastsTheStampsThatItRepeatsWithoutItsState) {
+TEST(StateDigester, ADropOutlastsTheStampsThatItRepeatsWithoutItsState) {
   Author author({"policy", "routes"});
   author.publish("policy", "a", "1");
   author.publish("routes", "a", "1");
   Holder reimaged;
   ASSERT_TRUE(reimaged.deliver(author.last));
   author.change({"policy"});
-  author.notary.emplace(*reimaged.keeper, author.settings, kKeeping).resume(author.last, {});
+  author.digester.emplace(*reimaged.keeper, author.settings, kKeeping).resume(author.last, {});
   author.publish("launch", "", "");
   EXPECT_EQ(author.rows().size(), 2);
   EXPECT_FALSE(keeps_topic(author.controller, author.keeper.table(kKeeping), "routes"));
@@ -364,15 +364,15 @@ TEST(Notary, ADropOutlastsTheStampsThatItRepeatsWithoutItsState) {
   EXPECT_EQ(author.rows().size(), 1);
 }
 
-TEST(Notary, KeepsANewTopicFromTheStartOnlyIfNoEarlierMessageCanHaveIt) {
+TEST(StateDigester, KeepsANewTopicFromTheStartOnlyIfNoEarlierMessageCanHaveIt) {
   Author author;
   author.publish("launch", "an", "order");
   author.restart({"routes", "launch", "new"});
-  EXPECT_EQ(decode_stamp(author.notary->stamp()).topics,
+  EXPECT_EQ(decode_stamp(author.digester->stamp()).topics,
             (Topics{{"routes", Index(1)}, {"launch", Index(2)}, {"new", Index(1)}}));
 }
 
-TEST(Notary, ARetirementFromBeforeTheManifestDropsKeysThatAreNoNewer) {
+TEST(StateDigester, ARetirementFromBeforeTheManifestDropsKeysThatAreNoNewer) {
   Author author;
   author.publish("launch", "", "");
   author.publish("routes", "a", "1");
@@ -484,12 +484,12 @@ TEST_P(LookupBesideAStalledStream, NeedsTheSourceNamedOnceThatStreamHasTheTopicT
 INSTANTIATE_TEST_SUITE_P(, LookupBesideAStalledStream,
                          testing::Values(State::kCatchingUp, State::kBehindRetention));
 
-TEST(Notary, DoesNotNameARetiredTopicOfWhichNoMessageWasState) {
+TEST(StateDigester, DoesNotNameARetiredTopicOfWhichNoMessageWasState) {
   Author author;
   author.restart({});
   author.publish("routes", "an", "order");
   author.restart({}, {"launch"});
-  EXPECT_TRUE(decode_stamp(author.notary->stamp()).dropped.empty());
+  EXPECT_TRUE(decode_stamp(author.digester->stamp()).dropped.empty());
 }
 
 TEST(Stamp, PassesOverTheListThatOnlyStampsFromBeforeTheManifestHave) {
@@ -512,19 +512,19 @@ TEST(Stamp, TheLargestFits) {
   EXPECT_EQ(decoded.repeated_from, stamp.repeated_from);
 }
 
-TEST(Notary, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
+TEST(StateDigester, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
   Author author;
   const EntryPtr decided = author.publish("routes", "a", "1");
   const EntryPtr tail = author.publish("routes", "b", "2");
   SimDisk disk(1);
   Keeper keeper(disk, /*max_keys=*/1);
   keeper.apply(*decided);
-  Notary notary(keeper, author.settings, kKeeping);
-  notary.resume(decided, {tail});
-  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
+  StateDigester digester(keeper, author.settings, kKeeping);
+  digester.resume(decided, {tail});
+  EXPECT_TRUE(same_bytes(digester.stamp(), tail->stamp()));
 }
 
-TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
+TEST(StateDigester, OfASuccessorStillNamesWhatUsedToBeState) {
   Author author({"routes", "policy"});
   author.publish("routes", "withdrawn", "old");
   author.restart({"policy"});
@@ -532,20 +532,20 @@ TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
 
   author.controller.keys.push_back({.starts_after = author.last->id()});
   author.restart({});
-  const Stamp stamp = decode_stamp(author.notary->stamp());
+  const Stamp stamp = decode_stamp(author.digester->stamp());
   EXPECT_TRUE(stamp.topics.empty());
   EXPECT_EQ(stamp.dropped, (DroppedTopics{{"routes", Seq(1)}, {"policy", Seq(2)}}));
 }
 
-TEST(Notary, RefusesTargetsOnlyOnATopicThatItKeeps) {
+TEST(StateDigester, RefusesTargetsOnlyOnATopicThatItKeeps) {
   Author author;
   StoredMessage message{.topic = "routes", .targets = as_bytes("some nodes")};
-  EXPECT_EQ(author.notary->admit(message, Index(1), Seq(1)).value().kind, Refusal::kInvalid);
+  EXPECT_EQ(author.digester->admit(message, Index(1), Seq(1)).value().kind, Refusal::kInvalid);
   message.topic = "launch";
-  EXPECT_FALSE(author.notary->admit(message, Index(1), Seq(1)));
+  EXPECT_FALSE(author.digester->admit(message, Index(1), Seq(1)));
 }
 
-TEST(Notary, KeepsATopicFromBeforeTheManifestThatNoVersionLists) {
+TEST(StateDigester, KeepsATopicFromBeforeTheManifestThatNoVersionLists) {
   for (const auto& older : std::vector<std::vector<std::string>>{{"routes"}, {}}) {
     Author author({"policy", "routes"});
     author.publish("policy", "firewall", "deny all");
@@ -558,14 +558,14 @@ TEST(Notary, KeepsATopicFromBeforeTheManifestThatNoVersionLists) {
   }
 }
 
-TEST(Notary, GivesUpATopicWithoutKeysThatItsConfigDoesNotName) {
+TEST(StateDigester, GivesUpATopicWithoutKeysThatItsConfigDoesNotName) {
   Author author({"policy", "routes"});
   author.publish("routes", "a", "1");
   author.restart_as_before({"routes"});
   EXPECT_FALSE(decode_stamp(author.publish("launch", "", "")->stamp()).topics.contains("policy"));
 }
 
-TEST(Notary, KeepsANewTopicInThePlaceOfOneWithoutKeysAndOtherwiseRefusesIt) {
+TEST(StateDigester, KeepsANewTopicInThePlaceOfOneWithoutKeysAndOtherwiseRefusesIt) {
   std::vector<std::string> topics;
   while (topics.size() < kMaxStateTopics) topics.push_back(fmt::format("t{}", topics.size()));
   Author author(topics);
@@ -579,35 +579,35 @@ TEST(Notary, KeepsANewTopicInThePlaceOfOneWithoutKeysAndOtherwiseRefusesIt) {
   author.restart_as_before(topics);
   StoredMessage message;
   message.topic = "policy";
-  EXPECT_TRUE(author.notary->admit(message, Index(3), Seq(3)));
+  EXPECT_TRUE(author.digester->admit(message, Index(3), Seq(3)));
 }
 
-TEST(Notary, StampsNothingIfItHasNeverKeptState) {
+TEST(StateDigester, StampsNothingIfItHasNeverKeptState) {
   EXPECT_TRUE(Author(std::vector<std::string>()).publish("launch", "", "")->stamp().empty());
 }
 
 // The empty table of a new disk matches its own empty stamp, but it is not the state at the gap.
-TEST(Notary, BuildsNoTableOnATailThatFollowsAGap) {
+TEST(StateDigester, BuildsNoTableOnATailThatFollowsAGap) {
   Author author;
   author.publish("routes", "a", "1");
   const EntryPtr tail = author.publish("routes", "b", "2");
 
   Holder reimaged;
-  Notary notary(*reimaged.keeper, author.settings, kKeeping);
-  EXPECT_FALSE(notary.resume(nullptr, {tail}));
-  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
+  StateDigester digester(*reimaged.keeper, author.settings, kKeeping);
+  EXPECT_FALSE(digester.resume(nullptr, {tail}));
+  EXPECT_TRUE(same_bytes(digester.stamp(), tail->stamp()));
 }
 
-TEST(Notary, CountsTheUndecidedTailThatItAdopts) {
+TEST(StateDigester, CountsTheUndecidedTailThatItAdopts) {
   Author author;
   Holder restarted;
   const EntryPtr decided = author.publish("routes", "a", "1");
   ASSERT_TRUE(restarted.deliver(decided));
   const EntryPtr tail = author.publish("routes", "b", "2");
 
-  Notary notary(*restarted.keeper, author.settings, kKeeping);
-  EXPECT_FALSE(notary.resume(decided, {tail}));
-  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
+  StateDigester digester(*restarted.keeper, author.settings, kKeeping);
+  EXPECT_FALSE(digester.resume(decided, {tail}));
+  EXPECT_TRUE(same_bytes(digester.stamp(), tail->stamp()));
 }
 
 }  // namespace

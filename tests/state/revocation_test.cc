@@ -46,7 +46,7 @@ class Revoked : public testing::Test {
 
   void start_successor() {
     author_.restart_as_before({"routes"});
-    close_with(author_.notary->stamp());
+    close_with(author_.digester->stamp());
   }
 
   // Source 2 shares the topic, and publishes one key.
@@ -278,9 +278,9 @@ TEST_F(Revoked, ASuccessorThatStillLacksTheTableRepeatsNoFalseDrop) {
   SimDisk empty_disk(0);
   Keeper keeper(empty_disk);
   keeper.apply(*author_.last);
-  Notary notary(keeper, author_.settings, kKeeping);
-  notary.resume(author_.last, {});
-  const Stamp repeated = decode_stamp(notary.stamp());
+  StateDigester digester(keeper, author_.settings, kKeeping);
+  digester.resume(author_.last, {});
+  const Stamp repeated = decode_stamp(digester.stamp());
   EXPECT_EQ(repeated.fingerprint, stamp.fingerprint);
   EXPECT_EQ(repeated.dropped, (DroppedTopics{{"launch", Seq(4)}, {"policy", Seq(4)}}));
 }

@@ -4,7 +4,7 @@
 #include "base/limits.h"
 #include "lab/disk/sim_disk.h"
 #include "ports/links.h"
-#include "state/notary.h"
+#include "state/state_digester.h"
 
 namespace toruscast::state {
 
@@ -21,7 +21,7 @@ struct Author {
     restart_as_before(std::move(topics));
   }
 
-  // It adds a version of the manifest, which the notary is not told of.
+  // It adds a version of the manifest, which the digester is not told of.
   void change(std::vector<std::string> state_topics,
               std::vector<std::string> topics = kController.topics) {
     for (const std::string& topic : state_topics) {
@@ -40,8 +40,8 @@ struct Author {
   // Under the same version, as a controller did before there was a manifest.
   void restart_as_before(std::vector<std::string> state_topics) {
     controller.state_topics = std::move(state_topics);
-    notary.emplace(keeper, settings, kKeeping);
-    notary->resume(last, {});
+    digester.emplace(keeper, settings, kKeeping);
+    digester->resume(last, {});
   }
 
   EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data,
@@ -55,10 +55,10 @@ struct Author {
     }
     const StoredMessage message = uncompressed(
         {.topic = topic, .key = key, .data = as_bytes(data), .blob = blob, .change = change});
-    INVARIANT(!notary->admit(message, header.index, header.first_seq));
+    INVARIANT(!digester->admit(message, header.index, header.first_seq));
     Bytes body;
     append_stored(body, message);
-    append_stamp(body, notary->stamp());
+    append_stamp(body, digester->stamp());
     last = Entry::seal(header, body, ClusterId{}, Unsigned());
     keeper.apply(*last);
     return last;
@@ -70,7 +70,7 @@ struct Author {
   Controller& controller = settings.controllers.front();
   SimDisk disk{0};
   Keeper keeper{disk};
-  std::optional<Notary> notary;
+  std::optional<StateDigester> digester;
   EntryPtr last;
 };
 

@@ -1,4 +1,4 @@
-#include "state/notary.h"
+#include "state/state_digester.h"
 
 #include "base/fits.h"
 #include "state/revocation.h"
@@ -16,7 +16,7 @@ Refusal lacks_state() {
 
 }  // namespace
 
-bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
+bool StateDigester::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
   if (draft_) return false;
   awaits_trees_ = false;
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
@@ -51,14 +51,14 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   return std::exchange(awaits_trees_, false) || has_changed;
 }
 
-void Notary::adopt(const Header& next, ManifestVersion before) {
+void StateDigester::adopt(const Header& next, ManifestVersion before) {
   position_ = {next.index, next.first_seq - 1, before};
   if (!draft_) return;
   draft_->set_max_keys(keeper_.max_keys());
   choose_topics({.topics = draft_->topics(), .dropped = dropped_, .approval_roots = roots_});
 }
 
-Topics Notary::still_kept(const Stamp& stamp) const {
+Topics StateDigester::still_kept(const Stamp& stamp) const {
   Topics topics = stamp.topics;
   std::erase_if(topics, [this](const auto& each) {
     return controller_.has_dropped_state(each.first, chosen_under_);
@@ -67,7 +67,7 @@ Topics Notary::still_kept(const Stamp& stamp) const {
 }
 
 // True if they differ from the earlier ones.
-bool Notary::choose_topics(const Stamp& earlier) {
+bool StateDigester::choose_topics(const Stamp& earlier) {
   const auto& [next, last_seq, last_version] = position_;
   Topics topics = still_kept(earlier);
   std::erase_if(topics, [&](const auto& each) {
@@ -91,7 +91,7 @@ bool Notary::choose_topics(const Stamp& earlier) {
 
 // It must name the state that it does not keep, or `apply` would take the old values for orders. A
 // false stamp can thus hide only messages from before the fence.
-Stamp Notary::as_successor(Stamp revoked, const Header& last) {
+Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
@@ -107,18 +107,18 @@ Stamp Notary::as_successor(Stamp revoked, const Header& last) {
   return revoked;
 }
 
-bool Notary::keeps(std::string_view topic) const {
+bool StateDigester::keeps(std::string_view topic) const {
   return should_keep(topic) ||
          (draft_ ? *draft_ : keeper_.table(controller_.source)).topics().contains(topic);
 }
 
-bool Notary::should_keep(std::string_view topic) const {
+bool StateDigester::should_keep(std::string_view topic) const {
   return std::ranges::count(controller_.state_topics, topic) > 0;
 }
 
 // An attacker may have stamped an ordered topic as state. All its rows then lie between the good
 // seq and the fence, and do not make it stay so.
-bool Notary::has_keys_to_keep(std::string_view unlisted_topic) const {
+bool StateDigester::has_keys_to_keep(std::string_view unlisted_topic) const {
   const Seq after = controller_.retired_after(unlisted_topic).value_or(Seq());
   const auto oldest = draft_->changed_after(unlisted_topic, after, 1);
   if (controller_.right(unlisted_topic) == TopicRight::kFrozen) {
@@ -133,7 +133,8 @@ bool Notary::has_keys_to_keep(std::string_view unlisted_topic) const {
 }
 
 // If the stamp has no room for them all, those that were dropped first are forgotten.
-DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const {
+DroppedTopics StateDigester::dropped_after(const Stamp& earlier, const Topics& kept,
+                                           Seq last_seq) const {
   DroppedTopics dropped = earlier.dropped;
   for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
   for (const auto& [topic, since] : kept) dropped.erase(topic);
@@ -150,7 +151,7 @@ DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Se
   return dropped;
 }
 
-std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
+std::optional<Refusal> StateDigester::admit(const StoredMessage& message, Index index, Seq seq) {
   if (!draft_) {
     // The stamp that it repeats would hide a message of a topic that has come out of retirement.
     const auto dropped = repeated_.dropped.find(message.topic);
@@ -198,7 +199,7 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
 
 // A takeover has been judged as a whole before its claim, and must not stop halfway at a limit that
 // has been lowered.
-size_t Notary::key_limit_for(const StoredMessage& message) const {
+size_t StateDigester::key_limit_for(const StoredMessage& message) const {
   const bool is_of_takeover =
       settings_.standby_groups.contains(message.topic) &&
       (message.key == kTermKey || being_taken_over_.contains(message.topic));
@@ -206,7 +207,7 @@ size_t Notary::key_limit_for(const StoredMessage& message) const {
 }
 
 // See standby/term_record.h for the record's fields.
-void Notary::note_claim(const StoredMessage& term_record) {
+void StateDigester::note_claim(const StoredMessage& term_record) {
   // Before the topic has a standby, any of its publishers can use that key.
   const auto group = settings_.standby_groups.find(term_record.topic);
   if (group == settings_.standby_groups.end()) return;
@@ -230,7 +231,8 @@ void Notary::note_claim(const StoredMessage& term_record) {
   if (held != claim) being_taken_over_.insert(group->first);
 }
 
-std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& transaction) const {
+std::optional<Refusal> StateDigester::check(std::string_view topic,
+                                            const Transaction& transaction) const {
   const auto refuse = [](std::string reason) {
     return Refusal{Refusal::kInvalid, std::move(reason)};
   };
@@ -261,7 +263,7 @@ std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& 
                   keys, settings_.max_state_keys));
 }
 
-Bytes Notary::stamp() const {
+Bytes StateDigester::stamp() const {
   if (!draft_) {
     Stamp stamp = repeated_;
     if (chosen_under_ < controller_.terms_since) stamp.repeated_from = chosen_under_;

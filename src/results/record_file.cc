@@ -1,4 +1,4 @@
-#include "results/file.h"
+#include "results/record_file.h"
 
 #include "log/replace_file.h"
 
@@ -32,7 +32,7 @@ Bytes encode_batch(const Digest& owner, ByteSpan records) {
 
 }  // namespace
 
-struct ResultFile::Chore final : Commit {
+struct RecordFile::Chore final : Commit {
   Chore(Disk& disk, std::string name, const Digest& owner)
       : disk(disk), name(std::move(name)), owner(owner) {}
 
@@ -60,7 +60,7 @@ struct ResultFile::Chore final : Commit {
   uint64_t version = 0;
 };
 
-ResultFile::ResultFile(Disk& disk, RecordStore& store, const Settings& settings, Options options)
+RecordFile::RecordFile(Disk& disk, RecordStore& store, const Settings& settings, Options options)
     : disk_(disk),
       store_(store),
       options_(std::move(options)),
@@ -85,11 +85,11 @@ ResultFile::ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
   }
 }
 
-Time ResultFile::due_at() const {
+Time RecordFile::due_at() const {
   return is_busy_ || store_.version() == saved_version_ ? Time::max() : syncs_.available_at();
 }
 
-std::unique_ptr<Commit> ResultFile::begin_chore(Time now) {
+std::unique_ptr<Commit> RecordFile::begin_chore(Time now) {
   if (now < due_at()) return nullptr;
   syncs_.spend(1, now);
   is_busy_ = true;
@@ -107,7 +107,7 @@ std::unique_ptr<Commit> ResultFile::begin_chore(Time now) {
   return chore;
 }
 
-void ResultFile::finish_chore(std::unique_ptr<Commit> chore) {
+void RecordFile::finish_chore(std::unique_ptr<Commit> chore) {
   const auto& finished = static_cast<const Chore&>(*chore);
   is_busy_ = false;
   file_ = finished.file;

@@ -12,7 +12,7 @@ namespace toruscast::results {
 //
 // A node can broadcast without its results, so no trouble with this file stops it: what is damaged
 // is left out, and what cannot be written is tried again.
-class ResultFile {
+class RecordFile {
  public:
   static constexpr uint64_t kMaxFileBytes = 2 * MiB;
 
@@ -30,7 +30,7 @@ class ResultFile {
 
   // Replays the file into the store, unless it was written by another host. A
   // data folder may have been copied from a neighbour, whose results are not this node's.
-  ResultFile(Disk& disk, RecordStore& store, const Settings& settings,
+  RecordFile(Disk& disk, RecordStore& store, const Settings& settings,
              Options options = for_results());
 
   // When begin_chore() will have something to write.

@@ -1,5 +1,5 @@
-// The part of the Notary that concerns topics which need approvals.
-#include "state/notary.h"
+// The part of the StateDigester that concerns topics which need approvals.
+#include "state/state_digester.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
@@ -10,7 +10,7 @@ constexpr Duration kTreePatience = 15s;
 
 }  // namespace
 
-ApprovalRoots Notary::roots_under(ManifestVersion version, const Stamp& stamp) const {
+ApprovalRoots StateDigester::roots_under(ManifestVersion version, const Stamp& stamp) const {
   ApprovalRoots roots;
   for (const auto& [topic, kept_from] : stamp.topics) {
     const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, version);
@@ -21,7 +21,7 @@ ApprovalRoots Notary::roots_under(ManifestVersion version, const Stamp& stamp) c
   return roots;
 }
 
-bool Notary::has_repeated_trees() const {
+bool StateDigester::has_repeated_trees() const {
   const ApprovalIndex& fetched = keeper_.table(controller_.source).approvals();
   return std::ranges::all_of(repeated_.topics | std::views::keys, [&](const std::string& topic) {
     const auto tree = tree_in(repeated_, topic);
@@ -29,8 +29,8 @@ bool Notary::has_repeated_trees() const {
   });
 }
 
-std::optional<std::pair<ManifestVersion, Digest>> Notary::tree_in(const Stamp& stamp,
-                                                                  std::string_view topic) const {
+std::optional<std::pair<ManifestVersion, Digest>> StateDigester::tree_in(
+    const Stamp& stamp, std::string_view topic) const {
   const ManifestVersion version = controller_.terms_since;
   const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, version);
   if (!term || controller_.right_under(version, topic) == TopicRight::kNone) return std::nullopt;
@@ -40,7 +40,7 @@ std::optional<std::pair<ManifestVersion, Digest>> Notary::tree_in(const Stamp& s
 }
 
 // The attacker may have named a table that nobody has, so the wait ends once no more of it comes.
-Time Notary::step(Time now) {
+Time StateDigester::step(Time now) {
   if (!awaits_trees_) return Time::max();
   const Source own = controller_.source;
   const std::pair progress(keeper_.table(own).rows().size(), keeper_.lacking(own).size());
@@ -51,7 +51,7 @@ Time Notary::step(Time now) {
   return now;
 }
 
-bool Notary::lacks_approvals(std::string_view topic, const Slot& slot) const {
+bool StateDigester::lacks_approvals(std::string_view topic, const Slot& slot) const {
   const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, settings_.manifest);
   if (!term) return false;
   const ManifestVersion since = tree_since(*term, controller_, settings_.manifest);
@@ -61,7 +61,7 @@ bool Notary::lacks_approvals(std::string_view topic, const Slot& slot) const {
               .check_is_newest(controller_.source, slot, *record);
 }
 
-tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
+tl::expected<std::vector<MessageView>, Refusal> StateDigester::approvals_for(
     const MessageView& request, std::span<const MessageView> changes) {
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
@@ -106,8 +106,8 @@ tl::expected<std::vector<MessageView>, Refusal> Notary::approvals_for(
 }
 
 // An entry with an approval and without its change would not be valid, so admit() must take both.
-std::optional<Refusal> Notary::check_room(std::span<const MessageView> approvals,
-                                          std::span<const MessageView> changes) const {
+std::optional<Refusal> StateDigester::check_room(std::span<const MessageView> approvals,
+                                                 std::span<const MessageView> changes) const {
   if (approvals.empty()) return std::nullopt;
   const auto is_new = [this](const MessageView& message) {
     return !message.change.is_deletion &&

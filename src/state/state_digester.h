@@ -26,10 +26,10 @@ namespace toruscast::state {
 // the manifest, and that no version has listed, stays for as long as it has keys.
 //
 // A controller that has never kept state has an empty stamp.
-class Notary final : public Stamper {
+class StateDigester final : public Stamper {
  public:
   // Both must outlive it. The settings have the source.
-  Notary(const Keeper& keeper, const Settings& settings, Source source)
+  StateDigester(const Keeper& keeper, const Settings& settings, Source source)
       : keeper_(keeper), settings_(settings), controller_(*settings.controller(source)) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
