@@ -32,9 +32,6 @@ constexpr Duration kPollEvery = 10ms;
 // A request to stop must not wait long for a daemon that hangs.
 constexpr Duration kLastAnswerWait = 1s;
 
-// The daemon keeps no more of a name.
-constexpr size_t kMaxNameBytes = 256;
-
 // What a shell reports for a program that it cannot run.
 constexpr int kCannotRun = 127;
 
@@ -571,8 +568,8 @@ class Applier {
 };
 
 Result<> open_and_run(const ApplyOptions& options, ProcessRunner& runner, bool& has_started) try {
-  if (options.name.size() > kMaxNameBytes)
-    return fail("--name has at most {} bytes", kMaxNameBytes);
+  if (options.name.size() > kMaxApplierNameBytes)
+    return fail("--name has at most {} bytes", kMaxApplierNameBytes);
   if (options.only.bytes() > KeyFilter::kMostBytes) return fail("{}", KeyFilter::kTooLarge);
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);

@@ -2,11 +2,10 @@
 
 #include "command/json.h"
 #include "command/message_line.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::cli {
 namespace {
-
-constexpr size_t kKeptErrorBytes = 200;  // the node keeps no more
 
 uint32_t check_of(ByteSpan bytes) {
   uint32_t check = 0;
@@ -41,7 +40,7 @@ const RanOrders::Record* RanOrders::find(const OrderPrint& print) const {
 // A line is the fields and their check, in base64. So damage to one costs no other.
 void RanOrders::put(const OrderPrint& print, Record record) {
   if (record.exit)
-    record.exit->error = record.exit->error.substr(0, record.exit->code != 0 ? kKeptErrorBytes : 0);
+    record.exit->error = record.exit->error.substr(0, record.exit->code != 0 ? kMaxErrorBytes : 0);
   const Exit exit = record.exit.value_or(Exit());
   Bytes bytes;
   Writer{bytes}(print, record.first, record.exit.has_value(), static_cast<int16_t>(exit.code),

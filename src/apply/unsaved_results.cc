@@ -1,13 +1,13 @@
 #include "apply/unsaved_results.h"
 
 #include "command/output.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::cli {
 namespace {
 
 // With the longest keys and errors these take 2 MiB of the cursor.
 constexpr size_t kMostResults = 1024;
-constexpr size_t kErrorBytes = 200;  // the node keeps no more
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void UnsavedResults::add(const client::Delivery& order, const std::optional<Exit
       .key = order.message.key,
       .has_expired = !exit,
       .exit_code = exit ? exit->code : 0,
-      .error = exit && exit->code != 0 ? exit->error.substr(0, kErrorBytes) : "",
+      .error = exit && exit->code != 0 ? exit->error.substr(0, kMaxErrorBytes) : "",
       .report_number = reporter_.results_given()};
 }
 

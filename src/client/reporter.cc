@@ -12,8 +12,6 @@
 namespace toruscast::client {
 namespace {
 
-constexpr size_t kErrorBytes = 200;
-constexpr size_t kNameBytes = 256;
 // While the daemon is away, the oldest results are dropped beyond this many.
 constexpr size_t kMaxUnsaved = 4096;
 // A daemon that reads nothing is given up on beyond this, and told again when it is back.
@@ -33,7 +31,7 @@ Bytes encode(const Request& request) {
 
 // The end of a path tells it from others better than the start.
 std::string_view shortened(std::string_view name) {
-  return name.substr(name.size() - std::min(name.size(), kNameBytes));
+  return name.substr(name.size() - std::min(name.size(), kMaxApplierNameBytes));
 }
 
 request::ReportResult report_on(const Delivery& delivery, ResultGroup::Outcome outcome) {
@@ -49,7 +47,7 @@ request::ReportResult report_on_exit(const Delivery& delivery, int exit_code,
   auto report =
       report_on(delivery, exit_code == 0 ? ResultGroup::kSucceeded : ResultGroup::kFailed);
   report.exit_code = static_cast<int16_t>(std::clamp(exit_code, INT16_MIN, INT16_MAX));
-  if (exit_code != 0) report.error = error.substr(0, kErrorBytes);
+  if (exit_code != 0) report.error = error.substr(0, kMaxErrorBytes);
   return report;
 }
 
@@ -288,8 +286,9 @@ void Reporter::passed_orders(uint32_t source, const std::string& topic, uint64_t
 
 void Reporter::overdue(const std::string& topic, std::string_view phrase) {
   const auto lock = parts_->begin_call();
-  parts_->send_note(topic, Source(), kOverdueNote,
-                    std::string(kOverdueNote).append(phrase.substr(0, kNameBytes + kErrorBytes)));
+  parts_->send_note(
+      topic, Source(), kOverdueNote,
+      std::string(kOverdueNote).append(phrase.substr(0, kMaxApplierNameBytes + kMaxErrorBytes)));
 }
 
 uint64_t Reporter::results_given() const {

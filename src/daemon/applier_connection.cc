@@ -81,7 +81,7 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   }
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
   if (request.seq == Seq() || request.seq > replica_.log().delivered(request.source)) return {};
-  const std::string error(request.error.substr(0, results::kMaxErrorBytes));
+  const std::string error(request.error.substr(0, kMaxErrorBytes));
   // A deletion's run that fails is always tried again, so a final failure is of no run.
   const bool is_of_a_run =
       request.scope.value == kMessage || (request.scope.value == kDeletionsOfKey &&

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "wire/entry.h"
+#include "wire/report_notes.h"
 
 namespace toruscast::results {
 
@@ -25,8 +26,6 @@ enum class Outcome : uint8_t {
 
 // Whether there is any point in waiting for another outcome.
 constexpr bool is_final(Outcome outcome) { return outcome < Outcome::kRunning; }
-
-constexpr size_t kMaxErrorBytes = 200;
 
 struct NodeResult {
   Outcome outcome = Outcome::kNoAnswer;

@@ -68,8 +68,8 @@ size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kLatestReports * sizeof(MessageId) +
          kMaxTracked * kMapNodeBytes +
          kMaxAppliers *
-             (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxNameBytes + kMaxNameBytes +
-              kMaxErrorBytes +
+             (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxApplierNameBytes +
+              kMaxApplierNameBytes + kMaxErrorBytes +
               sources * (kMapNodeBytes + sizeof(History::passed) + sizeof(PassedOrders)) +
               4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
@@ -92,8 +92,10 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
 }
 
 Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting, Time now) {
-  if (name.name.empty() || name.name.size() > kMaxNameBytes || name.topic.size() > kMaxTopicBytes) {
-    return fail("a name has 1 to {} bytes, and a topic at most {}", kMaxNameBytes, kMaxTopicBytes);
+  if (name.name.empty() || name.name.size() > kMaxApplierNameBytes ||
+      name.topic.size() > kMaxTopicBytes) {
+    return fail("a name has 1 to {} bytes, and a topic at most {}", kMaxApplierNameBytes,
+                kMaxTopicBytes);
   }
   const bool is_known = appliers_.contains(name);
   const size_t most = kMaxAppliers - (greeting.may_take_reserved_place ? 0 : kReservedAppliers);
@@ -151,7 +153,7 @@ void ResultStore::note_passed_orders(const ApplierName& name, Source source, Pas
 }
 
 void ResultStore::note_overdue(const ApplierName& name, std::string_view phrase) {
-  appliers_.at(name).overdue = phrase.substr(0, kMaxNameBytes + kMaxErrorBytes);
+  appliers_.at(name).overdue = phrase.substr(0, kMaxApplierNameBytes + kMaxErrorBytes);
 }
 
 bool ResultStore::make_room_for_applier() {
@@ -537,7 +539,7 @@ ResultStore::Applier* ResultStore::replay_applier(Reader& in) {
   bool has_left = false;
   uint32_t histories = 0;
   in(name.topic, name.name, run, has_left, histories);
-  if (!in.ok() || name.topic.size() > kMaxTopicBytes || name.name.size() > kMaxNameBytes ||
+  if (!in.ok() || name.topic.size() > kMaxTopicBytes || name.name.size() > kMaxApplierNameBytes ||
       histories > kMaxHistories ||
       (appliers_.size() >= kMaxAppliers && !appliers_.contains(name))) {
     return nullptr;

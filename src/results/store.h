@@ -66,7 +66,6 @@ class ResultStore final : public RecordStore {
   static constexpr size_t kMaxAppliers = 64;
   // So many of those places are kept for root and the daemon's own user.
   static constexpr size_t kReservedAppliers = 16;
-  static constexpr size_t kMaxNameBytes = 256;
   static constexpr size_t kMaxResultBytes = 512 * KiB;
   static constexpr size_t kMaxUnsavedBytes = 64 * KiB;
   // Running and failing messages, of all appliers together. Beyond these, a message is tracked only

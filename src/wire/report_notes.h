@@ -12,6 +12,10 @@
 
 namespace toruscast {
 
+// A node keeps no more of a failure's error, and of the name of the program that reports it.
+constexpr size_t kMaxErrorBytes = 200;
+constexpr size_t kMaxApplierNameBytes = 256;
+
 // With a success: no command has run, so none is counted.
 constexpr std::string_view kNothingToUndo = "nothing to undo";
 
