@@ -267,7 +267,8 @@ class Applier {
     Seq first = OwedValues::kNone;
     if (reader_->takes_only_failed_orders()) return first.value;  // Values must wait meanwhile.
     for (const auto& [topic, reconciler] : reconcilers_)
-      first = std::min(first, reconciler.holds_orders_after(source));
+      first =
+          std::min(first, reconciler.holds_orders_after(source, end_of_log_ && !queue_.is_full()));
     return first.value;
   }
 

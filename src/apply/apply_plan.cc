@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "command/output.h"
 #include "wire/end_of_epoch.h"
 
@@ -275,6 +277,13 @@ bool ApplyPlan::sends_orders(const StreamDescription& stream, const std::string&
 bool ApplyPlan::has_last_orders(const std::string& topic) const {
   return std::ranges::any_of(streams(), [&](const StreamDescription& each) {
     return is_ending(each, topic) && !has_ended(each, topic);
+  });
+}
+
+bool ApplyPlan::has_last_order_in_hand(const std::string& topic) const {
+  return std::ranges::any_of(streams(), [&](const StreamDescription& each) {
+    const auto topics = cursor_.places.at(each.source).unfinished | std::views::values;
+    return is_ending(each, topic) && std::ranges::find(topics, topic) != topics.end();
   });
 }
 

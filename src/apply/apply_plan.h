@@ -63,6 +63,9 @@ class ApplyPlan {
   // Whether orders from before a topic became state, or was retired, have yet to finish. The
   // topic's state waits for those, so that it has the last word.
   bool has_last_orders(const std::string& topic) const;
+  // Whether one of those has been read. Otherwise there may turn out to be none, as when the
+  // successor of a revoked controller has begun to keep the topic anew.
+  bool has_last_order_in_hand(const std::string& topic) const;
 
  private:
   bool is_excluded(Source source) const {

@@ -31,17 +31,21 @@ class OwedValues {
   // A key that `is_still_owed` was not handed over after all.
   void end_turn(bool is_still_owed);
 
-  // Drops the oldest keys that were listed, as long as no turn is to come for them.
+  // Drops the oldest keys whose changes were all listed, as long as no turn is to come for them.
   void drop_unless(const std::function<bool(const Digest& slot)>& awaits_turn);
   // The lowest seq that is owed, or kNone.
   Seq first() const;
 
  private:
-  using Debt = std::pair<Seq, Digest>;
+  // The first and the last change of a key that are owed.
+  struct Debt {
+    Seq first;
+    Seq last;
+  };
 
-  std::map<Digest, Seq> by_slot_;
-  std::set<Debt> by_seq_;
-  std::optional<Debt> in_turn_;
+  std::map<Digest, Debt> by_slot_;
+  std::set<std::pair<Seq, Digest>> by_seq_;  // by the first change
+  std::optional<std::pair<Digest, Debt>> in_turn_;
   Seq newest_;
   Seq listed_;
 };

@@ -163,9 +163,13 @@ void Reconciler::note_gap(Source source) {
   accounted_.erase(source);
 }
 
-Seq Reconciler::holds_orders_after(Source source) const {
-  // The topic's state then waits for orders itself.
-  if (!plan_.knows(source) || plan_.has_last_orders(topic_)) return OwedValues::kNone;
+Seq Reconciler::holds_orders_after(Source source, bool reads_on) const {
+  if (!plan_.knows(source)) return OwedValues::kNone;
+  // The topic's state waits until its last orders have been read and run. Orders give way only if
+  // that may need them to.
+  // planted: a-revocation-frees-orders-from-values
+  if (plan_.has_last_orders(topic_) && (!reads_on || plan_.has_last_order_in_hand(topic_)))
+    return OwedValues::kNone;
   if (!accounted_.contains(source) && has_values(source)) return {};
   return owed_.contains(source) ? owed_.at(source).first() : OwedValues::kNone;
 }

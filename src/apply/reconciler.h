@@ -47,7 +47,8 @@ class Reconciler {
   // The log lacks messages of the source, which may have changed any key.
   void note_gap(Source source);
   // The source's orders after this seq wait, since an earlier value has yet to be handed over.
-  Seq holds_orders_after(Source source) const;
+  // `reads_on` is whether `apply` can read further in the log while they do.
+  Seq holds_orders_after(Source source, bool reads_on) const;
 
   // When the next key is due, or Time::max().
   Time due_at() const;
