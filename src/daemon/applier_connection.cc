@@ -73,9 +73,10 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
     if (passed && replica_.settings().controller(request.source))
       store().note_passed(*name, request.source, *passed);
     const std::optional<PassedOrders> orders = PassedOrders::from_note(request.error);
-    if (orders && orders->last <= replica_.log().delivered(request.source) &&
-        replica_.settings().controller(request.source))
-      store().note_passed_orders(*name, request.source, *orders);
+    if (orders && replica_.settings().controller(request.source)) {
+      early_marks_[{name - names_.begin(), request.source}] = *orders;
+      take_early_marks();
+    }
     if (request.error.starts_with(kOverdueNote))
       store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
   }
@@ -103,7 +104,19 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   return {};
 }
 
+// A program says each mark only once, which may be before the log has delivered that far.
+void ApplierConnection::take_early_marks() {
+  std::erase_if(early_marks_, [this](const auto& each) {
+    const auto& [place, source] = each.first;
+    if (each.second.last > replica_.log().delivered(source)) return false;
+    store().note_passed_orders(names_.at(place), source, each.second);
+    return true;
+  });
+}
+
 bool ApplierConnection::keep_alive(const request::KeepAlive& request, Time now) {
+  // planted: an-early-mark-is-forgotten
+  take_early_marks();
   for (const results::ApplierName& name : names_) store().keep_alive(name, now);
   if (request.leaves && !names_.empty()) {
     end(/*on_purpose=*/true);
@@ -133,6 +146,7 @@ uint64_t ApplierConnection::saved_reports() {
 }
 
 void ApplierConnection::end(bool on_purpose) {
+  early_marks_.clear();
   for (const results::ApplierName& name : std::exchange(names_, {})) {
     store().disconnect(name, on_purpose, clock_());
   }

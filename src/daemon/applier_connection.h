@@ -33,11 +33,14 @@ class ApplierConnection {
  private:
   results::ResultStore& store() const { return replica_.result_store(); }
   uint64_t saved_version() const { return replica_.result_file().saved_version(); }
+  void take_early_marks();
   void end(bool on_purpose);
 
   Replica& replica_;
   const std::function<Time()> clock_;
   std::vector<results::ApplierName> names_;
+  // By the place in `names_` and the source: how far it has come, while the log is short of that.
+  std::map<std::pair<size_t, Source>, PassedOrders> early_marks_;
   Result<> permission_;
   uint64_t reports_ = 0;
   uint64_t saved_reports_ = 0;
