@@ -37,6 +37,8 @@ toruscast_shards(sim 44)
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --jobs 8 --seeds 2000)
 add_test(NAME sim_seeds_level_2 COMMAND toruscast-lab sim --jobs 2 --seeds 300 --level 2)
 set_tests_properties(sim_seeds_level_2 PROPERTIES LABELS sim PROCESSORS 2)
+add_test(NAME sim_apply COMMAND toruscast-lab sim --apply --jobs 2 --seeds 100)
+set_tests_properties(sim_apply PROPERTIES LABELS sim PROCESSORS 2)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
 add_test(NAME sim_seeds_early COMMAND toruscast-lab sim --jobs 8 --seeds 2000 --early-answers)

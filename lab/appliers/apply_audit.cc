@@ -241,11 +241,18 @@ void ApplyAudit::name_range(Source source, Seq first, Seq last) {
   read_ledger();
   if (last > world_.ledger().last_seq(source))
     violate("false excuse", "passes over {}:{}, which does not exist yet", source, last);
-  for (auto& [name, fate] : fates_)
-    fate.is_named |= name.first == source && first <= name.second && name.second <= last;
+  for (auto& [name, fate] : fates_) {
+    if (name.first != source || name.second < first || name.second > last) continue;
+    fate.is_named = true;
+    // One that was to come again is reported with its whole gap.
+    fate.owes_result &= !fate.may_repeat;
+  }
 }
 
 void ApplyAudit::note_report(const request::ReportResult& report) {
+  if (report.seq == Seq())
+    world_.clock().trace("apply on n{} notes for source {}: {}", node_, report.source,
+                         report.error);
   if (report.seq == Seq() || report.outcome == client::ResultGroup::kRunning ||
       report.scope.value != request::ReportResult::kMessage)
     return;

@@ -79,6 +79,7 @@ class ApplyStorm {
       if (random_.one_in(8)) strike_node(world_.machine(other));
       if (random_.one_in(4)) host.keep_running();
     }
+    if (random_.one_in(6)) lose_all_power();
   }
 
   void pass_time() {
@@ -98,9 +99,27 @@ class ApplyStorm {
       case 4:
         host.lose_power();
         return host.machine().start();
+      case 5:
+        return cut_off(host.node(), random_.one_in(2));
       default:
         return strike_node(host.machine());
     }
+  }
+
+  void cut_off(NodeId node, bool is_cut) {
+    world_.clock().trace("n{} is {}", node, is_cut ? "cut off" : "connected");
+    for (const Port port : world_.ports()) world_.network().set_cut(node, port, is_cut);
+  }
+
+  void lose_all_power() {
+    for (ApplyingHost& host : hosts_) host.lose_power();
+    for (const NodeId node : world_.nodes()) world_.machine(node).lose_power();
+    for (ApplyingHost& host : hosts_) {
+      host.machine().start();
+      host.keep_running();
+    }
+    pass_time();
+    world_.repair();
   }
 
   void strike_node(Machine& machine) {

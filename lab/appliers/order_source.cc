@@ -53,9 +53,20 @@ Bytes OrderSource::pick_prerequisites() {
     const Source source = random_.pick(world_.sources());
     const uint64_t last = world_.ledger().last_seq(source).value;
     const uint64_t back = random_.spread(1, 8) - 1;
-    if (back < last) names.emplace_back(source, Seq(last - back));
+    if (back < last && !is_change_of_manifest(source, Seq(last - back)))
+      names.emplace_back(source, Seq(last - back));
   }
   return world_.options().level == kThirdLevel ? encode_prerequisites(names) : Bytes();
+}
+
+// No `apply` takes those, so an order would wait for one for ever.
+bool OrderSource::is_change_of_manifest(Source source, Seq seq) const {
+  EntryPtr entry = world_.ledger().last_entry(source);
+  while (entry && entry->header().first_seq > seq)
+    entry = world_.ledger().entry(source, entry->index() - 1);
+  if (!entry || seq >= entry->header().next_seq()) return false;
+  const auto place = static_cast<ptrdiff_t>(seq - entry->header().first_seq);
+  return (*std::ranges::next(entry->messages().begin(), place)).topic == kManifestTopic;
 }
 
 void OrderSource::publish(Source source, const Draft& draft) {

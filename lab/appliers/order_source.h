@@ -31,6 +31,7 @@ class OrderSource {
 
   Draft draft_order();
   Bytes pick_prerequisites();
+  bool is_change_of_manifest(Source source, Seq seq) const;
   void publish(Source source, const Draft& draft);
   std::string next_data();
 

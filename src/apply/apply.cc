@@ -358,6 +358,7 @@ class Applier {
     } else {
       for (const Run* run : runs) unsaved_results_.note_begun(run->delivery);
       raise_version();
+      // planted: an-order-starts-before-it-is-saved
       save();
     }
     for (Run* run : runs) {

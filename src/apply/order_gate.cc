@@ -29,6 +29,7 @@ std::optional<Run> OrderGate::admit(Run order, size_t cost, Time now) {
     for (const MessageName& each : wait.pending)
       questions_.try_emplace(each, Question{now, now}).first->second.ask_at = now;
     order.unmet = wait.unmet;
+    // planted: an-order-does-not-wait
     must_wait = !wait.pending.empty();
   }
   const std::optional<Digest> key = message.key.empty()

@@ -372,6 +372,7 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
     } else if (loss == kOrders && !options_.accept_gaps) {
       return fail("{}; --accept-gaps goes on without them", lack);
     } else if (loss != kNone) {
+      // planted: a-gap-passes-in-silence
       warn(lack);
     }
   }

@@ -143,6 +143,7 @@ bool RestoreCheck::confirm(const Findings& known) {
       cursor_.places, [](const auto& each) { return each.second.begin == Place::Begin::kBegun; });
   const bool is_old =
       known.version > cursor_.version && !is_mark_of_a_copy(known.version, cursor_.version);
+  // planted: a-backup-passes-for-current
   if (is_old || (is_replaced && !has_begun)) {
     cursor_.discard_restored();
     return false;

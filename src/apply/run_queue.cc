@@ -87,6 +87,7 @@ void RunQueue::enqueue(Run run) {
 
 void RunQueue::link(const RunPtr& run) {
   const client::Message& message = run->delivery.message;
+  // planted: jobs-with-one-key-overlap
   if (run->is_order() && !message.key.empty())
     run->same_key_before = std::exchange(last_by_key_[{message.topic, message.key}], run);
 }

@@ -523,6 +523,19 @@ BUGS = {
     ],
 }
 
+# The seeds of `sim --apply` catch these.
+IN_APPLY = {
+    "an-order-starts-before-it-is-saved": [(WHOLE, "")],
+    "a-backup-passes-for-current": [("if (is_old ||", "if (is_old) return true; if (")],
+    "an-order-does-not-wait": [(WHOLE, "")],
+    "a-gap-passes-in-silence": [(WHOLE, "")],
+    "jobs-with-one-key-overlap": [("run->is_order() &&", "false &&")],
+    "a-listed-value-pays-for-a-later-one": [(".last >", ".first >")],
+    "a-revocation-frees-orders-from-values": [("!reads_on ||", "true || !reads_on ||")],
+    "an-early-mark-is-forgotten": [(WHOLE, "early_marks_.clear();")],
+}
+BUGS |= IN_APPLY
+
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
