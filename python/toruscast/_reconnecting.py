@@ -35,7 +35,7 @@ def _pause(until: float) -> None:
 
 
 class _WatchedConnection(Connection):
-    """Its waits raise Error if the daemon hangs."""
+    """Its waits raise Error if the controller hangs, or says that its stream has stalled."""
 
     def __init__(self, path: str) -> None:
         super().__init__(path, _HUNG_AFTER)
@@ -45,7 +45,10 @@ class _WatchedConnection(Connection):
         while (suspect_at := time.monotonic() + _SUSPECT_AFTER) < deadline:
             with contextlib.suppress(TimedOut):
                 return super()._wait(events, suspect_at)
-            status(self._watched, min(_HUNG_AFTER, deadline - time.monotonic()))
+            node = status(self._watched, min(_HUNG_AFTER, deadline - time.monotonic()))
+            for source in node["sources"]:
+                if source["node"] == node["node"] and source["stall"]:
+                    raise Error(source["stall"])
         return super()._wait(events, deadline)
 
 

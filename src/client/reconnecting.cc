@@ -76,10 +76,14 @@ struct ReconnectingPublisher::Parts {
     }
   }
 
-  // The chore of every wait. It throws if the controller hangs.
+  // The chore of every wait. It throws if the controller hangs, or its stream has stalled.
   void watch_controller() {
     if (steady_clock::now() < heard_at + kSuspectAfter) return;
-    status(socket(), kHungAfter);
+    const auto node = nlohmann::json::parse(status(socket(), kHungAfter));
+    for (const auto& source : node.at("sources")) {
+      if (source.at("node") == node.at("node") && source.at("stall") != "")
+        throw Error(source.at("stall").get<std::string>());
+    }
     heard_at = steady_clock::now();
   }
 

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from faults import start, stop
-from harness import BIN, PATIENCE_S, FolderTest, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, FolderTest, wait_until
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient
 from test_orders import OrdersTest, toruscast, until_there_is
 
@@ -96,6 +96,25 @@ class Publishers(OrdersTest):
     def test_python_leaves_one_that_hangs(self):
         self.PROGRAM = IN_PYTHON
         self.fail_over(signal.SIGSTOP)
+
+
+class StalledController(ClusterTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0, 13)
+
+    def leave_it(self):
+        client = ScriptedClient(self, "ReconnectingPublisher", self.nodes[0].socket, self.nodes[13].socket)
+        # These are neighbours of the first controller only. Its daemon goes on answering.
+        stop([self.nodes[1], self.nodes[3], self.nodes[9]])
+        self.assertEqual(client.call("publish launch job -"), "1")
+
+    def test_cpp_leaves_it(self):
+        self.PROGRAM = IN_CPP
+        self.leave_it()
+
+    def test_python_leaves_it(self):
+        self.PROGRAM = IN_PYTHON
+        self.leave_it()
 
 
 class Example(FolderTest):
