@@ -33,6 +33,8 @@ The stress test passed, in one run with the fix. The check reads the file once, 
 On disks of 64 MiB under a steady load of large orders, two restarted nodes stayed `catching-up` for 20 and 25 s. The first was `ready` 20 s after its start, which is the time for which a start keeps every young value anew. So the cause is very likely that its room was full of those, and not that it had lost pieces.
 That run had no gap, but an earlier one on such disks had 11. We left the rule as it is. No file records how much of its time a value has had, and to guess from the files' times could delete an order before a restarted `apply` has read it.
 
+`KnownIssue.ARestartOnAFullDiskCostsNoOrder` forces the gap: a node restarts when its only order is 18 s old, and the logs trim the next one 5 s after its message. Without the restart the node gets that order.
+
 ## Tests
 
 `Resuming` in tests/blobs and in tests/cluster/test_value_resuming.py. In the second, the first piece rots on every other node, so only a node that has kept it can deliver the value.

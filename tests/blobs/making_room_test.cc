@@ -164,6 +164,31 @@ TEST(KnownIssue, AValuePassesAStreamThatFillsItsControllersDisk) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
 }
 
+// The disks have room for one order, and the logs trim the next one 5 s after its message.
+bool gets_the_next_order(bool restarts) {
+  Torus torus("3x3");
+  for (Member& member : torus.members) member.disk.capacity = 5 * MiB;
+  EXPECT_EQ(torus.publish(0, Value(2 * MiB, 1)), "");
+  torus.run(kLeastRetention - 2s);
+  if (restarts) {
+    torus.kill(4);
+    torus.start(4);
+  }
+  const Value next(2 * MiB, 2);
+  EXPECT_EQ(torus.publish(0, next), "");
+  torus.run(5s);
+  EXPECT_TRUE(torus[5].holds(id_of(next)));
+  for (Member& member : torus.members) member.host.trimmed = Seq(3);
+  return torus.run(2 * kLeastRetention, [&] { return torus[4].holds(id_of(next)); });
+}
+
+// A start gives each young value all of its time anew. See journal/resuming-transfers.md.
+TEST(KnownIssue, ARestartOnAFullDiskCostsNoOrder) {
+  EXPECT_TRUE(gets_the_next_order(/*restarts=*/false));
+  const bool has_got_it = gets_the_next_order(/*restarts=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_got_it), "has_got_it");
+}
+
 TEST(MakingRoom, AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder) {
   MemoryDisk disk;
   FakeHost host;
