@@ -88,7 +88,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [back-pressure](back-pressure.md) | Holding a controller to the pace of all but a slow minority | The reports stand. [One backstop](one-backstop.md) replaced the rule for holding back. |
 | [declared-rate](declared-rate.md) | Two faults could hold every controller to 64 KiB/s | The rate stands. Its backstop was [reworked](one-backstop.md). |
 | [one-backstop](one-backstop.md) | Holding a controller back only where a log would lose something | Stands. |
-| [overload-loses-nothing](overload-loses-nothing.md) | Why the slowest nodes of an overloaded cluster fell past retention, and the slack that they now have | Stands. |
+| [overload-loses-nothing](overload-loses-nothing.md) | Why the slowest nodes of an overloaded cluster fell past retention, the slack that they now have, and why half cannot be promised | Stands. |
 | [slow-nodes](slow-nodes.md) | What a node does when it cannot keep up | Stands, but skipping to the present was [undone](bugs/skip-to-the-present.md). |
 | [cheaper-when-behind](cheaper-when-behind.md) | What a starved node leaves out, and the roofline of catching up | Stands. |
 | [long-links](long-links.md) | A longer path was taken for a queue, so slow nodes fell behind and a slow block set the pace | Stands. |

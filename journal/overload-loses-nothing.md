@@ -83,8 +83,54 @@ We did not build a floor that stands for as long as a slow node is past half of 
 
 The price is that a liar keeps its hold for 30 s, and not 8, after the second time that the cluster was full.
 
+## Long logs were worse than short ones
+
+All the cases above have logs of seconds, and we had taken those for the hardest. But a rise cost an eighth of a *window*, and the slowest regained ground for 30 *seconds*.
+So the longer the logs, the less of a rise was made good. In the end the floor only took turns with its rises, and the slowest were hardly waited for.
+That needs slow nodes that are more than a few and less than a third, since a third that lag by a second already counted as full. The default window of 1 GiB lasts 100 s at 10 MB a second.
+
+While the floor is in force, it is now enough that more than a few nodes lag. That is the earlier rule for short logs, and one second for long ones. Nothing changes before the floor is in force.
+
+In the unit tests' rig, ten of 64 nodes took half of the load and two took less. The table has the worst lag of those two in an hour, in windows. At three windows the controller gives a node up.
+
+| a window lasts | the two take | before | now |
+|--:|--:|--:|--:|
+| 10 s | 60% | 1.10 | 1.09 |
+| 40 s | 60% | past 3 within 13 minutes | 0.98 |
+| 100 s | 60% | past 3 within 14 minutes | 1.01 |
+| 100 s | 75% | past 3 within 25 minutes | 1.00 |
+| 100 s | 52% | past 3 within 12 minutes | past 3 within 56 minutes |
+
+The simulator agrees. With logs of 128 MiB and two nodes at 60%, two seeds ran for 400 s. Their lag grew to 86 and 84 MB before, and now peaks at 59 and 51 MB and then falls.
+The price is that the cluster now goes at those nodes' pace, 0.61 to 0.64 MB a second in place of 0.72 to 0.73. And more than a few nodes that stay a second behind at any load would keep the floor in force, where that took a third of all.
+
+## Looking for one rule
+
+We tried to make the loss impossible: no rise while a slow node is past three quarters of its window, and a lower floor. [The patch](patches/floor-waits-for-the-slowest.patch) has those trials.
+Each figure is the simulated seeds that lost messages in 100 s, on logs of 12 MiB. With faults, one of three controllers restarts or is reimaged every 5 s, in equal numbers of seeds.
+
+| rule | 52% | with faults | 60% | with faults | 67% | with faults |
+|---|--:|--:|--:|--:|--:|--:|
+| as it was | 4 of 4 | 8 of 8 | 1 of 4 | 6 of 8 | 0 of 4 | 6 of 8 |
+| as it is, with the change above | | | 1 of 4 | 5 of 8 | 0 of 4 | 4 of 8 |
+| a later rise waits up to 120 s for the slowest, and one after a restart up to 30 s | 1 of 3 | 4 of 6 | 0 of 3 | 3 of 6 | | |
+| the first rise waits too, up to 30 s | 2 of 3 | 4 of 6 | 0 of 3 | 3 of 6 | | |
+| a floor of a third, and the wait after a restart | 0 of 3 | 3 of 6 | 0 of 3 | 4 of 6 | | |
+| the floor stands for 30 s after a restart, and not 8 | | | | 0 of 6 | | 0 of 6 |
+
+The last row flatters, since no controller lived for 30 s. With a restart every 13 s, it lost messages in 1 seed of 4 at 60%.
+It would also let one starved machine hold a restarted controller for 30 s after a mere storm. We kept none of them. Each leaves a loss, and lengthens or deepens the hold that a liar or a starved machine can get.
+
 ## What is left
 
-A rise costs the slowest ground, and they regain it only by what they take above the floor. So those that take little over half still lose messages: at 52%, 3 seeds of 4 did. At 67% with a restart of a controller every 5 s, 1 of 4 did, and at 75% none of 4.
+**Half cannot be promised to both sides.** A liar can report just what a slow node does, so only a rise shows whether the overload is over. A rise costs the slowest some ground *G*, which they regain at what they take above the floor.
+So if a liar's hold is to end within *T*, only nodes that take the floor plus *G*/*T* are safe. In the simulator *G* is about 3 s of the capacity, and *T* is 30 s, which gives 60%. The floor itself is measured, and only roughly.
+Nodes at two thirds lost nothing, and at 60% one seed of four did.
+
+**The first rise cannot wait.** A stall beside a starved machine looks like an overload until the floor has risen. At 52% that one rise took the slowest from 1.5 to 2.2 windows, and past retention.
+
+**A restarted controller rises alone.** The others rise together, 30 s after they all saw the cluster full. A lone rise may not fill the cluster, since the others still wait: in the trace the load was 0.85 MB a second, between what the slowest and the next took.
+That controller then takes the overload for ended and stops marking its entries, so its next start has no floor at all. This is why a lower floor did not help, and why making each controller wait for the slowest did not either.
+At 75% none of 8 seeds with faults lost messages, but one came to a lag of 7.4 MB, at which others did. A cure needs the controllers to rise together. They share no clock, and the one mark that level 2 has also means that links are full.
 
 In a run on 4,096 nodes, publishers were held back for 2.5 s. All of that was on the one starved machine, which had a controller. The simulator shows the same for a controller that receives an eighth of the load: the floor is in force there, and the others never wait.

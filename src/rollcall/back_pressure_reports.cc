@@ -13,8 +13,9 @@ constexpr float kLaggingS = 1;
 constexpr float kLaggingPartOfWindow = 1.0f / 8;
 // The cluster is overloaded once more than one node in this many lags.
 constexpr size_t kLaggingMinority = 3;
-// It is also once more than a few lack this part of the window. While the floor is in force, the
-// part at which they lag is enough. So a rise ends sooner, and the measurement sees them catch up.
+// It is also once more than a few lack this part of the window. While the floor is in force, it is
+// enough that they lag. The slowest regain ground only for a fixed time between two rises, so a
+// rise must cost them no more than a few seconds, however long the logs are.
 constexpr float kFullPartOfWindow = 1.0f / 4;
 // Each rise of the overload's floor costs the slowest nodes ground until it has found the cluster
 // full again. So between the rises this part of their windows is kept free.
@@ -182,14 +183,14 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
 void BackPressure::measure_cluster(bool was_at_backstop) {
   size_t lagging = 0;
   size_t far_behind = 0;
-  const float full_part = overload_.is_in_force() ? kLaggingPartOfWindow : kFullPartOfWindow;
   std::vector<std::pair<Seq, float>> heard;
   for (const Follower& node : followers_) {
     if (!node.is_gone) heard.emplace_back(node.decided, node.rate);
     lagging += !node.is_gone && node.lags;
+    const bool is_behind =
+        node.lag > kFullPartOfWindow * window_of(node) || (node.lags && overload_.is_in_force());
     // A node that is back from an outage is far behind for another reason.
-    far_behind += !node.is_gone && node.allowed_lag <= float(options_.window_bytes) &&
-                  node.lag > full_part * window_of(node);
+    far_behind += is_behind && !node.is_gone && node.allowed_lag <= float(options_.window_bytes);
   }
   is_cluster_lagging_ = lagging > few();
   const Duration without_room_for = std::exchange(without_room_for_, {});

@@ -142,10 +142,20 @@ TEST_F(Pressure, OneSlowNodeMoreDoesAtItsBackstopAndTheyAreNamed) {
   EXPECT_THAT(named, ElementsAre(13, 10, 11, 12, 14, 15, 16));
 }
 
+TEST_F(Pressure, OneOfThemThatTakesThreeQuartersOfTheOthersStaysWithinItsWindow) {
+  site_bytes_per_s_ = uint64_t(10 * kCapacity);
+  start_with_window(100 * MiB);
+  offered_bytes_per_s_ = 0.9 * kCapacity;
+  set(10, 7, kCapacity / 3);
+  nodes_[13].bytes_per_s = kCapacity / 4;
+  EXPECT_GT(run_for(5min), 0.95 * kCapacity / 4);
+  EXPECT_LT(worst_lag_s_[13] * kCapacity / 4, 105.0 * MiB);
+}
+
 TEST_F(Pressure, ARackThatDiesAndCatchesUpLaterNeverSlowsIt) {
   offered_bytes_per_s_ = kCapacity / 2;
   run_for(2s);
-  for (const Duration outage : {5s, 20s}) {
+  for (const Duration outage : {1s, 5s, 20s}) {
     set(8, 16, 0, true);
     run_for(outage);
     EXPECT_EQ(pressure_->status().left_out.size(), 16u);

@@ -190,6 +190,14 @@ TEST_F(TwoSpeeds, NoRiseOfTheFloorTakesTheSlowestFarPastTheirBackstops) {
   EXPECT_LT(worst_lag_s_[10] * kSlowest, 1.25 * kShare);
 }
 
+// The seven would need many seconds to fall behind by an eighth of such a window.
+TEST_F(TwoSpeeds, NorOnLogsThatLastForMinutes) {
+  start_with_window(10 * kShare);
+  offered_bytes_per_s_ = 0.2 * kCapacity;
+  EXPECT_GT(run_for(10min), 0.95 * kSlowest);
+  EXPECT_LT(worst_lag_s_[10] * kSlowest, 1.1 * 10 * kShare);
+}
+
 TEST_F(TwoSpeeds, NorDoesARestartOfTheController) {
   run_for(60s);
   for (int start = 0; start < 20; ++start) {
