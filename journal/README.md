@@ -140,7 +140,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [the-relays-path](the-relays-path.md) | The protocol's share of a relay's CPU | Stands. |
 | [costs-in-proportion](costs-in-proportion.md) | Two costs that grew too fast | Stands. |
 | [data-path-bounds](data-path-bounds.md) | Where time and CPU go at peak, and the most that each redesign could gain | Record. |
-| [rules-without-io](rules-without-io.md) | The rules for clients leave the daemon, and the seeds send large values and read keys | Stands. |
+| [rules-without-io](rules-without-io.md) | The rules for clients leave the daemon, and the seeds send large values, read keys and run `apply` | Stands. |
 
 ### State and large values (`src/state`, `src/standby`, `src/blobs`)
 
@@ -567,6 +567,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [cursor-copied-out-of-sight](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [deletion-applied-before-the-rival-ran](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
 - [dropped-stream-runs-again](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
+- [early-mark-was-forgotten](bugs/early-mark-was-forgotten.md): A job waited for an order that `apply` had passed over
 - [ended-job-unsaved-beside-a-paused-daemon](bugs/ended-job-unsaved-beside-a-paused-daemon.md): A job that had ended was launched again if the daemon was paused
 - [forgotten-deletion-stayed-failed](bugs/forgotten-deletion-stayed-failed.md): A deletion stayed failed after it had run
 - [full-tables-hid-an-apply](bugs/full-tables-hid-an-apply.md): Full tables hid a stuck run, or a whole `apply`
@@ -582,6 +583,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [moved-copy-taken-for-a-backup](bugs/moved-copy-taken-for-a-backup.md): A cursor that had begun as a copy passed its orders over when it was moved
 - [moved-cursor-vouched-for-its-backup](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
 - [one-controller-stops-state](bugs/one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
+- [order-ran-before-an-earlier-value](bugs/order-ran-before-an-earlier-value.md): An order ran before an earlier value of its controller
 - [orphans-stayed-zombies](bugs/orphans-stayed-zombies.md): A run's orphans stayed zombies, so a program that waited for one never ended
 - [program-inherited-ignored-signals](bugs/program-inherited-ignored-signals.md): A program could hang only under systemd
 - [readers-cursors-displaced-roots](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt

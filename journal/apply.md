@@ -78,7 +78,7 @@ Each run has a session of its own, so it may signal its process group or session
 
 - **Every order waits until its controller's earlier values have been handed over,** on the state topics of the same `apply`. So a job never starts on the table before. After a start that is all of the controller's values, and a key that has changed again is handed over with its newest.
   A value on which the program has failed counts as handed over, unless `apply` has `--stop-on-failure`. Other controllers' orders do not wait.
-  A topic that has just become state holds no order until its own last orders have run.
+  A topic that has just become state holds no order while its own last orders wait or run.
   A value waits for a running order that is for every node. So send a job that is to end such an order through another controller, or on a topic that has an `apply` of its own.
   Without a quorum no value is handed over, so an `apply` that has just started, or has a new value to hand over, runs none of that controller's orders. So it is too while a topic with standbys has no owner.
 

@@ -12,8 +12,9 @@ The daemon also reached through the replica to its inner parts at 234 places. Th
 | Whether a publish is admitted | `publish::PublishGate` | the daemon, and the simulator's clients of large values |
 | When a large value is read, sent, and followed by its message | `publish::ValuePublish` | both |
 | `get` | `read::GetRequests` | both |
-| Snapshots, waiting orders, and what `apply` is told of the streams | `src/read` | the daemon |
-| Whether a subscriber's message is withheld | `read::MessageJudge` | the daemon |
+| Snapshots | `src/read` | the daemon |
+| Waiting orders, and what `apply` is told of the streams | `src/read` | both |
+| Whether a subscriber's message is withheld | `read::MessageJudge` | both |
 | How the log, the state and the large values share the disk | `DiskBudget` | both |
 | Replacing a file | `log/replace_file` in the data folder, and `config/files` elsewhere | both |
 
@@ -40,10 +41,26 @@ The seeds found no false acknowledgement and no wrong value. They did find that 
 In 5,600 runs of this episode alone, one failed. A block of nodes had lost 13 of the 18 disks, which left too few sound sentinels to end the others' doubts, and the nodes rightly waited for `force-quorum`. The episode now keeps within that limit. The earlier storms of a seed can still pass it.
 A later run failed because the ledger took an offer for being on every node while it was still on its way. An offer has no seq, and the calm had waited only for seqs.
 
-## `apply` is not in the simulator
+## `apply` in the simulator
 
-`apply` blocks on the client library, reads the clock at some 35 places, and forks. Its requests also need `Subscription` and `ApplierConnection`, which still write to sockets or take the daemon's `Core`.
-The next steps are to give those two a `read::ReplySink` and `read::Parts`, and then to give `apply` a clock, a connection and a runner of programs that the simulator can replace.
+Only real daemons in real time could test `apply`, and eight of the ten wrong answers that were then known concerned it or the rule for publishes. It blocks on the client library, reads the clock at some 40 places, and forks.
+
+| way | why, or why not |
+|---|---|
+| Rewrite it as a state machine without I/O. | Its 6,000 lines rely on blocking calls, with chores inside the waits. A rewrite would have tested new code, and risked the old. |
+| Replace the clock and `poll` when linking. | It changes nothing in the product, but no reader of the code could see the seam. |
+| Give it two interfaces and a thread. | We chose this. `client::Env` is the clock, `connect` and `poll`, and `ProcessRunner` starts programs. |
+
+The thread of `apply` and the simulator's take turns, and time passes only in the simulator's. The sockets and the cursor's folder are real, so the client library, the frames and the cursor's format are tested too. Both act at once, and so a seed replays exactly.
+On the node's side the seeds run the daemon's `Subscription` and `ApplierConnection` and the rules of `src/read`. The first two took the daemon's `Core`, and now take a `LogFeed` and the `Replica`. `Session` itself is not run, since it needs the rest of the `Core`.
+
+To kill `apply` with an exception would have run its destructors, which report to the daemon, and could not be done from within one of them. Instead it is cut off from everything and left to exit, and its folder is then put back as it was.
+
+`ApplyAudit` knows the ledger, what the program was given, and what `apply` said and reported. It checks that an order is exact, runs at most once, keeps its place, follows its controller's values and waits for `--after`. When the faults end, each order must have run or been named with a true cause, each result must have reached the node, and the program must hold each newest value.
+
+These are seeds of their own, so the other seeds' fingerprints are as they were. The first 250 found three bugs: [two that let an order run early](bugs/order-ran-before-an-earlier-value.md), and [one that held a job](bugs/early-mark-was-forgotten.md). `tests/planted` has those and five more, with a seed for each.
+
+The seeds leave out rollouts, large values, deletions, standbys, changes of topics, renumbering, `--stop-on-failure`, liars, and a power cut that tears the files beside the cursor. Tests on real daemons cover those, apart from the last.
 
 ## One statement for each nonce
 

@@ -265,7 +265,10 @@ void ApplyAudit::note_report(const request::ReportResult& report) {
     return violate("false result", "reports the outcome {} for {}", report.outcome, to_text(name));
   fate->owes_result = false;
   // A copy that joins a running order shows only in its result.
-  fate->is_named |= report.holds_up_others && !fate->message.id.empty();
+  fate->is_named |= std::ranges::any_of(fates_, [&](const auto& other) {
+    return other.first != name && other.second.begun_in &&
+           are_copies(other.second.message, fate->message);
+  });
 }
 
 std::string ApplyAudit::unfinished() {

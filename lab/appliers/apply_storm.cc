@@ -61,10 +61,7 @@ class ApplyStorm {
       kind < 3 ? rage(host) : kind < 6 ? restore(host) : kind < 7 ? erase(host) : revoke(host);
       calm();
     }
-    for (ApplyingHost& host : hosts_) {
-      outcome_.orders_run += host.audit().orders_begun();
-      outcome_.cursors_in_doubt += host.doubts();
-    }
+    for (ApplyingHost& host : hosts_) outcome_.orders_run += host.audit().orders_begun();
     return conclude(world_, outcome_);
   }
 
@@ -170,12 +167,14 @@ class ApplyStorm {
         {.source = sources[0], .unused_seqs = random_.one_in(4) ? 0 : kSafeUnusedSeqs});
     world_.ledger().note_unused_seqs();
     ChangeDriver operators(world_, random_.next());
-    if (random_.one_in(2)) host.process().kill();
+    const bool has_backlog = random_.one_in(8);
+    if (has_backlog || random_.one_in(2)) host.process().kill();
+    if (has_backlog) orders_->publish_backlog(sources[1]);
     for (size_t left = random_.spread(2, 16); left > 0; --left) {
       if (random_.one_in(2)) std::ignore = operators.push(change, sources[1]);
       pass_time();
       if (random_.one_in(4)) host.process().kill();
-      if (random_.one_in(4)) host.keep_running();
+      if (!has_backlog && random_.one_in(4)) host.keep_running();
     }
     if (!operators.bring_into_force(change, sources[1], 3 * kCatchUpBound))
       return world_.ledger().violate("a revocation is stuck");

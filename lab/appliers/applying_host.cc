@@ -47,12 +47,10 @@ void ApplyingHost::keep_running() {
 void ApplyingHost::follow_advice(const std::string& error) {
   world_.clock().trace("apply on n{} has exited: {}", node(), error);
   const auto says = [&](std::string_view words) { return error.find(words) != error.npos; };
-  if (says("orders are in doubt")) {
-    ++doubts_;
-    erase(/*whole_host=*/false);
-  } else if (says("--accept-gaps") && machine().log_limits().retain_bytes != 0) {
+  const bool is_repeated = options_.repeat_interrupted && says("the next start hands over again");
+  if (says("--accept-gaps") && machine().log_limits().retain_bytes != 0) {
     options_.accept_gaps = true;
-  } else if (!says(options_.socket)) {
+  } else if (!is_repeated && !says(options_.socket)) {
     world_.ledger().violate("apply on n{} has given up: {}", node(), error);
   }
 }

@@ -21,7 +21,6 @@ class ApplyingHost {
   Machine& machine() { return world_.machine(node()); }
   ApplyAudit& audit() { return audit_; }
   std::string describe() const;
-  uint64_t doubts() const { return doubts_; }
 
   // Starts `apply` unless it is running, and deals with the error that has ended the last one.
   void keep_running();
@@ -47,7 +46,6 @@ class ApplyingHost {
   SimDaemon daemon_;
   ApplyProcess::Host host_;
   std::shared_ptr<ApplyProcess> process_;
-  uint64_t doubts_ = 0;
 };
 
 }  // namespace toruscast::lab

@@ -22,6 +22,17 @@ void OrderSource::publish_plain_order() {
   publish(random_.pick(world_.sources()), {.topic = kOrderTopic, .data = next_data()});
 }
 
+void OrderSource::publish_backlog(Source source) {
+  publish(source,
+          {.topic = kValueTopic, .key = fmt::format("table-{}-0", source), .data = next_data()});
+  for (size_t bytes = 0; bytes < 9 * MiB; bytes += kMaxDataBytes) {
+    Draft order{.topic = kOrderTopic, .data = next_data()};
+    order.data.resize(kMaxDataBytes);
+    publish(source, order);
+    world_.run_for(5ms);
+  }
+}
+
 bool OrderSource::is_decided(Source source) {
   const auto [seq, nonce] = admitted_[source];
   return nonce != world_.controller(source).settings().nonce ||

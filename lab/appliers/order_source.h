@@ -15,6 +15,8 @@ class OrderSource {
   void publish_any();
   // An order for every node, which waits for nothing.
   void publish_plain_order();
+  // A value, and then more orders than `apply` can hold in its queue. It takes time.
+  void publish_backlog(Source source);
   // Whether all that the controller has admitted is decided, or has been lost with its process.
   bool is_decided(Source source);
 

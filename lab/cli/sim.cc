@@ -58,7 +58,6 @@ struct Totals {
   uint64_t orders_run = 0;
   uint64_t restores = 0;
   uint64_t revocations = 0;
-  uint64_t cursors_in_doubt = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
@@ -95,7 +94,6 @@ struct Totals {
     orders_run += outcome.orders_run;
     restores += outcome.restores;
     revocations += outcome.revocations;
-    cursors_in_doubt += outcome.cursors_in_doubt;
     frames += outcome.frames;
     fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -202,7 +200,6 @@ void print_apply_totals(const Totals& totals) {
   fmt::print("{} runs, {} failed; {} orders were run, beside {} restores and {} revocations\n",
              totals.runs, totals.failures.size(), totals.orders_run, totals.restores,
              totals.revocations);
-  fmt::print("{} cursors were in doubt, and were removed\n", totals.cursors_in_doubt);
   fmt::print("fingerprint of all traffic: {:016x}\n", totals.fingerprint);
 }
 

@@ -46,11 +46,10 @@ struct Outcome {
   uint64_t acknowledged = 0;
   uint64_t large_values = 0;  // of those
   uint64_t reads = 0;         // of a key, which were answered
-  // These four count only where nodes run `apply`.
+  // These three count only where nodes run `apply`.
   uint64_t orders_run = 0;
   uint64_t restores = 0;
   uint64_t revocations = 0;
-  uint64_t cursors_in_doubt = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;
   Duration slowest_catch_up{};

@@ -241,6 +241,7 @@ class Applier {
     // A daemon that has come back may have another stream, or have revoked these orders.
     reader_->expect_same_daemon();
     for (auto& [topic, reconciler] : reconcilers_) {
+      reconciler.set_reads_on(end_of_log_ && !queue_.is_full());
       if (reconciler.owes_report() && !queue_.has_state_turn(topic))
         reconciler.report_passed_deletions();
       reconciler.report_passed_values();
@@ -267,8 +268,7 @@ class Applier {
     Seq first = OwedValues::kNone;
     if (reader_->takes_only_failed_orders()) return first.value;  // Values must wait meanwhile.
     for (const auto& [topic, reconciler] : reconcilers_)
-      first =
-          std::min(first, reconciler.holds_orders_after(source, end_of_log_ && !queue_.is_full()));
+      first = std::min(first, reconciler.holds_orders_after(source));
     return first.value;
   }
 

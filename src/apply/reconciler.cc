@@ -132,9 +132,14 @@ HeldValue Reconciler::held_value(const Digest& slot, Source source) const {
 
 void Reconciler::note_order(Source source, std::string_view key) {
   if (keys_.empty()) return;
+  const bool is_last = !plan_.knows(source) || !plan_.sends_orders(plan_.stream(source), topic_);
+  // The state is to have the last word, whatever the order's key.
+  if (is_last && std::exchange(has_gone_first_, false)) {
+    for (const auto& [slot, each] : keys_) note_change(slot);
+  }
   const Digest slot = state::slot_of(topic_, key);
   if (!keys_.contains(slot)) return;
-  if (plan_.knows(source) && plan_.sends_orders(plan_.stream(source), topic_)) {
+  if (!is_last) {
     overwritten_[source].insert(slot);
   } else {
     note_change(slot);
@@ -163,12 +168,11 @@ void Reconciler::note_gap(Source source) {
   accounted_.erase(source);
 }
 
-Seq Reconciler::holds_orders_after(Source source, bool reads_on) const {
+Seq Reconciler::holds_orders_after(Source source) const {
   if (!plan_.knows(source)) return OwedValues::kNone;
-  // The topic's state waits until its last orders have been read and run. Orders give way only if
-  // that may need them to.
+  // The topic's state then waits for orders itself.
   // planted: a-revocation-frees-orders-from-values
-  if (plan_.has_last_orders(topic_) && (!reads_on || plan_.has_last_order_in_hand(topic_)))
+  if (plan_.has_last_orders(topic_) && plan_.has_last_order_in_hand(topic_))
     return OwedValues::kNone;
   if (!accounted_.contains(source) && has_values(source)) return {};
   return owed_.contains(source) ? owed_.at(source).first() : OwedValues::kNone;
@@ -401,12 +405,15 @@ void Reconciler::note_change(const Digest& slot) {
 }
 
 Time Reconciler::due_at() const {
-  const bool waits = !knows_every_source_ || plan_.has_last_orders(topic_);
+  // State cannot wait for last orders to be read if the reading waits for orders that it holds.
+  const bool waits = !knows_every_source_ || (plan_.has_last_orders(topic_) &&
+                                              (reads_on_ || plan_.has_last_order_in_hand(topic_)));
   return waits ? Time::max() : queue_.first_due_at();
 }
 
 std::optional<Delivery> Reconciler::take_next() {
   if (due_at() > client::env().now()) return std::nullopt;
+  has_gone_first_ |= plan_.has_last_orders(topic_);
   const Digest slot = queue_.take_next();
   std::optional<Delivery> chosen = begin_turn(slot);
   if (!chosen) end_turn(/*is_still_owed=*/true);

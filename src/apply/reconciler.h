@@ -47,8 +47,9 @@ class Reconciler {
   // The log lacks messages of the source, which may have changed any key.
   void note_gap(Source source);
   // The source's orders after this seq wait, since an earlier value has yet to be handed over.
-  // `reads_on` is whether `apply` can read further in the log while they do.
-  Seq holds_orders_after(Source source, bool reads_on) const;
+  Seq holds_orders_after(Source source) const;
+  // Whether `apply` can read further in the log without running any order first.
+  void set_reads_on(bool reads_on) { reads_on_ = reads_on; }
 
   // When the next key is due, or Time::max().
   Time due_at() const;
@@ -162,6 +163,9 @@ class Reconciler {
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;
+  bool reads_on_ = true;
+  // A value has had its turn while last orders on the topic may have lain unread.
+  bool has_gone_first_ = false;
   std::map<Source, Revocation> revocations_;
   // The slots that were listed or are held, and for which the node had neither value nor deletion.
   std::map<Source, std::deque<Digest>> unanswered_;

@@ -531,7 +531,7 @@ IN_APPLY = {
     "a-gap-passes-in-silence": [(WHOLE, "")],
     "jobs-with-one-key-overlap": [("run->is_order() &&", "false &&")],
     "a-listed-value-pays-for-a-later-one": [(".last >", ".first >")],
-    "a-revocation-frees-orders-from-values": [("!reads_on ||", "true || !reads_on ||")],
+    "a-revocation-frees-orders-from-values": [("&& plan_.has_last_order_in_hand(topic_)", "")],
     "an-early-mark-is-forgotten": [(WHOLE, "early_marks_.clear();")],
 }
 BUGS |= IN_APPLY
