@@ -61,13 +61,15 @@ class PlannedRogue final : public LinkLayer {
 // Limits of the manifest that this node alone takes to be different.
 struct OwnLimits {
   bool ignores_own_rate = false;
-  uint64_t max_state_keys = 0;  // or 0 for the manifest's
-  std::string extra_topic;      // that every controller may publish; or empty
+  uint64_t max_state_keys = 0;    // or 0 for the manifest's
+  std::string extra_topic;        // that every controller may publish; or empty
+  uint32_t approvals_needed = 0;  // or 0 for the manifest's
 };
 
 // The digest stays as it is, so no other node can tell.
 Result<> override_limits(Config& config, const OwnLimits& limits) {
-  if (!limits.ignores_own_rate && limits.max_state_keys == 0 && limits.extra_topic.empty())
+  if (!limits.ignores_own_rate && limits.max_state_keys == 0 && limits.extra_topic.empty() &&
+      limits.approvals_needed == 0)
     return {};
   Manifest forged = *config.installed->newest();
   if (forged.version != kFirstManifest) return fail("only a first manifest can be overridden");
@@ -85,6 +87,9 @@ Result<> override_limits(Config& config, const OwnLimits& limits) {
       record.policy.topics.push_back(limits.extra_topic);
       forged.put(std::move(record));
     }
+  }
+  if (limits.approvals_needed != 0) {
+    for (ApprovalPolicy& policy : forged.site.approvals) policy.needed = limits.approvals_needed;
   }
   config.installed = std::make_shared<ManifestHistory>(std::make_shared<Manifest>(forged));
   return {};
@@ -122,6 +127,7 @@ Action define_rogue(CLI::App& command) {
   command.add_option("--max-state-keys", limits->max_state_keys, "In place of the manifest's");
   command.add_option("--extra-topic", limits->extra_topic,
                      "Take every controller to have this topic");
+  command.add_option("--approvals-needed", limits->approvals_needed, "In place of the manifest's");
   return [=] { return run_rogue(*config, *plan, *limits); };
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import multiprocessing
 import random
 import socket
+import struct
 import threading
 import time
 
@@ -26,7 +27,7 @@ def spoil(kind, chunk, earlier):
 
 
 def pump(source, sink, kind, felt):
-    earlier = b""
+    earlier = chunk = b""
     with contextlib.suppress(OSError):
         while chunk := source.recv(65536):
             if kind.value and (KINDS[kind.value] in ("cut", "delay") or random.random() < SHARE):
@@ -36,11 +37,17 @@ def pump(source, sink, kind, felt):
                 sink.sendall(spoil(KINDS[kind.value], chunk, earlier))
             else:
                 sink.sendall(chunk)
-            earlier = chunk
+            earlier, chunk = chunk, b""
     while KINDS[kind.value] == "cut":  # Not even a reset gets across.
         time.sleep(0.02)
     with contextlib.suppress(OSError):
         sink.shutdown(socket.SHUT_RDWR)
+    # The sink has refused that chunk. On a real cable its reset would reach the source at once, and not behind all that
+    # the source has yet to read.
+    if chunk:
+        with contextlib.suppress(OSError):
+            source.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            source.shutdown(socket.SHUT_RDWR)
 
 
 def join(near, address, kind, felt):

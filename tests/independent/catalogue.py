@@ -33,6 +33,9 @@ CATALOGUE = {
     "D6": ("With `skip_gaps = false`, a node behind retention stops until it is told", "stops_behind_retention"),
     "D7": ("A skip gives up nothing that a majority of the trees has", "gaps_are_narrow"),
     "D8": ("Compressed messages come out as they were sent", "text_comes_out_exact"),
+    "D9": ("By default such a node skips by itself, and its readers and publishers hear of the gap",
+           "skips_go_on_and_tell"),
+    "D10": ("On the bulk path, no delivery depends on one supplier", "false_runs_hold_nobody_up"),
     "C1": ("A retry gets its first seq or *unknown*, and is not delivered twice",
            "sent_once retries_outlive_retention"),
     "C2": ("What is refused is never delivered, and a ready controller refuses nothing valid",
@@ -45,6 +48,7 @@ CATALOGUE = {
     "C7": ("A gap counts exactly what is missing", "gaps_are_real"),
     "C8": ("A prompt subscriber keeps up with its node", "subscribers_keep_up"),
     "C9": ("No client can crash the daemon or lock others out", "garbage_gets_goodbye crowds_lock_nobody_out"),
+    "C10": ("Each message says truly who published it, and when", "origins_are_true"),
     "S1": ("`get` gives the newest message that its node has delivered, or refuses", "get_is_newest"),
     "S2": ("`get` is at most 1.25 s behind, and denies no key that was acknowledged", "get_is_fresh no_stale_answer"),
     "S3": ("State outlives retention, lost disks and its controller", "state_returns"),
@@ -52,6 +56,13 @@ CATALOGUE = {
     "S5": ("`apply` converges on each key's newest value, and never goes back", "apply_converges"),
     "S6": ("`apply` hands over an ordered topic whole and in order", "apply_skips_nothing"),
     "S7": ("`apply` hands over nothing that has expired", "expired_orders_do_not_run"),
+    "S8": ("`apply --key` and `--prefix` hand over just those keys", "filters_take_their_keys"),
+    "J1": ("An order runs at most once, and is never skipped in silence", "jobs_run_once no_job_is_dropped"),
+    "J2": ("An order that was running at a crash is reported as interrupted", "interruptions_are_told"),
+    "J3": ("A publisher fails over, and a job that two controllers have published runs once",
+           "publishers_fail_over copies_share_one_run"),
+    "J4": ("A job with `--after` runs only once its table is installed", "jobs_wait_for_tables"),
+    "J5": ("An order waits for its controller's earlier values", "jobs_wait_for_earlier_values"),
     "M1": ("`publish --wait` confirms no node that lacks the message", "wait_is_true"),
     "M2": ("`publish --wait` hides no healthy node that has it", "wait_hides_nobody"),
     "M3": ("A node that is behind is neither `ready` nor OK",
@@ -60,6 +71,7 @@ CATALOGUE = {
            "check_is_critical check_as_worded check_sees_trouble"),
     "M5": ("No healthy node is blamed, and no alarm is false", "no_false_blame no_healthy_liar"),
     "M6": ("`check --without` names the nodes that would stall", "forecast_is_true"),
+    "M7": ("A cable that corrupts is named, and no sound one is", "corrupting_cables_are_named"),
     "R1": ("A daemon ends only when told to, or for a wrong config or a log that it cannot write", "stays_up"),
     "R2": ("A failed write stops the daemon with advice, and it starts again on a full disk",
            "failed_write_stops starts_on_a_full_disk"),
@@ -78,8 +90,12 @@ CATALOGUE = {
     "X5": ("A local user does only what is granted", "rights_hold"),
     "X6": ("A stranger gets no link, and a neighbour's flood is held back",
            "strangers_get_no_link flooders_are_held_back"),
+    "X7": ("A change without the right approvals is refused, and an approved one goes through",
+           "flawed_changes_are_refused approved_changes_go_on"),
+    "X8": ("Not even a compromised controller has an unapproved or older value handed over",
+           "only_approved_values_show thieves_change_nothing"),
     "Q1": ("A message is acknowledged only with a quorum, unless it asks for the early answer",
-           "settling_takes_a_quorum"),
+           "settling_takes_a_quorum answers_take_receipts"),
     "Q2": ("A controller that is cut off with its plane leaves the others `ready` and answering", "the_rest_goes_on"),
     "P1": ("Below the declared rate a slow liar holds no publisher back, even past its backstop",
            "slow_liar_slows_nobody"),
@@ -90,6 +106,8 @@ CATALOGUE = {
     "A3": ("Results outlast a restart of the daemon or of `apply`", "results_outlast_restarts"),
     "A4": ("An order with `--to` runs only on its targets", "only_targets_run"),
     "A5": ("A host that is restored from a backup runs no order again", "restored_hosts_repeat_nothing"),
+    "A6": ("A follower of results gets every order of its controller, with true results",
+           "followers_miss_nothing job_results_are_true"),
     "L1": ("A large value is handed over whole or not at all", "large_values_are_whole"),
     "L2": ("An acknowledged large value reaches every node, also without its controller", "large_values_arrive"),
     "T1": ("A transaction shows whole or not at all, and no deleted key comes back", "transactions_are_whole"),
@@ -116,7 +134,11 @@ CATALOGUE = {
 }
 
 # These checks show open bugs. Each has its promise, and the number of its issue in docs/known-issues.md.
-EXPECTED_TO_FAIL: dict[str, tuple[str, int]] = {}
+EXPECTED_TO_FAIL: dict[str, tuple[str, int]] = {
+    "liars_hide_no_cable": ("M7", 190),
+    "take_overs_pass_a_stranded_entry": ("H1", 102),
+    "the_rest_passes_a_stranded_entry": ("Q2", 102),
+}
 
 
 def cases(count):

@@ -109,7 +109,7 @@ class Clients:
 
 
 class Cluster:
-    def __init__(self, folder, record_folder, numbers=None):
+    def __init__(self, folder, record_folder, numbers=None, stays_whole=False):
         self.folder, self.record_folder = folder, record_folder
         self.recorder = record.Recorder(record_folder, "nodes")
         config = Node(folder, numbers[0] if numbers else 0, self.recorder).config
@@ -117,8 +117,10 @@ class Cluster:
         self.controllers = list(listed_controllers(folder))
         self.keepers = [node for node, listed in listed_controllers(folder).items() if "state_topics" in listed]
         # No run fills the 8 GiB that the shipped retention is sure to keep, so such a log must stay whole.
-        self.trims = 0 < config["log"]["retain_bytes"] < 8 << 30
+        self.trims = 0 < config["log"]["retain_bytes"] < 8 << 30 and not stays_whole
         self.more_queries = []  # Each is called again and again while the load runs, with random numbers of its own.
+        self.more_clients = []  # These end with the subscribers.
+        self.tells_to_skip = True
         self.cleanup = contextlib.ExitStack()
         self.nodes = {n: Node(folder, n, self.recorder) for n in numbers or range(size_of(self.shape))}
         self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers,
@@ -222,7 +224,7 @@ class Cluster:
 
         def there(number):
             status = self.nodes[number].status()
-            if status and ready and self.trims and is_behind_retention(status):
+            if status and ready and self.trims and self.tells_to_skip and is_behind_retention(status):
                 self.nodes[number].skip_gap()
             if not status or (ready and (status["state"] != "ready" or status["log"]["has_holes"])):
                 return False
@@ -251,6 +253,8 @@ class Cluster:
         self.subscribers.finish()
         self.appliers.finish()
         self.convergers.finish()
+        for clients in self.more_clients:
+            clients.finish()
 
     def finish(self):
         self.finish_clients()

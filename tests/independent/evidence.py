@@ -3,8 +3,14 @@
 import collections
 import math
 import statistics
+from collections.abc import Iterator
+from typing import Any
 
 from record import OWN
+
+Event = dict[str, Any]
+Record = dict[str, list[Event]]  # by kind
+Findings = Iterator[str | None]  # what a check yields
 
 # The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
 BOUND_S = 30
@@ -168,6 +174,16 @@ def fence_before(record, source, seq):
     """The last seq that stood at this source's latest revocation before `seq`, or 0."""
     return max((attack["last_seq"] for attack in record["compromised"]
                 if attack["revoked"] and attack["node"] == source and attack["last_seq"] < seq), default=0)
+
+
+def strands_an_entry(record: Record, event: Event) -> bool:
+    """Whether a controller was cut off during this event, and its last entry reached only some of the other nodes."""
+    for cut in (cut for cut in record["partition"] if cut["since"] < event["t"] and event["since"] < cut["t"]):
+        last = {status["node"]: status for status in during(record["status"], cut) if status["node"] not in cut["inside"]}
+        for source in set(cut["inside"]) & set(record["cluster"][0]["controllers"]):
+            if len({status["heads"].get(str(source)) for status in last.values()}) > 1:
+                return True
+    return False
 
 
 def drop_hostile_claims(record):

@@ -17,7 +17,7 @@ from evidence import BOUND_S
 from node import is_behind_retention, read_log
 
 DAMAGE = ["wipe", "rollback", "rot"]
-ROGUES = ["lie", "mute", "spray"]
+ROGUES = ["lie", "mute", "spray", "bad-runs", "false-statements"]
 
 
 def has_trimmed(node, source, seq):
@@ -211,7 +211,7 @@ class Faults:
             cable.become(kind)
         if not wait_until(lambda: all(cable.felt() for cable in cables)):
             raise RuntimeError("nothing crossed a faulty cable")
-        yield
+        yield ends
         for cable in cables:
             cable.become("sound")
 

@@ -1,4 +1,4 @@
-"""One long load on logs with the shipped retention, which takes a liar past the backstop. See faults.py."""
+"""One long load which takes a liar past the backstop. See faults.py."""
 
 import time
 
@@ -10,13 +10,15 @@ from faults_changes import edit
 from faults_cuts import NetworkFaults
 
 TABLES_PER_S = 300  # of 64 KiB, which is under a third of the rate that a site declares by default
-LONGEST_S = 300  # At that rate the backstop, which is 1 GiB at most, is passed in about a minute.
+LONGEST_S = 300  # At that rate the backstop is passed in under a minute.
 WATCH_S = 12
 LOW_BYTES_PER_S = 5_000_000
 
 
 class BackstopFaults(NetworkFaults):
     TABLES = [{}, {"state_topics": ["state"]}, {"state_topics": ["state"]}]
+    # The backstop is 5/16 of this, and counts stored bytes. The whole run stores less, so nothing is trimmed.
+    RETAIN_BYTES = 192 << 20
 
     def deck(self):
         return [(self.slow_liar,)]

@@ -26,6 +26,12 @@ def message(topic, name, **fields):
 class NetworkFaults(ControllerFaults):
     """What the suites share that cut cables in the kernel. No two of their controllers lie in one plane."""
 
+    RETAIN_BYTES = 0
+
+    @staticmethod
+    def more_inventory(folder):
+        return ""
+
     def __init__(self, cluster, rng):
         super().__init__(cluster, rng)
         network.prepare()

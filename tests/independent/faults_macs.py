@@ -129,7 +129,8 @@ class MacFaults(ControllerFaults):
                 return stalls and all(stall["alarm"] for stall in stalls)
 
             wait_until(each_stall_has_an_alarm)
-            self._note("forged", since=since, node=victim.id, stalls=stalls)
+            last_entries = {str(each["source"]): int(each["last_entry"].split(":")[0]) for each in victim.status()["sources"]}
+            self._note("forged", since=since, node=victim.id, stalls=stalls, last_entries=last_entries)
 
     def _await_alarms(self, nodes):
         wait_until(lambda: all(status and any(source["alarm"] for source in status["sources"])

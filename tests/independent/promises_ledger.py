@@ -2,7 +2,7 @@
 
 import collections
 
-from evidence import during, promise
+from evidence import during, promise, strands_an_entry
 from promises_quorum import Highest
 
 
@@ -56,8 +56,17 @@ def readings_are_current(record):
 def take_overs_lose_nothing(record):
     """A take-over succeeds whatever has become of the owner. The keys are all there, and the new owner changes them."""
     for taken in record["taken_over"]:
-        after = {"since": taken["done"], "t": taken["t"]}
-        writers = {txn["source"] for txn in during(record["txn"], after) if txn["outcome"] == "acknowledged"}
-        yield None if taken["code"] == 0 and writers == {taken["source"]} else (
-            f"the take-over by {taken['source']} exited {taken['code']} at {taken['done']}, and then {writers} wrote")
+        if not (taken["code"] and strands_an_entry(record, taken)):
+            after = {"since": taken["done"], "t": taken["t"]}
+            writers = {txn["source"] for txn in during(record["txn"], after) if txn["outcome"] == "acknowledged"}
+            yield None if taken["code"] == 0 and writers == {taken["source"]} else (
+                f"the take-over by {taken['source']} exited {taken['code']} at {taken['done']}, "
+                f"and then {writers} wrote")
         yield from stale_snapshots(record, during(record["snapshot"], taken))
+
+
+@promise
+def take_overs_pass_a_stranded_entry(record):
+    """A take-over succeeds also if the owner's last entry has reached only some of the nodes outside its plane."""
+    for taken in (taken for taken in record["taken_over"] if strands_an_entry(record, taken)):
+        yield f"the take-over by {taken['source']} exited {taken['code']} at {taken['done']}" if taken["code"] else None

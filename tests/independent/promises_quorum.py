@@ -4,7 +4,7 @@ import bisect
 import collections
 import itertools
 
-from evidence import STALE_S, during, first_acks, promise
+from evidence import STALE_S, during, first_acks, promise, strands_an_entry
 
 GET_AGE_S = 1.25
 READY_AGE_S = 2
@@ -104,15 +104,26 @@ def cut_off_nodes_say_so(record):
                 yield f"node {event['node']} hid the cut in its {kind} at {event['t']}" if vouches(event) else None
 
 
+def goes_on(record, spared):
+    ready = {status["node"] for status in during(record["status"], spared) if status["state"] == "ready"}
+    answered = {get["node"] for get in during(record["get"], spared)
+                if get["answered"] and get["source"] == spared["source"]}
+    for node in spared["nodes"]:
+        yield None if node in ready & answered else f"node {node} did not go on without {spared['source']}"
+
+
 @promise
 def the_rest_goes_on(record):
     """With a controller and its plane cut off, every other node is `ready`, and answers for that controller's keys."""
-    for spared in record["spared"]:
-        ready = {status["node"] for status in during(record["status"], spared) if status["state"] == "ready"}
-        answered = {get["node"] for get in during(record["get"], spared)
-                    if get["answered"] and get["source"] == spared["source"]}
-        for node in spared["nodes"]:
-            yield None if node in ready & answered else f"node {node} did not go on without {spared['source']}"
+    for spared in (spared for spared in record["spared"] if not strands_an_entry(record, spared)):
+        yield from goes_on(record, spared)
+
+
+@promise
+def the_rest_passes_a_stranded_entry(record):
+    """That is so also if the controller's last entry has reached only some of the nodes outside its plane."""
+    for spared in (spared for spared in record["spared"] if strands_an_entry(record, spared)):
+        yield from goes_on(record, spared)
 
 
 @promise

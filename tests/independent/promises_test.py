@@ -12,9 +12,11 @@ import doctored
 import doctored_cuts
 import doctored_data_path
 import doctored_features
+import doctored_jobs
 import doctored_macs_and_log
 import doctored_service
 import doctored_spares
+import planted
 import record
 from evidence import PROMISES, drop_hostile_claims, is_void, seq_of_fence
 from promises import missing_span
@@ -22,7 +24,7 @@ from promises import missing_span
 
 # Each has a sound record of its own, for its own checks.
 SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log, doctored_service, doctored_cuts,
-          doctored_features)
+          doctored_features, doctored_jobs)
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
 
 
@@ -195,6 +197,10 @@ class PromisesTest(unittest.TestCase):
                 else:
                     events[event] |= change
                 self.assertTrue(judge(name, events)[2])
+
+    def test_each_planted_error_is_found(self):
+        trials = planted.trials(record.by_kind(doctored_jobs.sound_record().values()))
+        self.assertCountEqual([plant.what for plant, is_found in trials if is_found], [p.what for p in planted.PLANTS])
 
     def test_every_check_has_a_doctored_record(self):
         self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS}

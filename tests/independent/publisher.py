@@ -194,7 +194,7 @@ def run(stop, *arguments):
 
 
 def tables(stop, folder, source, socket, per_s):
-    """Sends 64 KiB at a time, in bursts of ten. Back-pressure counts all of that, though the logs get a sixteenth."""
+    """Sends 64 KiB at a time, in bursts of ten. The declared rate counts all of that, and the logs get a sixteenth."""
     connection = Connection(record.Recorder(folder, f"tables-{source}"), source, socket, lambda *_: None)
     due = time.time()
     while connection.usable() and not stop.wait(max(0, due - time.time())):

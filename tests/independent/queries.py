@@ -157,5 +157,6 @@ def publish_as(recorder, node, user, topic, allowed):
     """One that is not allowed is recorded as invalid, so that it must not be delivered either."""
     key = f"{user}-{time.time_ns():x}"
     recorder.note("send", source=node.id, fingerprint=record.fingerprint(topic, key, hashlib.sha256().hexdigest()),
-                  message={"topic": topic, "key": key, "valid": allowed})
+                  message={"topic": topic, "key": key, "valid": allowed,
+                           "uid": sites.USERS[user][0] if os.getuid() == 0 else os.getuid()})
     command(recorder, node, user, "publish", "--topic", topic, "--key", key, allowed=allowed)

@@ -17,6 +17,7 @@ import check
 import cluster as clusters
 import sites
 from faults import Faults
+from faults_approvals import ApprovalFaults
 from faults_backstop import BackstopFaults
 from faults_changes import ChangeFaults
 from faults_controllers import ControllerFaults, Revocations
@@ -25,17 +26,21 @@ from faults_data_path import DataPathFaults
 from faults_features import FeatureFaults, ShortFeatureFaults
 from faults_history import HistoryFaults
 from faults_index import IndexFaults
+from faults_jobs import JobFaults
 from faults_macs import MacFaults
 from faults_real_disk import RealDiskFaults
 from faults_service import LongServiceFaults, ServiceFaults
+from faults_skips import SkipFaults
 from faults_spares import SpareFaults
+from faults_transport import BulkFaults, TransportFaults
 from faults_upgrade import UpgradeFaults
 
 SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
           "spares": SpareFaults, "data-path": DataPathFaults, "macs": MacFaults, "real-disk": RealDiskFaults,
           "index": IndexFaults, "service": ServiceFaults, "service-long": LongServiceFaults, "cuts": CutFaults,
           "features": FeatureFaults, "features-short": ShortFeatureFaults, "changes": ChangeFaults,
-          "upgrade": UpgradeFaults, "backstop": BackstopFaults}
+          "upgrade": UpgradeFaults, "backstop": BackstopFaults, "jobs": JobFaults, "approvals": ApprovalFaults,
+          "transport": TransportFaults, "bulk": BulkFaults, "skips": SkipFaults}
 
 SKIPPED = 77  # The exit code by which CTest knows that a test could not run.
 UNSHARE = ["unshare", "--map-root-user"]
@@ -75,7 +80,14 @@ NEEDED = {
         revoked_state_is_withheld revocation_is_clean conditions_hold""",
     "upgrade": "upgrades_lose_nothing old_releases_stay_out pushes_tell_the_truth two_faults_stall_nothing",
     "backstop": "slow_liar_slows_nobody backstop_binds_the_surplus two_faults_stall_nothing",
+    "jobs": """jobs_run_once copies_share_one_run publishers_fail_over no_job_is_dropped job_results_are_true
+        followers_miss_nothing interruptions_are_told jobs_wait_for_tables jobs_wait_for_earlier_values
+        filters_take_their_keys answers_keep_their_order origins_are_true""",
+    "approvals": "flawed_changes_are_refused only_approved_values_show thieves_change_nothing approved_changes_go_on",
+    "transport": "corrupting_cables_are_named answers_take_receipts origins_are_true two_faults_stall_nothing",
+    "skips": "skips_go_on_and_tell gaps_are_narrow gaps_are_real state_returns",
 }
+NEEDED["bulk"] = NEEDED["transport"] + " false_runs_hold_nobody_up entries_come_once"
 NEEDED["features"] = NEEDED["features-short"] + """ results_outlast_restarts rollouts_keep_only_good_values
     restored_hosts_repeat_nothing"""
 NEEDED["service-long"] = NEEDED["service"] + " scrub_finds_rot agreement forgot_ends"
@@ -85,7 +97,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", help="the folder of the programs, unless they are on PATH")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept only on failure")
-    parser.add_argument("--disk", default="/var/tmp", help="the same for the suites real-disk and backstop; not a tmpfs")
+    parser.add_argument("--disk", default="/var/tmp", help="the same for the suite real-disk; not a tmpfs")
     parser.add_argument("--keep-record", metavar="FOLDER", help="copy the record there, whatever the verdict")
     parser.add_argument("--counts", metavar="FILE", help="write each check's counts of cases there, as JSON")
     parser.add_argument("--suite", choices=SUITES, default="nodes", help="which episodes to play")
@@ -102,8 +114,8 @@ def parse_arguments():
     suite = SUITES[arguments.suite]
     if arguments.only and not (arguments.seconds and all(hasattr(suite, name) for name in arguments.only)):
         parser.error("--only needs --seconds, and names of the suite's episodes")
-    if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite in ("history", "real-disk")):
-        parser.error("the suites history and real-disk need --retain-mib, and only the suite nodes may have it too")
+    if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite in ("history", "skips", "real-disk")):
+        parser.error("the suites history, skips and real-disk need --retain-mib, and only the suite nodes may have it too")
     if arguments.suite == "data-path" and not (arguments.prefer_pull and arguments.peak_mix):
         parser.error("the suite data-path needs --prefer-pull, and --peak-mix so that nothing compresses")
     return arguments
@@ -132,9 +144,9 @@ def play(cluster, rng, arguments):
         node.start()
     first = cluster.controllers[0]
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}
-    if arguments.suite in ("controllers", "revocations"):  # The last controller is the one that will be compromised.
+    if arguments.suite in ("controllers", "revocations", "approvals"):  # The last controller is the one that will be compromised.
         watched -= {cluster.controllers[-1]}
-    if arguments.suite == "history":
+    if arguments.suite in ("history", "skips"):
         watched = [faults.archive.id, *watched - {faults.archive.id}]
     if arguments.suite in ("data-path", "real-disk"):
         watched |= set(faults.hung.values())
@@ -190,7 +202,7 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if arguments.bin:
         os.environ["PATH"] = os.path.abspath(arguments.bin) + os.pathsep + os.environ["PATH"]
-    parent = arguments.disk if arguments.suite in ("real-disk", "backstop") else arguments.dir
+    parent = arguments.disk if arguments.suite == "real-disk" else arguments.dir
     folder = pathlib.Path(tempfile.mkdtemp(prefix="independent-", dir=parent)).resolve()
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
@@ -198,14 +210,14 @@ def main():
     if issubclass(suite, NetworkFaults):
         tables = dict(zip(in_different_planes(rng, arguments.shape, arguments.controllers), suite.TABLES))
         sites.create_with(folder / "cluster", arguments.shape, clusters.size_of(arguments.shape), tables,
-                          shipped_log=suite is BackstopFaults)
-    elif arguments.suite not in ("controllers", "revocations", "history"):
+                          suite.RETAIN_BYTES, suite.more_inventory(folder / "cluster"))
+    elif arguments.suite not in ("controllers", "revocations", "history", "transport", "bulk", "skips"):
         clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
     else:
         folder.chmod(0o755)  # Other users must reach the sockets.
         sites.create(folder / "cluster", arguments.shape, clusters.size_of(arguments.shape), controllers,
                      arguments.retain_mib << 20, arguments.rate)
-    cluster = clusters.Cluster(folder / "cluster", folder / "record")
+    cluster = clusters.Cluster(folder / "cluster", folder / "record", stays_whole=suite is BackstopFaults)
     try:
         settled = play(cluster, rng, arguments)
     finally:

@@ -2,7 +2,6 @@
 
 import json
 import random
-import re
 import shutil
 import subprocess
 
@@ -57,16 +56,17 @@ def create(folder, shape, size, controllers, retain_bytes, rate):
     install(folder, size, text)
 
 
-def create_with(folder, shape, size, tables, shipped_log):
-    """The controllers have the default rates. `tables` has each one's lists of topics, beyond those of the load."""
-    text = HEAD.format(shape=shape, size=size, last=size - 1, retain_bytes=0, net="1.1")
-    if shipped_log:
-        text = re.sub(r"\[log\].*?\n\n", "", text, flags=re.DOTALL)
+def create_with(folder, shape, size, tables, retain_bytes, more):
+    """The controllers have the default rates. `tables` has each one's lists of topics, beyond those of the load.
+
+    `more` is added to the inventory.
+    """
+    text = HEAD.format(shape=shape, size=size, last=size - 1, retain_bytes=retain_bytes, net="1.1")
     for node, table in tables.items():
         topics = ["launch", "routes", "policy", "jobs", *table.get("topics", []), *table.get("state_topics", [])]
         text += f'\n[[controller]]\nhost = "cn{node}"\n'
         text += "".join(f"{key} = {json.dumps(value)}\n" for key, value in (table | {"topics": topics}).items())
-    install(folder, size, text)
+    install(folder, size, text + more)
 
 
 def install(folder, size, text):

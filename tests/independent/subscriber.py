@@ -46,7 +46,8 @@ class Subscriber:
         digest = hashlib.sha256(base64.b64decode(message.get("data", ""))).hexdigest()
         source, seq = message["source"], message["seq"]
         self.recorder.note("deliver", node=self._node, since=since, source=source, seq=seq, gap=message.get("gap", 0),
-                           fingerprint=record.fingerprint(message["topic"], message["key"], digest))
+                           fingerprint=record.fingerprint(message["topic"], message["key"], digest),
+                           uid=message.get("uid"), published_unix_ms=message.get("published_unix_ms"))
         self._position[str(source)] = max(seq, self._position.get(str(source), 0))
 
     def _follow(self):
