@@ -222,6 +222,8 @@ The journal has one page for each decision, with the problem, the options and th
 | [fuzzers](fuzzers.md) | Fuzzers that found nothing, and how far to believe them | Stands. |
 | [independent-check](independent-check.md) | Episodes that passed a commit known to be wrong, and how they were sharpened | Stands. |
 | [checking-every-promise](checking-every-promise.md) | One check for every promise | Stands. |
+| [checking-release-0.4](checking-release-0.4.md) | The promises of 0.4.0, and six mistakes of the check | Record. |
+| [independent-check-latest](independent-check-latest.md) | The table of promises in the last run | Record. |
 | [independent-check-runs](independent-check-runs.md) | The independent check: past runs | Record. |
 | [checks-that-failed-at-random](checks-that-failed-at-random.md) | A missing alarm, and a check that measured the scheduler | Record. |
 | [races-in-tests](races-in-tests.md) | The kinds of race that made cluster tests fail by chance, and how each was found | Record. |
@@ -265,6 +267,7 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [full-successor-cannot-renew](bugs/full-successor-cannot-renew.md): A successor whose table is full takes no change of a topic with standbys
 - [good-seq-after-a-takeover-passed](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
+- [liar-hides-a-corrupting-cable](bugs/liar-hides-a-corrupting-cable.md): A liar nearby hides a corrupting cable from `torus` and `check`
 - [lock-beside-a-reimaged-neighbour](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost

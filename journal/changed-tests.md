@@ -515,3 +515,13 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - **The liar of `test_back_pressure`** (4 s before each batch) now also creeps by one seq a second, so it is never given up for standing still.
 - **`scenario/frame-flood`** (one core) counted no overdraft, and none was due, since no neighbour could spend a tenth of its time on the flood. The scenario keeps its load and its other checks. `cluster/frame_flood` waits for the overdraft, and fails without the flood.
 - **The known issue of `test_passed_descriptors`** (one stop of a splicing process) is skipped if it does not show and a splice has been interrupted. If none has, that still fails the test.
+
+## The independent check at 0.4.0
+
+[Its page](checking-release-0.4.md#where-the-check-itself-was-wrong) has the evidence. A second reader has yet to check these.
+
+- `backstop` keeps 192 MiB of log in place of the shipped 40 GiB, and runs in `--dir`. Its load and limits are the same. It no longer tries the backstop's cap of 1 GiB.
+- The proxy of `cables.py` passes a reset on when its far end refuses a write.
+- In the flood `rows-wanted`, the rogue's own stream stays mute, as it had been by chance whenever that episode passed.
+- **Looser:** `forgers_raise_an_alarm` allows new messages if the stream stops at an entry for which the liars have voted truly.
+- **Looser, and shown by checks that are expected to fail:** `take_overs_lose_nothing` and `the_rest_goes_on` leave out a cut in which the nodes outside end on different entries of its controller. That is known issue 102.

@@ -35,7 +35,8 @@ No message was lost, repeated or wrong, and no job ran twice or early.
 
 ## The runs
 
-RUNS
+Seed 804417 played the older suites on the release as it stood before its last changes, two or three at a time on eight cores. Besides the above, they held. `index` needs over 6 GB, and held when it had room. `spares` and `data-path` filled their 6 GB, and so had no verdict there.
+[The last run](independent-check-latest.md) has the table of the promises.
 
 ## What it still does not try
 
