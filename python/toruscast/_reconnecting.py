@@ -46,6 +46,8 @@ class _WatchedConnection(Connection):
             with contextlib.suppress(TimedOut):
                 return super()._wait(events, suspect_at)
             node = status(self._watched, min(_HUNG_AFTER, deadline - time.monotonic()))
+            if node["log"]["disk_hangs"]:
+                raise Error("the controller's disk hangs")
             for source in node["sources"]:
                 if source["node"] == node["node"] and source["stall"]:
                     raise Error(source["stall"])

@@ -141,12 +141,14 @@ class _Stream(Generic[_Item]):
 
     def __init__(self, connect: Callable[[], Any]) -> None:
         self._connect, self._taken, self._is_waiting = connect, 0, False
+        self._end_of_wait = contextlib.ExitStack()
 
     async def __aenter__(self: _Self) -> _Self:
         self._plain = await asyncio.to_thread(self._connect)
         return self
 
     async def __aexit__(self, *exception: object) -> None:
+        self._end_of_wait.close()
         self._plain.close()
 
     def __aiter__(self: _Self) -> _Self:
@@ -174,10 +176,10 @@ class _Stream(Generic[_Item]):
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
         descriptor = self._plain._connection._socket.fileno()
         loop.add_reader(descriptor, is_readable.set)
-        try:
+        with self._end_of_wait as at_the_end:
+            at_the_end.callback(loop.remove_reader, descriptor)
+            at_the_end.callback(is_readable.set)
             await is_readable.wait()
-        finally:
-            loop.remove_reader(descriptor)
 
 
 class _LazySubscriber(_subscriber.Subscriber):

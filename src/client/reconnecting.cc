@@ -80,6 +80,7 @@ struct ReconnectingPublisher::Parts {
   void watch_controller() {
     if (steady_clock::now() < heard_at + kSuspectAfter) return;
     const auto node = nlohmann::json::parse(status(socket(), kHungAfter));
+    if (node.at("log").at("disk_hangs") == true) throw Error("the controller's disk hangs");
     for (const auto& source : node.at("sources")) {
       if (source.at("node") == node.at("node") && source.at("stall") != "")
         throw Error(source.at("stall").get<std::string>());

@@ -34,9 +34,11 @@ std::string advice_within(const Rack& rack, const Inventory& inventory, size_t h
 std::string consequence(const Rack& rack, const Inventory& inventory, NodeId controller,
                         size_t held) {
   const bool holds_a_quorum = held >= inventory.common.shape.majority();
-  const std::string if_disks_are_lost = fmt::format(
-      "If the rack's disks are lost, it restarts only with an operator's help{}",
-      holds_a_quorum ? ", and its last acknowledged messages may be lost with them" : "");
+  const std::string if_disks_are_lost =
+      fmt::format("If the rack's disks are lost, it restarts only with an operator's help{}",
+                  holds_a_quorum ? ", and its last acknowledged messages may be lost with them, if "
+                                   "they had only the early answer"
+                                 : "");
   if (!std::ranges::binary_search(rack.nodes, controller)) {
     return fmt::format(
         "While the rack is off, the controller stays up, but no node delivers its messages. {}. "

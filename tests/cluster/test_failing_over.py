@@ -117,6 +117,29 @@ class StalledController(ClusterTest):
         self.leave_it()
 
 
+class ControllerOnAHungDisk(ClusterTest):
+    def leave_it(self):
+        first, control = self.nodes[0], self.dir / "faulty-disk"
+        control.write_bytes(b"q-")
+        stop([first])
+        self.addCleanup(first.reap)
+        first.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": control})
+        first.wait_ready()
+        first.publish(b"Its stream is now ahead of the other's.")
+        client = ScriptedClient(self, "ReconnectingPublisher", first.socket, self.nodes[4].socket)
+        with open(control, "r+b") as mode:
+            mode.write(b"h")
+        self.assertEqual(client.call("publish launch job -"), "1")
+
+    def test_cpp_leaves_it(self):
+        self.PROGRAM = IN_CPP
+        self.leave_it()
+
+    def test_python_leaves_it(self):
+        self.PROGRAM = IN_PYTHON
+        self.leave_it()
+
+
 class Example(FolderTest):
     def test_it_kills_a_controller_under_load(self):
         environment = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}", "PYTHONPATH": str(ROOT / "python")}

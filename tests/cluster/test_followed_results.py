@@ -74,6 +74,16 @@ class Asyncio(OrdersTest):
         self.start_apply()
         self.run_loop(main(self.nodes[0].socket))
 
+    def test_a_task_that_waits_for_a_closed_subscriber_gets_an_error(self):
+        async def main():
+            async with aio.Subscriber(self.node.socket) as subscriber:
+                waiting = asyncio.create_task(subscriber.next())
+                await asyncio.sleep(0)
+            with self.assertRaises(toruscast.Error):
+                await waiting
+
+        self.run_loop(main())
+
     def test_state_large_values_refusals_and_a_lost_daemon(self):
         async def main(socket, large):
             async with aio.Publisher(socket) as publisher, aio.Subscriber(self.node.socket) as subscriber:
