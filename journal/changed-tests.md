@@ -508,7 +508,7 @@ A model that had written none of these changes read them, and ran the old forms 
 
 ## The last races
 
-Each old form was made to fail by the delay that is named, and the new form passes with it.
+Each old form was made to fail by the delay that is named, and the new form passes with it. A second model read the five changes, and found each as strict about the product as before.
 
 - **`test_in_a_race_with_the_trees…`** (7 s before the neighbours start). A publish that is refused after its whole hold of 5 s is now followed by another. The answer must still be seq 5.
 - **`test_dropped_topic`** (12 s more of the cut). If the publish ends unsettled, which it may after 5 s, its retry waits in its place. Neither may be acknowledged, and the last must name the dropped keys.
@@ -518,7 +518,7 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 ## The independent check at 0.4.0
 
-[Its page](checking-release-0.4.md#where-the-check-itself-was-wrong) has the evidence. A second reader has yet to check these.
+[Its page](checking-release-0.4.md#where-the-check-itself-was-wrong) has the evidence. A model that had written none of these changes read them, and agrees. The check of exact bytes still covers what the forgers' victim delivers, and the two promises that known issue 102 breaks are reported as broken.
 
 - `backstop` keeps 192 MiB of log in place of the shipped 40 GiB, and runs in `--dir`. Its load and limits are the same. It no longer tries the backstop's cap of 1 GiB.
 - The proxy of `cables.py` passes a reset on when its far end refuses a write.
