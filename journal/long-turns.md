@@ -21,6 +21,24 @@ A relay's slice stays below the kernel's usual one. By reading, it would otherwi
 
 The simulator has the windows and the `Pong`. It does not hold links back, since to the protocol that is only a slower link.
 
+## A full turn halves the next rest
+
+With `pace_us = 10000`, one controller's flood stopped at 52 MB/s, where 0.3.0 took over 80. A link carries 512 KiB in a turn, and the bulk path takes a source over one link, where shards had used six.
+
+A node that has decided 448 KiB in one long turn now takes its next turn after half the interval, unless it lacks cores. Only decided entries count, so a lying neighbour cannot shorten the turns. The peak of real orders brings about 70 KB in such a turn.
+We did not enlarge the queue, since memory has no slack. Writing a link twice in a turn would also need a larger share for reading it.
+
+These are three alternating runs of 27 daemons on a quiet machine, with messages of 64 KiB. Every log was checked.
+
+| | 0.3.0 | without the rule | with it |
+|---|--:|--:|--:|
+| MB/s, with about 61 on offer | 61.1, 60.3, 61.0 | 52.4, 52.0, 52.3 | 61.3, 61.1, 61.3 |
+| ... p50 to the last node, ms | 43, 43, 43 | 584, 650, 626 | 57, 55, 53 |
+| ... cores a node | 0.22 to 0.23 | 0.19 | 0.22 to 0.23 |
+| MB/s, with about 100 on offer | 86.7, 87.7, 83.9 | | 83.2, 83.9, 85.6 |
+
+In the same runs, 5 s of the main job on the default pace had a p99 of 10.5, 9.3 and 17.0 ms, on 0.37 to 0.38 core. The host was busy during the third. That build also had [a rule for full links](patches/pull-on-full-links.patch), which cannot act on the default pace and was not kept.
+
 ## What gained nothing
 
 At 10 ms turns a relay handled 3,190 windows, 1,610 extents and 540 pings a second, beside 5,350 copies. **We expected those to matter, and they do not:** they ride in packets that go anyway.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/limits.h"
+
 namespace toruscast {
 namespace {
 
@@ -46,6 +48,9 @@ constexpr Duration kQuietSealSpacing = 500us;
 constexpr Duration kBusySealSpacing = 2ms;
 // The waiting messages take off about half of this at a controller with 30 of them a second.
 constexpr Duration kStarvedSealSpacing = 200ms;
+// A link carries at most kLinkQueueBytes in a turn, and the bulk path takes a source over one link.
+// A turn that has decided this much may have met that limit. See journal/long-turns.md.
+constexpr size_t kFullTurnBytes = kLinkQueueBytes * 7 / 8;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
 
@@ -83,11 +88,14 @@ void Pacer::begin_turn(Time now, WallTime wall_time, uint64_t frames) {
   entries_paid_until_ =
       std::min(std::max(entries_paid_until_, now - kMostSavings) + for_entries, now + kMostSavings);
   has_many_entries_ = entries_paid_until_ > now;
+  const bool was_full = std::exchange(entry_bytes_, 0) >= kFullTurnBytes;
   choose_links(now, wall_time);
   if (std::exchange(frames_, frames) == frames && held_.none()) return;
   turns_paid_until_ = std::clamp(turns_paid_until_, now - kMostSavings, now) + interval_;
   if (interval_ == 0s || (!has_many_entries_ && turns_paid_until_ <= now)) return;
-  next_ = next_slot(now, wall_time, phase_, interval_);
+  // Beside so many bytes one more turn costs little, and without it they would pile up.
+  const bool hurries = was_full && interval_ >= kLongInterval && !is_short_of_cores();
+  next_ = next_slot(now, wall_time, phase_, hurries ? interval_ / 2 : interval_);
 }
 
 // A link is written in the last turn that leaves the packet a fifth of the neighbour's interval.

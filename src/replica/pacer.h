@@ -34,8 +34,11 @@ class Pacer {
   // `frames` counts all that the links have brought so far. A turn without new ones is free, so
   // local clients never make a node rest.
   void begin_turn(Time now, WallTime wall_time, uint64_t frames);
-  // The node has decided an entry.
-  void note_entry() { ++entries_; }
+  // The node has decided an entry of this size.
+  void note_entry(size_t bytes = 0) {
+    ++entries_;
+    entry_bytes_ += bytes;
+  }
   // A frame then waits in the links' queues for several intervals, so short turns gain little.
   void set_slow_links(bool are_slow);
   // A node that is this far behind gains nothing from short turns.
@@ -100,7 +103,8 @@ class Pacer {
   // past, the more is saved up. Turns alone would not tell, because a node that waits for a core
   // takes few of them.
   uint64_t frames_ = 0;
-  int64_t entries_ = 0;  // since the last turn began
+  int64_t entries_ = 0;     // since the last turn began
+  size_t entry_bytes_ = 0;  // likewise
   Time turns_paid_until_;
   Time entries_paid_until_;
   bool has_many_entries_ = false;

@@ -72,7 +72,7 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
       if (quorum_) quorum_->note_logged(entry);
       if (manifests_) manifests_->note_logged(entry);
       if (clerk_) clerk_->note_entry(entry);
-      if (node_) pacer_.note_entry();
+      if (node_) pacer_.note_entry(entry.bytes().size());
     };
   }
   options.keep_from = [this](Source source) {

@@ -34,6 +34,30 @@ TEST(Pacer, GivesABusyNodeEightHundredTurnsASecondWhateverTheyCost) {
   EXPECT_EQ(busy_interval(make_pacer(), 600us, 300us), 1250us);
 }
 
+// The time until the next turn of a busy node that decides so many bytes in each.
+Duration interval_with(size_t bytes, Pacer& pacer) {
+  Time now = std::max(pacer.next(), Time(1h));
+  for (uint64_t turn = 1; turn <= 20; ++turn) {
+    now = std::max(pacer.next(), now);
+    pacer.note_entry(bytes);
+    pacer.begin_turn(now, wall_at(now), turn);
+  }
+  return pacer.next() - now;
+}
+
+TEST(Pacer, HalvesALongRestAfterATurnThatMayHaveFilledALink) {
+  Pacer pacer = make_pacer(10ms);
+  EXPECT_EQ(interval_with(512 * KiB, pacer), 5ms);
+  EXPECT_EQ(interval_with(300 * KiB, pacer), 10ms);
+}
+
+TEST(Pacer, KeepsItsRestOnShortTurnsAndWhileItLacksCores) {
+  Pacer pacer = make_pacer();
+  EXPECT_EQ(interval_with(512 * KiB, pacer), 1250us);
+  ASSERT_EQ(busy_interval(pacer, 600us, 1500us), 10ms);
+  EXPECT_EQ(interval_with(512 * KiB, pacer), 10ms);
+}
+
 TEST(Pacer, ExcusesLatePacketsOnlyWhileCoresAreShort) {
   Pacer pacer = make_pacer();
   ASSERT_EQ(busy_interval(pacer, 600us, 1500us), 10ms);
