@@ -43,6 +43,27 @@ We did not build a notice that runs down the trees from a dead or silent machine
 
 **What is left is a paused supplier.** The nodes in the machine's shadow have their votes, and wait for the bytes until a neighbour beside them has decided and a trial has run out. That source's longest wait was 325 ms before and 255 after. We left it.
 
+### What the shorter timeout costs
+
+On the same 128 machines, in one run each at the peak, da83f2fd sent 14.3 million copies on spares and de73b5bb 5.9 million. The median machine's p99 was 291 and 334 ms. With failing machines da83f2fd sent 18 million, so the 37 million of bc9ebe6c did not come back.
+
+To find the cause, [switches](patches/spare-switches.patch) took each rule out of the stand-in. It had 12x6x4 nodes with noise, and one machine so slow for 10 s that it fell about 6 s behind. Each cell has seed 1, and then seed 2 if that was run. Counts are in thousands.
+
+| | spare copies to healthy nodes | to the slow machine | all frames | the healthy nodes' p99, ms |
+|---|--:|--:|--:|--:|
+| **as released** | 64; 51 | 26; 23 | 1,782; 1,797 | 270; 180 |
+| neither change, as in de73b5bb | 30; 28 | 11; 11 | 1,709; 1,756 | 465; 400 |
+| only the shorter timeout | 65 | 21 | 1,786 | 275 |
+| only the request that loses no turn | 45 | 25 | 1,719 | 440 |
+| eight round trips in place of four | 37 | 17 | 1,719 | 265 |
+| a node that is behind opens no spare, for itself or for a child | 82; 48 | 19; 18 | 1,837; 1,805 | 275; 180 |
+
+**The two changes double the spares, which adds 2 to 4% to all frames, and they about halve the p99.** So they stay. Most of those copies go to healthy nodes that go round the slow machine.
+We had suspected that a node which is behind makes work for others. Forbidding it the spares saved nothing in all, so we found no such loop. It does get about half of its votes on spares, and still most of those when it opens none. We infer that these lanes were opened before it knew that it was behind.
+Eight round trips did as well as four here, and on 12x8x6 nodes too. We did not change that figure, since the runs at full size have proven four, and the spares are a small part of the frames.
+
+The request used to gain its turn by giving the timer a time in the future. The timer kept that time, so its decay ran backwards, and the timeout could pass its upper bound of 2 s. `OverdueTimer::fire` now takes the lead apart from the time.
+
 ## Emptied nodes
 
 The 32 emptied nodes skipped 5,303 times, which is four times for each source. Their gaps were hardly wider than they had to be: 21.6 s of the load, where by arithmetic the logs kept about 24 of the first 44 s.

@@ -50,6 +50,21 @@ record, and the calling patterns that avoid them gain nothing at 5 KB. The copie
 **Frames keep their size.** Shorter length fields would save 6 of a Copy's 58 bytes, which is 0.2% of the bytes at peak by
 arithmetic. A Hello from another release could then no longer be read far enough to name its version.
 
+## Measured again for 0.4.0
+
+The new data path moves far fewer bytes, so we were ready to go back to libssl unless our records won by a tenth. [A patch](patches/libssl-records.patch) gives the records to `SSL_read` and `SSL_write`, with one write and one system call for each link in a turn.
+The two builds took turns three times on a quiet machine of 32 cores, for 5 s at the peak of real orders, beside a liar and a paused node. Every log was checked. The host was busy during the third round.
+
+| cores | our records | libssl | libssl adds, % |
+|---|---|---|---|
+| a plain relay of `relays.toml`, default pace | 0.186, 0.195, 0.201 | 0.210, 0.219, 0.230 | 13, 12, 15 |
+| ... with `pace_us = 10000` | 0.041, 0.041, 0.045 | 0.048, 0.049, 0.051 | 15, 19, 13 |
+| the mean node of `real-orders.toml`, default pace | 0.369, 0.372, 0.384 | 0.422, 0.428, 0.411 | 14, 15, 7 |
+| ... with `pace_us = 10000` | 0.104, 0.105, 0.109 | 0.114, 0.118, 0.131 | 10, 13, 20 |
+
+On the default pace, the p99 of `real-orders.toml` was 10.5, 9.3 and 17.0 ms with our records, and 12.6, 12.8 and 19.9 with libssl's. **Ours win by more than a tenth in the median of each row, so they stay.**
+The figures include the choice of cipher library, which libssl does not allow. The patch also gives up the sending threads, which these loads do not start.
+
 ## What a link does with each record, and its other bounds
 
 A frame is encoded straight into the record that will carry it, and is encrypted there when the link

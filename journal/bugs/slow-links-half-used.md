@@ -32,8 +32,26 @@ So the likely cause is the queue of proposals into each neighbour. Pulls and cre
 
 A node took its own queue for a slow supplier, and changed it several times a second. Leaving the path did best in the simulator, but not on real daemons. The 13% that remain are open.
 
-Without a cap, one controller was offered 59 MB/s. 0.3.0 took all of it in three runs, and this release 47 to 50, with most seconds at 51 to 53. That is 512 KiB in each turn, which is what one link may queue, and the bulk path uses one link.
-Leaving that path in a storm was not built, since a starved node that catches up looks like one. On a crowded machine both builds varied by a third, and an earlier build took only 11 to 13 MB/s in runs of 2 s, where 0.3.0 took 28 to 36. That was not traced.
+**The cause of the rest** is that a controller's neighbour takes entries twice. While its links are full it always lacks bytes, so it keeps a supplier, who sends what the controller proposes to it as well. A pull asks only for what is missing.
+These later runs of 12 s were on a crowded host, with [switches](../patches/bulk-switches.patch).
+
+| | MB/s delivered, in each run | bytes on the wire for each |
+|---|---|--:|
+| 0.3.0 | 4.26, 4.39, 4.34 | 1.01 to 1.02 |
+| **as released** | 2.93, 2.83, 3.14 | 1.08 to 1.10 |
+| no bulk path at all | 4.15 | 1.01 |
+| a congested node does not return to a better supplier | 2.67 | 1.09 |
+| a congested neighbour of the controller takes no supplier, and may stall for a second | 3.81, 3.90 | 1.02 |
+| ... takes one only after a wait of 2, 8 or 16 round trips | 2.57 to 3.29 | 1.06 to 1.10 |
+| ... leaves the bulk path | 3.35, 3.35 | 1.01 |
+| every congested node leaves it | 4.12 | 1.01 |
+| ... only if its long turns are configured, it has cores, and it shares no machine | 4.02, 4.05 | 1.02 to 1.03 |
+
+The last row is [a patch](../patches/pull-on-full-links.patch), and not in the product. A starved node can seem congested, and two tests of such nodes failed until the rule asked for short gaps between steps. It has not run beside starved daemons, or on the simulator's seeds.
+On a quiet machine it gave 3.69, 4.01 and 3.69 MB/s in runs of 9 s, against 4.37, 4.24 and 4.35 for 0.3.0, so it does not close the gap either.
+
+Without a cap, one controller was offered 59 MB/s. 0.3.0 took all of it in three runs, and this release at first 47 to 50, with most seconds at 51 to 53. That is 512 KiB in each turn, which is what one link may queue, and the bulk path uses one link.
+[Shorter rests after full turns](../long-turns.md#a-full-turn-halves-the-next-rest) have mended that. Leaving that path in a storm was not built, since a starved node that catches up looks like one. On a crowded machine both builds varied by a third, and an earlier build took only 11 to 13 MB/s in runs of 2 s, where 0.3.0 took 28 to 36. That was not traced.
 
 **Test.** `NodesWithFullLinksKeepTheirSuppliers` in `tests/sim/back_pressure_test.cc`. `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` plays seeds 1 to 6 with both answers. The worst is expected to miss 75%, and the best must reach it.
 
