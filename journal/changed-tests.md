@@ -515,6 +515,7 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - **The liar of `test_back_pressure`** (4 s before each batch) now also creeps by one seq a second, so it is never given up for standing still.
 - **`scenario/frame-flood`** (one core) counted no overdraft, and none was due, since no neighbour could spend a tenth of its time on the flood. The scenario keeps its load and its other checks. `cluster/frame_flood` waits for the overdraft, and fails without the flood.
 - **The known issue of `test_passed_descriptors`** (one stop of a splicing process) is skipped if it does not show and a splice has been interrupted. If none has, that still fails the test.
+- **`test_the_command_json_and_python_wait…`** (a node whose links lag) took the second line of a log for the order, though two sources may come in either order. It now takes the first line of the order's source. It was not among the five that the second model read.
 
 ## The independent check at 0.4.0
 

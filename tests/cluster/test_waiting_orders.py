@@ -75,7 +75,7 @@ class Waits(WaitingTest):
         self.wait_for("line")
         self.wait_for("large")
         wait_until(lambda: self.node.try_command("check").returncode == 0, "the node is well again")
-        self.assertEqual(self.node.dump()[1]["after"], [table])
+        self.assertEqual(next(row for row in self.node.dump() if row["source"] == 4)["after"], [table])
         with toruscast.Subscriber(self.node.socket, from_start=True, topics="launch") as subscriber:
             self.assertEqual(subscriber.next(PATIENCE_S).after, ((0, 1),))
         shown = self.node.command("subscribe", "--from-start", "--topic", "launch", "--count", 1, "--jsonl")
