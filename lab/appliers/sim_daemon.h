@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/fd.h"
 #include "daemon/log_feed.h"
 #include "lab/sim/machine.h"
 #include "net/event_loop.h"
