@@ -59,6 +59,7 @@ To kill `apply` with an exception would have run its destructors, which report t
 `ApplyAudit` knows the ledger, what the program was given, and what `apply` said and reported. It checks that an order is exact, runs at most once, keeps its place, follows its controller's values and waits for `--after`. When the faults end, each order must have run or been named with a true cause, each result must have reached the node, and the program must hold each newest value.
 
 These are seeds of their own, so the other seeds' fingerprints are as they were. The first 250 found three bugs: [two that let an order run early](bugs/order-ran-before-an-earlier-value.md), and [one that held a job](bugs/early-mark-was-forgotten.md). `tests/planted` has those and five more, with a seed for each.
+With the three mended, seeds 0 to 2,699 passed. They ran 242,236 orders, beside 2,995 restores and 1,012 revocations, and took about 0.9 s of CPU each. CI plays the first 100.
 
 The seeds leave out rollouts, large values, deletions, standbys, changes of topics, renumbering, `--stop-on-failure`, liars, and a power cut that tears the files beside the cursor. Tests on real daemons cover those, apart from the last.
 
