@@ -51,7 +51,7 @@ To find the cause, [switches](patches/spare-switches.patch) took each rule out o
 
 | | spare copies to healthy nodes | to the slow machine | all frames | the healthy nodes' p99, ms |
 |---|--:|--:|--:|--:|
-| **as released** | 64; 51 | 26; 23 | 1,782; 1,797 | 270; 180 |
+| **both changes, as released** | 64; 51 | 26; 23 | 1,782; 1,797 | 270; 180 |
 | neither change, as in de73b5bb | 30; 28 | 11; 11 | 1,709; 1,756 | 465; 400 |
 | only the shorter timeout | 65 | 21 | 1,786 | 275 |
 | only the request that loses no turn | 45 | 25 | 1,719 | 440 |
@@ -62,7 +62,8 @@ To find the cause, [switches](patches/spare-switches.patch) took each rule out o
 We had suspected that a node which is behind makes work for others. Forbidding it the spares saved nothing in all, so we found no such loop. It does get about half of its votes on spares, and still most of those when it opens none. We infer that these lanes were opened before it knew that it was behind.
 Eight round trips did as well as four here, and on 12x8x6 nodes too. We did not change that figure, since the runs at full size have proven four, and the spares are a small part of the frames.
 
-The request used to gain its turn by giving the timer a time in the future. The timer kept that time, so its decay ran backwards, and the timeout could pass its upper bound of 2 s. `OverdueTimer::fire` now takes the lead apart from the time.
+The request gains its turn by giving the timer a time in the future. The timer keeps that time, so its decay runs backwards once, and the timeout can pass its upper bound of 2 s. By arithmetic that adds 0.2% where a round trip takes 10 ms, and 19% at the longest of 1 s.
+[A patch](patches/timer-on-the-true-time.patch) passes the lead apart from the time, and the table's runs had it. **It is not in the product.** With it, the case of `StormBesideSlowLiars` that pulls delivered 412 messages beside liars that wait 35 ms, and needs 432. We infer that this rate varies widely with small changes of timing, and have not found out why.
 
 ## Emptied nodes
 

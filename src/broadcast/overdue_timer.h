@@ -35,8 +35,8 @@ class OverdueTimer {
 
   std::optional<Index> watched() const { return watched_; }
   Time deadline() const { return watched_ ? deadline_ : Time::max(); }
-  // The entry that is overdue, or will be within `early`, once.
-  std::optional<Index> fire(Time now, Duration early = {});
+  // The entry that is overdue, once.
+  std::optional<Index> fire(Time now);
 
  private:
   Duration timeout_{};  // as of since_
