@@ -104,6 +104,27 @@ In the unit tests' rig, ten of 64 nodes took half of the load and two took less.
 The simulator agrees. With logs of 128 MiB and two nodes at 60%, two seeds ran for 400 s. Their lag grew to 86 and 84 MB before, and now peaks at 59 and 51 MB and then falls.
 The price is that the cluster now goes at those nodes' pace, 0.61 to 0.64 MB a second in place of 0.72 to 0.73. And more than a few nodes that stay a second behind at any load would keep the floor in force, where that took a third of all.
 
+## A load that moves
+
+On real daemons, nodes at 75% skipped within 35 s when three controllers took turns of 10 s. The simulator showed the same. A position is a seq of the controller's own stream, so a quiet controller sees no lag at all.
+It woke with no floor, and put a whole window on top of what the slowest lacked already.
+
+A controller now counts as quiet once others have logged half a window since its last message. If it wakes within 8 s of another's marked entry, it starts on a floor of half of what the others have lately sent.
+Its first message then counts as up to 7/8 of a window old, so it goes above that floor only once the slowest have that message, and thus all that came before.
+
+| turns of 10 s, at 75% | seeds that lost messages | worst lag in MB |
+|---|--:|--:|
+| before | 4 of 4 | 7.8 to 9.6 |
+| only the older first message | 4 of 4 | 8.5 to 10.1 |
+| only the floor | 0 of 4 | 3.1 to 4.4 |
+| both | 0 of 4 | 2.9 to 3.8 |
+
+With turns of 2 s and eight equally slow nodes, both lowered the worst lag from 7.6 to 4.4 MB. At 67% with turns of 20 s nothing was lost, but two seeds of four came to 7.7 MB.
+
+- Making the first message older after every lull held up a burst in a healthy cluster for 0.24 s. So it is done only while the floor is in force. Above the declared rate alone, a waking controller still adds a window.
+- A reimaged controller took what it had fetched for the others' pace, and lost messages in one seed of four. A floor that stands is therefore left as it is.
+- The price is that each waking controller can be held for 8 s, by a liar too, and that its own marks pass this on to the next.
+
 ## Looking for one rule
 
 We tried to make the loss impossible: no rise while a slow node is past three quarters of its window, and a lower floor. [The patch](patches/floor-waits-for-the-slowest.patch) has those trials.
@@ -128,6 +149,9 @@ So if a liar's hold is to end within *T*, only nodes that take the floor plus *G
 Nodes at two thirds lost nothing, and at 60% one seed of four did.
 
 **The first rise cannot wait.** A stall beside a starved machine looks like an overload until the floor has risen. At 52% that one rise took the slowest from 1.5 to 2.2 windows, and past retention.
+
+**Slow neighbours can hide an overload.** If three of the slow nodes are one controller's neighbours, they set its pace, and only the slowest two lag. The cluster is then never full, and real daemons had gaps in about 30 s.
+Counting the neighbours' lack of room as full cured that in three runs of three. But it is the rule that [took a stall for an overload](one-backstop.md#a-stall-is-no-overload), so it stays out.
 
 **A restarted controller rises alone.** The others rise together, 30 s after they all saw the cluster full. A lone rise may not fill the cluster, since the others still wait: in the trace the load was 0.85 MB a second, between what the slowest and the next took.
 That controller then takes the overload for ended and stops marking its entries, so its next start has no floor at all. This is why a lower floor did not help, and why making each controller wait for the slowest did not either.

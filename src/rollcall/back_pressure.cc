@@ -119,9 +119,17 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, boo
   last_admitted_ = seq;
   totals_.add(seq, total_ - totals_.end());
   total_ += bytes;
-  fills_.add(seq, fill_ - fills_.end());
+  // Positions are seqs of this stream, so they show nothing of what a node lacks from a time in
+  // which only others sent. In an overload, the first message after it stands for those bytes too.
+  const uint64_t unseen = fill_ - fill_after_own_;
+  const bool was_quiet = unseen > options_.window_bytes / 2;
+  if (was_quiet) overload_.join_others(now_);
+  const auto most_older = uint64_t((1 - kPartBeforeReport) * double(options_.window_bytes));
+  const uint64_t older = was_quiet && overload_.is_in_force() ? std::min(unseen, most_older) : 0;
+  fills_.add(seq, fill_ - older - fills_.end());
   fill_ += options_.retain_age > 0s ? bytes : stored_bytes;
   if (opens_entry) fill_ += kMostEntryPaddingBytes;
+  fill_after_own_ = fill_;
   if (has_open_backstops_) update_backstops();
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);

@@ -63,6 +63,8 @@ class BackPressure final : public AdmissionControl {
   void note_no_room() override { has_lacked_room_ = true; }
   // Call for each entry of another controller that this node decides.
   void note_other_stream(size_t bytes, size_t stored_bytes);
+  // Call too if that entry is marked as backlogged.
+  void note_other_backlog() { overload_.note_others_held(now_); }
   // Call for each entry with messages of its own stream. A controller that has lost its disk learns
   // only from those that it fetches how its last run ended.
   void note_own_entry(Seq last, bool is_backlogged);
@@ -107,6 +109,9 @@ class BackPressure final : public AdmissionControl {
 
  private:
   static constexpr double kNever = std::numeric_limits<double>::infinity();
+  // A node whose lag is unknown may be at its backstop already, and gets only this part of a
+  // window.
+  static constexpr double kPartBeforeReport = 1.0 / 8;
 
   struct Round {
     Time begun;
@@ -176,6 +181,7 @@ class BackPressure final : public AdmissionControl {
   ByteOffsets fills_;               // the fill at which each message was admitted
   uint64_t total_ = 0;              // the bytes of all streams, as rates count them
   ByteOffsets totals_;              // the total at which each message was admitted
+  uint64_t fill_after_own_ = 0;     // just after the last message
   Seq first_admitted_;              // 0 until this run has admitted a message
   Seq last_admitted_;
   Seq committed_;

@@ -31,8 +31,7 @@ constexpr Duration kLongestCountedGap = 4s;
 // No node fetches more of a source's large values at a time.
 constexpr uint64_t kMostFetchedBytes = 2304 * MiB;
 // A node that has not reported yet may be at its backstop already, from before the controller's
-// start. It is trusted with only this part of a window, until it has been silent for this long.
-constexpr double kPartBeforeReport = 1.0 / 8;
+// start. It is trusted with only kPartBeforeReport, until it has been silent for this long.
 constexpr float kFirstReportWaitS = 1;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr double kPartOfRetainAge = 1.0 / 4;

@@ -119,6 +119,7 @@ void Clerk::note_entry(const Entry& entry) {
   if (!own_) return;
   const bool is_own = entry.source() == own_->source;
   if (!is_own) back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
+  if (!is_own && (entry.header().marks & Header::kBacklogged)) back_pressure_->note_other_backlog();
   if (const Header& header = entry.header(); is_own && header.count > 0)
     back_pressure_->note_own_entry(header.last_seq(), header.marks & Header::kBacklogged);
   if (!entry.names_blobs()) return;

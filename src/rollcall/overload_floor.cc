@@ -62,6 +62,13 @@ void OverloadFloor::resume(Time now) {
   rises_at_ = now + stand_;
 }
 
+void OverloadFloor::join_others(Time now) {
+  if (now >= others_held_at_ + kResumedStand) return;
+  if (is_in_force_ && now < rises_at_) return;
+  resume(now);
+  bytes_per_s_ = recent_bytes_per_s_;
+}
+
 void OverloadFloor::step(Time now, Duration passed, double own_part) {
   if (!is_in_force_) return;
   // The cluster may be full again only once the other controllers' floors have risen too.

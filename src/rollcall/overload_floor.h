@@ -27,6 +27,11 @@ class OverloadFloor {
   void note_round(Time now, const Sample& sample);
   // The controller's last run ended in an overload, and what it had measured is lost.
   void resume(Time now);
+  // Another controller has marked an entry as backlogged.
+  void note_others_held(Time now) { others_held_at_ = now; }
+  // The controller has been quiet, so its rounds could not show an overload. It takes the others'
+  // word for one, and takes what they have lately sent for the capacity.
+  void join_others(Time now);
   // `own_part` is as in SharedRate.
   void step(Time now, Duration passed, double own_part);
   void charge_own(size_t bytes) { floor_.charge_own(bytes); }
@@ -45,6 +50,7 @@ class OverloadFloor {
   double bytes_per_s_ = 0;
   Duration measured_for_{};  // how much time the latter is the mean of
   std::optional<Time> overload_began_;
+  Time others_held_at_ = Time::min();
   Duration stand_{};
   Time rises_at_;          // from then on it doubles every second
   double rises_from_ = 0;  // bytes a second

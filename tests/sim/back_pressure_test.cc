@@ -201,9 +201,10 @@ class SixSlowNodes : public testing::Test {
     for (const uint32_t node : {9, 0, 15})
       world_.network().set_receive_rate(NodeId(node), quicker_bytes_per_s);
   }
-  void offer(Duration duration) {
+  void offer(Duration duration) { offer(duration, world_.sources()); }
+  void offer(Duration duration, const std::vector<Source>& sources) {
     for (offered_for_ += duration; duration > 0s; duration -= 10ms, world_.run_for(10ms)) {
-      for (const Source source : world_.sources()) {
+      for (const Source source : sources) {
         while (world_.controller(source).publisher()->waiting() < 4)
           world_.publish(source, kBytes, false, Content::kPooled);
       }
@@ -265,6 +266,13 @@ class TwoSlowerStill : public SixSlowNodes {
 TEST_F(TwoSlowerStill, LoseNothingAtTwoThirdsOfWhatTheSixTake) {
   slow_down_two_to(kSlowBytesPerS * 67 / 100);
   offer(35s);
+  expect_no_loss(kSlowBytesPerS / 2);
+}
+
+// A controller that has been quiet cannot see what the nodes lack of the others' streams.
+TEST_F(TwoSlowerStill, NorWhenTheLoadMovesBetweenTheControllers) {
+  slow_down_two_to(kSlowBytesPerS * 3 / 4);
+  for (const Source source : world_.sources()) offer(10s, {source});
   expect_no_loss(kSlowBytesPerS / 2);
 }
 
