@@ -222,7 +222,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [fuzzers](fuzzers.md) | Fuzzers that found nothing, and how far to believe them | Stands. |
 | [independent-check](independent-check.md) | Episodes that passed a commit known to be wrong, and how they were sharpened | Stands. |
 | [checking-every-promise](checking-every-promise.md) | One check for every promise | Stands. |
-| [checking-release-0.4](checking-release-0.4.md) | The promises of 0.4.0, and six mistakes of the check | Record. |
+| [checking-release-0.4](checking-release-0.4.md) | The promises of 0.4.0, and the check's own mistakes | Record. |
 | [independent-check-latest](independent-check-latest.md) | The table of promises in the last run | Record. |
 | [independent-check-runs](independent-check-runs.md) | The independent check: past runs | Record. |
 | [checks-that-failed-at-random](checks-that-failed-at-random.md) | A missing alarm, and a check that measured the scheduler | Record. |

@@ -522,6 +522,7 @@ Each old form was made to fail by the delay that is named, and the new form pass
 [Its page](checking-release-0.4.md#where-the-check-itself-was-wrong) has the evidence. A model that had written none of these changes read them, and agrees. The check of exact bytes still covers what the forgers' victim delivers, and the two promises that known issue 102 breaks are reported as broken.
 
 - `backstop` keeps 192 MiB of log in place of the shipped 40 GiB, and runs in `--dir`. Its load and limits are the same. It no longer tries the backstop's cap of 1 GiB.
+- `old_rot` reads the log once more before it rots again, so that the new holes are not blamed on the earlier rot.
 - The proxy of `cables.py` passes a reset on when its far end refuses a write.
 - In the flood `rows-wanted`, the rogue's own stream stays mute, as it had been by chance whenever that episode passed.
 - **Looser:** `forgers_raise_an_alarm` allows new messages if the stream stops at an entry for which the liars have voted truly.

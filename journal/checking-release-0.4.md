@@ -30,6 +30,7 @@ No message was lost, repeated or wrong, and no job ran twice or early.
 | After a flood of frames, one link stayed down for 26 s, and once for over 30 s. | It was the only one of the flooder's links that had the check's proxy. The proxy hid the reset behind the frames that the throttled neighbour had yet to read. The direct links were back in 0.2 s. | The proxy passes a reset on. 29 floods in a row then held. |
 | After the flood `rows-wanted`, no node became ready. | That rogue signs a false stamp, and the nodes then [wait for a revocation](bugs/ready-without-state.md). The episode had passed whenever the rogue was still recovering. | The rogue's own stream stays mute. |
 | A node among four forgers delivered new, true messages. | The lab's liars vote truly for every fourth entry, and on the bulk path that decides all before it. In 22 episodes, a stream moved on in 11 cases, and always stopped at such an entry. | Only that is excused. |
+| `history` said that a node had dropped 32 intact messages. | Two episodes of rot came in a row, so the first was judged by a log that had the second's six flips, and just six new holes. | The log is read between them. |
 | A thief that needed no approvals at all proved nothing. | It stayed `recovering`, and so sent nothing. | The thief is content with one approval, and the check demands its neighbours' alarm. |
 | `check` seemed to warn of every interruption. | It was warning of liars, and prints only its worst reason. | `status` must name the interruption too. |
 

@@ -16,6 +16,7 @@ class HistoryFaults(ControllerFaults):
         # This node trims nothing, so its log shows exactly what it has skipped or lost.
         self.archive = cluster.nodes[rng.choice([n for n in self.relays if all(
             n not in cluster.neighbours(controller) for controller in cluster.controllers)])]
+        self._has_rotted = False
         self._retention = f"retain_bytes = {self.archive.config['log']['retain_bytes']}\n"
         self.archive.edit_config(self._retention, "retain_bytes = 0\n")
 
@@ -75,6 +76,9 @@ class HistoryFaults(ControllerFaults):
     def old_rot(self):
         """Bits flip in history that only the archive still has. Nobody tells it to skip."""
         archive, source = self.archive, self.rng.choice(self.cluster.controllers)
+        if self._has_rotted:
+            archive.dump("rotten")  # What the earlier rot has cost must be seen before more is added.
+        self._has_rotted = True
         wait_until(archive.full_segments)
         segments = archive.full_segments()
         head = self.cluster.probe(source)[str(source)]
