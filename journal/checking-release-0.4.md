@@ -37,7 +37,14 @@ No message was lost, repeated or wrong, and no job ran twice or early.
 ## The runs
 
 Seed 804417 played the older suites on the release as it stood before its last changes, two or three at a time on eight cores. Besides the above, they held. `index` needs over 6 GB, and held when it had room. `spares` and `data-path` filled their 6 GB, and so had no verdict there.
-[The last run](independent-check-latest.md) has the table of the promises.
+
+Seed 273190 gave [the table of the promises](independent-check-latest.md). Three of its tries failed:
+
+- `history`, for the two episodes of rot above. The same seed held once the check was mended.
+- `backstop`, which must have free cores, shared eight with two other suites on a machine with a load average of 130. It missed both rates. The publisher itself was sending as few as 10 messages a second, each was answered in about half a second, and even `status` took 0.3 s. Alone on those cores, the same seed and programs held.
+- `spares` did not begin on other crowded cores at that time, because `check --without` gave no forecast that was free of other faults within 30 s. On eight cores of its own, the same seed and programs began and held.
+
+On eight cores, three at a time, a suite took one to four minutes, and `spares` over six. `all.py` has not been timed on 32 cores since it got these suites.
 
 ## What it still does not try
 
