@@ -88,7 +88,7 @@ These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/
 
 A refused change changes nothing. After `--timeout`, by default 30 s, the command exits 1 and says what the change waits for. **It may then still come into force**, so push the same file again, and sign no other draft of that version.
 
-On 48 nodes at 3,000 messages a second, a push [takes a quarter of a second](../bench/RESULTS.md), and holds some messages up for about a tenth.
+On 48 nodes at 3,000 messages a second, a push [takes a quarter of a second](past-results.md#the-features), and holds some messages up for about a tenth.
 
 ### Watching it
 

@@ -71,7 +71,7 @@ In `bench/main-job`, every run acknowledged all 360,282 orders, with none wrong 
 
 ## With the fixes up to a6d817a1
 
-bf29a673 and a6d817a1 ran in turn in the same way, on a quiet host. A cell is bold if every new run was worse than every old one. [The results](../bench/RESULTS.md#the-main-job) have the main job.
+bf29a673 and a6d817a1 ran in turn in the same way, on a quiet host. A cell is bold if every new run was worse than every old one. [The past results](past-results.md#the-main-job-at-a6d817a1) have the main job.
 
 `bench/interfaces --rounds 1`, with its logs on tmpfs, in ms for each use unless the row says otherwise:
 

@@ -47,8 +47,8 @@ These hold in 0.4.0, beside [the main limits](../docs/limits.md).
 - **A node that cannot take the site's declared rate is a fault,** and can fall past retention. Above that rate one slow or lying node can hold the controllers back, and in a cluster that is overloaded anyway
   a liar can hold them to a little over half of its capacity. `check` on a controller names the node. [Set the rate](../docs/design/back-pressure.md) to what must always flow.
 - Back-pressure counts 12 KiB of the log for each entry, so small messages reach its [backstop](../docs/design/back-pressure.md) sooner.
-- **Past its capacity it slows its publishers.** Offered 127% of what 48 nodes' links can carry, it [delivered 86% of that capacity](../bench/RESULTS.md).
-  One controller's storm on full links [slows the others](../bench/RESULTS.md) by more than the target of twice. None of this has been tried on many machines.
+- **Past its capacity it slows its publishers.** Offered 127% of what 48 nodes' links can carry, it [delivered 86% of that capacity](past-results.md#storms-and-a-deep-torus).
+  One controller's storm on full links [slows the others](past-results.md#storms-and-a-deep-torus) by more than the target of twice. None of this has been tried on many machines.
 - A liar that floods its links with one kind of frame raised the others' p99 to [at most 1.44 times calm](past-results.md#floods-of-each-kind-of-frame) in the median of three runs, and to 1.84 times in the worst run. Those runs are from before flow control, and that code is no longer in the history.
 - A node that has just caught up is sure to keep a quiet controller's orders only for the least retention time.
 - A node whose cores are held by jobs takes fewer turns, which slows the paths through it. On a kernel without `CONFIG_SCHED_INFO` it does not notice that it lacks cores: set [a longer pace](../docs/guide/pace.md) there.

@@ -8,6 +8,121 @@ in brackets; ∞ is a run that left messages undelivered. Every log was checked,
 The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl) or [results.jsonl](../bench/results.jsonl), and
 `bench/plot FILE` prints them as tables. Those two scripts, and nine scenarios that no later figure used, were last in de73b5b. There were two kinds of machine, and they tell different stories.
 
+## Runs of da83f2fd that were repeated
+
+These ran on the VM whose host starved the third run of 0.3.0 and the second of da83f2fd, and held up the first of da83f2fd a little. All but `calm` were repeated on a quiet VM for [the results](../bench/RESULTS.md).
+MPI's p99 was poor in all three runs here, so the ratio to it would have met its target by chance.
+
+| | 0.3.0 | da83f2fd |
+|---|--:|--:|
+| `disk`: p99 | 10.1, 11.5, 124 | 10.6, 267, 10.4 |
+| `mpi`: p99, each time after `disk` | | 16.0, 31,012, 25.7 |
+| `random`: p99 | 17.5, 21.8, 7,011 | 20.5, 660, 21.9 |
+| `others`: p99 | 76, 74, 844 | 452, 1,962, 529 |
+| `calm`: p99 | 22, 39, 1,267 | 204, 1,746, 26 |
+| 64 MiB to 27 nodes | 624, 660, 958 | 599, 2,011, 676 |
+| ... the p99 of orders meanwhile | 24.8, 22.8, 97 | 26.2, 144, 33.6 |
+
+Two guesses at the loss in `others` were wrong. On a quiet VM its p99 was 469, 411 and 484. It was 539, 370 and 475 without the bulk path, and 479, 262 and 410 with windows that ignore the neighbour's interval.
+
+## At 691b443 and 2d84166
+
+These predate settled acknowledgements, so where they time an order's acknowledgement, it is the early answer. The earlier release is 0cfc4eb, and the first version is d90e902.
+Unless a row says otherwise, the logs are on tmpfs, and there are two faults. `bench/applied` was last in da83f2fd, and so was `bench/storms`, whose cases are now rows of `bench/data-path`.
+
+### Beside MPI and Redis
+
+`bench/data-path ROW`: 27 nodes at 1,000 messages and 10 MB a second, with all logs on one disk. Neither peer survives a liar. [Their page](../bench/peers/README.md) says where the comparison flatters each side.
+
+| | row | faults | p50 | p99 | cores a node |
+|---|---|---|--:|--:|--:|
+| toruscast, 691b443 | `disk` | two | 6.7 (6.7) | 10.0 (10.6) | 0.28 (0.29) |
+| ... without faults | `disk-calm` | none | 6.4 (6.7) | 10.4 (10.5) | 0.29 (0.30) |
+| an earlier release, 0cfc4eb | `disk` | two | 9.6 (10.6) | 13.5 (15.1) | 0.31 (0.32) |
+| the first version, d90e902 | `disk` | two | 7.0 (7.8) | 28.9 (30.9) | 0.56 (0.57) |
+| MPI_Bcast | `mpi` | none | 2.8 (3.0) | 7.0 (7.1) | 1.00 (1.00) |
+| a tree of Redis replicas | `redis` | none | 12.0 (12.2) | 29.3 (36.8) | 0.15 (0.15) |
+| the floor: the same logs, with no network | `floor` | none | 1.6 (2.0) | 3.1 (3.5) | 0.05 (0.05) |
+
+**The target, a p99 under MPI's on a quarter of its CPU, is missed:** it is 1.4 times MPI's, on 0.28 of its CPU. Redis takes half of toruscast's CPU, and its best run had a p99 of 17.1.
+
+### The data path
+
+`bench/data-path ROW`. A plain relay is no controller's neighbour. Ratios are of the medians.
+
+| | 0cfc4eb | 691b443 | ratio | target |
+|---|--:|--:|--:|--:|
+| `real`, the peak of real orders on 48 nodes: p99 | 13.0 (16.8) | 9.2 (9.5) | **0.71** | 0.5 |
+| ... p50 | 9.4 (9.7) | 5.8 (5.9) | 0.62 | |
+| ... cores a node | 0.39 (0.41) | 0.33 (0.34) | 0.85 | |
+| `random`, the same with random bytes: p99 | 16.6 (22.7) | 12.5 (13.8) | **0.75** | 0.5 |
+| ... p50 | 11.2 (12.1) | 7.1 (7.8) | 0.63 | |
+| ... bytes on the links for each byte delivered | 1.51 (1.51) | 1.35 (1.35) | 0.89 | |
+| `relay-3000`: a plain relay's cores at the peak | 0.282 (0.293) | 0.255 (0.257) | **0.90** | 0.55 |
+| `relay-1000`: at 1,000 messages a second | 0.214 (0.217) | 0.156 (0.157) | **0.73** | 0.5 |
+| ... p50 | 6.7 (7.1) | 4.7 (4.7) | 0.70 | |
+| `relay-100`: its cores at 100 a second, where the ranges overlap | 0.064 (0.071) | 0.061 (0.064) | **0.96** | 0.5 |
+
+The targets for the wait and for the CPU [pull against each other](phased-turns.md), since shorter turns cost more.
+On tmpfs the first version answers sooner, on three times the CPU. In the rounds of 2d84166, its `relay-1000` had a p50 of 2.4 (2.5) on 0.510 (0.514) core.
+
+### Storms and a deep torus
+
+`bench/data-path ROW`, at 2d84166.
+
+| | 0cfc4eb | 2d84166 | ratio | target |
+|---|--:|--:|--:|--:|
+| `capacity`: one controller's MB/s, of 236 offered | 171 (132) | 161 (146) | **0.94** | 1.5 |
+| ... cores a node | 0.90 (0.91) | 0.66 (0.68) | 0.73 | |
+| `others`: their p99 in one controller's storm, on full links | 177 (178) | 84.9 (87.8) | 0.48 | |
+| ... `calm`: without the storm | 98.8 (122) | 37.4 (39.0) | 0.38 | |
+| ... the storm over calm, run by run | 1.8 (1.8) | **2.3 (2.7)** | | 2 |
+| `overload`: goodput in MB/s, with 127% of the links' 12.5 offered | 10.4 (10.3) | 10.8 (9.7) | 1.04 | 1 |
+| ... cores a node | 0.19 (0.19) | 0.22 (0.23) | 1.16 | |
+| `deep`, 16x3x3 at 300 small messages a second: p99 | 22.7 (23.1) | 23.9 (25.1) | 1.05 | |
+| ... p50 | 13.7 (13.8) | 11.8 (11.9) | 0.86 | |
+| ... a plain relay's cores | 0.137 (0.138) | 0.100 (0.107) | 0.73 | |
+
+For `capacity`, `overload` and the waits of `deep`, the ranges of the two commits overlap, so neither a gain nor a loss is shown. The limit of `capacity` seems to be [the controller's window](storms.md#a-storm-beside-faults-is-pulled-whole).
+
+### The features
+
+At 2d84166, on 48 nodes with no faults and no other traffic, unless a row says otherwise. A publish is timed until its acknowledgement.
+
+| command | what | measured | target |
+|---|---|--:|--:|
+| `bench/quorum --load 3000` | an idle relay beside 40 controllers, in cores | 0.0022 (0.0022) | 0.004 |
+| | a lone order: p50; p99 | 2.6 (2.7); 4.3 (4.5) | |
+| | a lone state publish | 7.7 (8.0); 10.6 (10.9) | 25 |
+| | state publishes, one after the other | 19.4 (19.6); 22.4 (22.4) | |
+| | an order, while 20 others offer 3,000 a second in all | 7.5 (8.1); 23.0 (23.3) | |
+| | a state publish, under that load | 16.0 (16.6); 27.0 (28.7) | 100 |
+| | pipelined orders a second | 85,033 (82,442) | |
+| | pipelined state messages a second | **46,968 (42,472)** | [0cfc4eb's 54,432](past-results.md#what-the-quorum-costs), from another VM |
+| `bench/applied --runs 20` | `publish --wait applied`, the whole command: p50; the slowest | 21.2 (21.3); 86 (92) | |
+| | ... from the end of the last node's program | 3.1 (3.2); **67 (72)** | 50 |
+| | the whole from Python | 12.9 (13.3); 27 (28) | |
+| `bench/config-push --duration-s 11` | a push every second, at the peak with two faults, in s: p50; the slowest | 0.21 (0.24); 0.25 (0.27) | 5 |
+| | ... the messages' wait meanwhile: p99; the longest | 79 (94); 118 (130) | |
+| `bench/take-over --repeats 1` | a takeover of 10 MB in 2,500 keys, in s | 0.26 (0.31) | 3 |
+| `bench/large-values --only value --rounds 1` | a value of 64 MiB to all of 27 nodes | 616 (627) | |
+| | ... its controller's orders, p99: calm; meanwhile | 7.2 (8.0); 23.9 (32.8) | |
+| | ... the largest daemon, in MiB | 26 (27) | 64 |
+
+### How they were taken
+
+All nodes of a run share one 32-vCPU AMD EPYC VM, and talk over loopback. The commits took turns for three rounds. Each round had a new seed, but for the main job, which kept its default. A row of `bench/data-path` has 3 to 8 s of load.
+The nodes have the daemon's defaults, but for [the layout of their logs](../docs/development/lab.md#what-a-run-does). The lab of 0cfc4eb also turns retention off. Every scenario's logs were checked, and no delivery was wrong or missing.
+
+The VM's host had other tenants. This is how long it kept the 32 vCPUs waiting in all, in each round of the older sections:
+
+| the runs of | waited, s | they took, s |
+|---|--:|--:|
+| 691b443 | 56, 4, 14 | 272, 267, 271 |
+| ... the older commits, in turn with it | 3, 1, 1 | 86, 83, 85 |
+| 2d84166, on another VM | 65, 10, 15 | 379, 214, 216 |
+| ... the older commits, in turn with it | 2, 19, 7 | 101, 103, 105 |
+
 ## The main job, at a6d817a1
 
 `bench/main-job`: 48 nodes and 40 controllers carry 3,000 real orders and 31 MB a second, for 120 s. Each log has a tmpfs of 1 GiB. In every run all 360,282 messages were taken, and delivered by every healthy node.
@@ -34,7 +149,7 @@ The quietest run of 0.2.0 had a p99 of 9.5, and that of f5d27617 had 12.1. f5d27
 
 ## The main job, at 691b443
 
-`bench/main-job`, from [that commit's rounds](../bench/RESULTS.md#how-they-were-taken). In every run all of about 360,000 messages were taken, and delivered by every healthy node.
+`bench/main-job`, from [that commit's rounds](#how-they-were-taken). In every run all of about 360,000 messages were taken, and delivered by every healthy node.
 
 | p50 | p99 | the longest | cores a node | the largest daemon, MiB | history kept, s |
 |--:|--:|--:|--:|--:|--:|
@@ -42,7 +157,7 @@ The quietest run of 0.2.0 had a p99 of 9.5, and that of f5d27617 had 12.1. f5d27
 
 ## Beside MPI and Redis, at 2d84166
 
-The disk rows of `bench/data-path`, from [the same rounds](../bench/RESULTS.md#how-they-were-taken) as that commit's storms. Beside those of 691b443, they show how much the peers vary from one VM to the next.
+The disk rows of `bench/data-path`, from [the same rounds](#how-they-were-taken) as that commit's storms. Beside those of 691b443, they show how much the peers vary from one VM to the next.
 
 | | row | faults | p50 | p99 | cores a node |
 |---|---|---|--:|--:|--:|

@@ -177,4 +177,4 @@ The sentinels know nothing of terms, and a topic without a standby has no record
 In the record a term is three u32. It has the claimed one, a u8 for its keys (0 none, 1 worthless, 2 whole), the held one, the u64 seq after which its copy begins, a u8 that is 1 if it may lack keys, and the last term that left any out.
 From then on, extension 1 says which values have come down to it: for each source a seq after which all have, but for the keys that it lists by eight bytes of their slots. Last comes the seq at which its copy ends.
 Extension 2 is a u8 that is 1 while a takeover with `--accept-risk` is under way, so that a restart resumes it.
-[The journal](standby-controllers.md) has the alternatives. On 48 idle nodes, a takeover of 10 MB in up to 2,500 keys [takes about 0.3 s](../bench/RESULTS.md).
+[The journal](standby-controllers.md) has the alternatives. On 48 idle nodes, a takeover of 10 MB in up to 2,500 keys [takes about 0.3 s](past-results.md#the-features).
