@@ -9,6 +9,10 @@ constexpr Duration kLagTolerance = 300ms;
 // A source that has decided nothing for this long is not waited for. A round trip comes on top,
 // since its next entry waits in the queues of the full links.
 constexpr Duration kStalledAfter = 500ms;
+// A storm fills the queues for less than this time. No source shares such a lag, unless it has used
+// this part of the retention. See journal/storms.md.
+constexpr Duration kHarmlessLag = 2s;
+constexpr double kHarmlessPart = 1.0 / 16;
 // Once this part of a source's retention has passed, all other sources wait for it.
 constexpr double kEndangeredPart = 0.5;
 
@@ -79,6 +83,7 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
 bool LagBalancer::must_wait() {
   const Context::FurthestBehind& furthest = context_.furthest_behind;
   if (context_.now >= furthest.until || furthest.source == controller_.source) return false;
+  if (furthest.lag < kHarmlessLag && furthest.retention_used < kHarmlessPart) return false;
   // A controller needs its neighbours, so they keep it waiting only to avoid a loss.
   const bool goes_first =
       controller_.weight > furthest.weight || context_.settings.port_to(controller_.node);

@@ -42,6 +42,27 @@ TEST(BesideAStorm, TheOtherSourcesDoNotWaitBehindItsShards) {
   EXPECT_LT(others_longest_wait({}) / 1ms, 80);
 }
 
+// One node may receive 2 MB/s. A source sends 0.5, and another 4 for a second.
+TEST(BesideAStorm, TheOtherSourcesDoNotShareAShortLag) {
+  Replay load{
+      .shape = *Shape::parse("3x3x3"),
+      .controllers = {NodeId(0), NodeId(kStorming.value)},
+      .load_ends = 1s,
+      .prepare = [](World& world) { world.network().set_receive_rate(NodeId(26), 2'000'000); }};
+  for (Duration due{}; due < load.load_ends; due += 10ms) {
+    load.messages.push_back({due, Source(0), 5'000});
+    load.messages.push_back({due, kStorming, 40'000});
+  }
+  const ReplayOutcome outcome = replay(load).value();
+  ASSERT_EQ(outcome.missing, 0u);
+  const auto last_wait = [&](size_t from_the_end) {
+    const size_t i = load.messages.size() - from_the_end;
+    return (outcome.fates[i].everywhere.value() - load.messages[i].due) / 1ms;
+  };
+  EXPECT_GT(last_wait(1), 1000);
+  EXPECT_LT(last_wait(2), 150);
+}
+
 // The dead nodes are the first of two trees that carry data shards.
 TEST(BesideAStorm, DeadNodesDoNotCostEachEntryATimeout) {
   EXPECT_LT(others_longest_wait({NodeId(9), NodeId(12)}) / 1ms, 110);
