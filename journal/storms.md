@@ -91,3 +91,21 @@ Several runs of `capacity` had a wire ratio of 1.07 to 1.36, and 131 to 195 MB/s
 A node that must pull a part of a storm now takes only its votes. In two pairs that gave ratios of 0.99 and 0.98 against 1.03 and 1.08, and no difference in rate: 175 and 186 MB/s against 189 and 178.
 
 **What limits the capacity** seems to be the controller's 4 MiB of unsettled entries, on a machine whose hops are slow for want of cores. In a traced run an entry took 17 ms from its admission to its majority, and 4 MiB at 190 MB/s last 22.
+
+## The others shared the storm's lag
+
+In the last measurements of 0.4.0, the other controllers' p99 beside a storm was 370 to 530 ms, where 0.3.0 had about 80. `BesideAStorm` had not noticed, since its storm is too short to make a node lag by 300 ms.
+0.3.0 held the storm back as soon as nodes lagged. With [one backstop](one-backstop.md) they lag by most of a second, and the lag balancer then made every busy source wait for the storm, although the logs were almost empty.
+
+We first suspected the bulk path, the larger windows of long turns, and the longer turns on slow links. Each row is real daemons on `bench/overload/storm.toml`, on a crowded machine.
+
+| | the others' p50 / p99, ms |
+|---|--:|
+| 0.3.0, one run | 49 / 124 |
+| before, two runs | 450 to 489 / 675 to 729 |
+| turns that do not grow on slow links, one run | 385 / 597 |
+| no balancer, one run | 47 / 211 |
+| no wait until a sixteenth of the retention is used, two runs | 49 to 51 / 83 to 91 |
+| **nor until the lag is 2 s, whichever comes first,** three runs | 45 to 49 / 80 to 86 |
+
+The rule by retention alone is simpler, but a node with long logs then fell 10 s behind on one source and not at all on another, which two tests of `SlowNode` forbid. A storm that makes nodes lag by over 2 s is still shared.
