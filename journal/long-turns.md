@@ -76,3 +76,9 @@ A node that waits for a core doubles its interval, up to 20 ms, or 80 ms while i
 A node whose links are full takes turns of at least 2.5 ms. With `pace_us = 0` a node never rests, whatever that costs.
 
 Neighbours need not have the same interval. A node writes to one with longer turns once, shortly before each of them.
+
+## A wide socket made small orders slow
+
+The C++ client widens a socket that has been full. For orders of 100 bytes, sent one by one, that took the time of each from about 12 µs to 82–120, against 0.3.0's daemon too. We first suspected the client's wait for room, and then back-pressure.
+A profile put the time in the daemon's peek for passed descriptors. Linux walks the whole queue for a peek, however little is asked for, and the daemon reads small requests 512 bytes at a time.
+So only a write of 1 KiB or more now widens the socket, and two runs gave 11.5 and 13.9 µs. A client that has sent both sizes is as slow as before. To cure that the daemon would have to read further ahead, which costs memory for each client.

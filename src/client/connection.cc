@@ -21,6 +21,9 @@ constexpr size_t kReadBytes = 32 * KiB;
 // A daemon that is waiting for a core reads nothing. So a socket that has once been full is widened
 // to what a controller can take at one go. The kernel doubles this, within `net.core.wmem_max`.
 constexpr int kWideSendBytes = 1 * MiB;
+// Each time that the daemon peeks at the socket, Linux visits every write in it. So thousands of
+// small writes would cost it more than the wait that they save.
+constexpr size_t kLeastBytesToWiden = 1024;
 
 // A request gets this long even past its WaitLimit.
 constexpr std::chrono::milliseconds kShortestWait = 1s;
@@ -75,7 +78,7 @@ ByteSpan Connection::write_some(ByteSpan bytes, std::chrono::milliseconds patien
     } else if (errno != EAGAIN) {
       ::shutdown(fd(), SHUT_WR);  // half a frame must not be followed by another
       return {};
-    } else if (!std::exchange(is_widened_, true)) {
+    } else if (bytes.size() >= kLeastBytesToWiden && !std::exchange(is_widened_, true)) {
       ::setsockopt(fd(), SOL_SOCKET, SO_SNDBUF, &kWideSendBytes, sizeof kWideSendBytes);
     } else if (!wait_for(POLLOUT, deadline_after(patience))) {
       break;
