@@ -10,7 +10,7 @@ The runs of `bench/run` are in [results-xeon.jsonl](../bench/results-xeon.jsonl)
 
 ## Runs of da83f2fd that were repeated
 
-These ran on the VM whose host starved the third run of 0.3.0 and the second of da83f2fd, and held up the first of da83f2fd a little. All but `calm` were repeated on a quiet VM for [the results](../bench/RESULTS.md).
+These ran on the VM whose host starved the third run of 0.3.0 and the second of da83f2fd, and held up the first of da83f2fd a little. They were repeated on quiet VMs for [the results](../bench/RESULTS.md).
 MPI's p99 was poor in all three runs here, so the ratio to it would have met its target by chance.
 
 | | 0.3.0 | da83f2fd |
@@ -24,6 +24,18 @@ MPI's p99 was poor in all three runs here, so the ratio to it would have met its
 | ... the p99 of orders meanwhile | 24.8, 22.8, 97 | 26.2, 144, 33.6 |
 
 Two guesses at the loss in `others` were wrong. On a quiet VM its p99 was 469, 411 and 484. It was 539, 370 and 475 without the bulk path, and 479, 262 and 410 with windows that ignore the neighbour's interval.
+
+On the quiet VM, `others` had a p99 of 313, 373 and 430 beside 149, 80 and 83 for 0.3.0. A pipelined order of 100 B took 82, 85 and 81 µs in C++. These are the runs of be545cd4, which has [the fix for the storm](storms.md#the-others-shared-the-storms-lag):
+
+| | 0.3.0 | be545cd4 |
+|---|--:|--:|
+| `others`: p99 | 75, 134, 83 | 87, 74, 80 |
+| `calm`: p99 | 27, 41, 26 | 26, 42, 185 |
+| `overload`: MB/s | 10.1, 10.6, 10.6 | 9.8, 10.9, 10.6 |
+| `capacity`: MB/s | 163, 167, 156 | 158, 203, 189 |
+| `real`: p99 | 14.7, 12.0, 12.1 | 11.4, 11.3, 10.2 |
+
+`calm` has had a p99 of 178 to 204 in four of the eight runs from da83f2fd on that the host did not starve, and 0.3.0 in none of eight. Its seeds were 7201, 7503, 7601 and 7602. Nobody has looked for the cause.
 
 ## At 691b443 and 2d84166
 
