@@ -10,6 +10,7 @@ A run on 32 cores holds at most a few hundred nodes, and has neither a network n
 4. With seals that follow the orders, writes in two waves and cheaper lagging nodes, what do the wait and the CPU come to on real machines? And what do three failing machines add to the calm of the same run?
 5. In that run one slow machine fell past retention. Did the new code do that, or the machine? Old and new must take turns on the same machines, one of them with two cores, and 16 are enough for that.
 6. Without the wave, does the code that we mean to release hold the peak three times, and is it better or worse than c8185a82 on the same machines? What do three failing machines add to a clean calm, and does a power cut of all lose anything?
+7. The final code then did badly on a set of machines of which most were starved. Was that the machines, or the last changes? One more set is to tell, with three runs at the peak, the failing machines and the power cut. Every run of both sets is to be published.
 
 ## How it was counted
 
