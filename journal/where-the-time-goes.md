@@ -11,6 +11,7 @@ A run on 32 cores holds at most a few hundred nodes, and has neither a network n
 5. In that run one slow machine fell past retention. Did the new code do that, or the machine? Old and new must take turns on the same machines, one of them with two cores, and 16 are enough for that.
 6. Without the wave, does the code that we mean to release hold the peak three times, and is it better or worse than c8185a82 on the same machines? What do three failing machines add to a clean calm, and does a power cut of all lose anything?
 7. The final code then did badly on a set of machines of which most were starved. Was that the machines, or the last changes? One more set is to tell, with three runs at the peak, the failing machines and the power cut. Every run of both sets is to be published.
+8. The second set was as bad, and its failures were machines with slow disks. Do the last changes hurt such a machine? da83f2fd and 5177d8a0 are to take turns on 16 machines, one of them with a capped disk.
 
 ## How it was counted
 
