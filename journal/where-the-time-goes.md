@@ -129,6 +129,27 @@ It is bc9ebe6c without the wave. It and de73b5bb, which has the data path of c81
 - The 37 million spares of bc9ebe6c were thus partly the wave or that run's slow machine, and partly the shorter timeout.
 - [After a power cut of all machines](../bench/fleet/reports/0.4-blackout-2.json) nothing acknowledged was lost, and the whole load flowed again 5 s after the restart. Two machines came up last, and needed 20 s to catch up.
 
+## The runs of 5177d8a0
+
+This is the release's code. Since da83f2fd it has [shorter rests after full turns](long-turns.md), [no shared lag under 2 s](storms.md#the-others-shared-the-storms-lag), and two changes to [the overload's floor](overload-loses-nothing.md).
+Both of its sets of machines were much worse than the one of da83f2fd, where 34 to 40 were starved, no disk stalled for 0.1 s, and the busiest controller's machine lost under 0.7 core.
+
+| run | starved machines | cores stolen from the busiest controller's machine | longest stall of a disk, ms | the median machine, ms | spare copies, millions | the last machine |
+|---|--:|--:|--:|--:|--:|---|
+| [1](../bench/fleet/reports/0.4-final-1.json) | 79 | 4.2 | 183 | 264 / 1,156 | 53 | Its cores were 1.9 times slower. It fell 21 s behind. |
+| [2](../bench/fleet/reports/0.4-final-2.json) | 86 | 4.6 | 550 | 277 / 1,604 | 56 | It fell 8 s behind. |
+| [de73b5bb](../bench/fleet/reports/0.4-crowded-old.json) | 76 | 4.2 | 274 | 278 / 851 | 7 | It fell 7 s behind. |
+| [3](../bench/fleet/reports/0.4-final-3.json) | 78 | 3.8 | 189 | 249 / 1,511 | 53 | It lost 5.8 cores, and **fell past retention.** |
+| [with de73b5bb's spares](../bench/fleet/reports/0.4-crowded-late-spares.json) | 80 | 3.2 | 640 | 239 / 1,058 | 9 | The same machine lost 5.4, and fell 29 s behind. |
+| [4](../bench/fleet/reports/0.4-final-4.json), on the second set | 57 | 2.0 | 1,693 | 219 / 5,550 | 48 | It had idle cores, a stalling disk and a controller. It **fell past retention.** |
+| [5](../bench/fleet/reports/0.4-final-5.json) | 72 | 0.5 | 752 | 239 / 675 | 51 | Its disk stalled. It fell 21 s behind. |
+| [6](../bench/fleet/reports/0.4-final-6.json) | 67 | 0.3 | 885 | 218 / 860 | 48 | Two had stalling disks, and **fell past retention.** |
+
+- **The early spares may cost more than they gain on such machines.** They bring six or seven times the copies there, and both runs without them had a lower p99 than the three with them. That is one run of each, on machines that changed from run to run, and on better machines they won. So we left them. It is the first thing to measure again.
+- **We found no sign that the last changes hurt a slow disk.** On 16 machines we capped one disk, and ran each commit once at each cap for 20 s. At 1,200 operations a second that machine waited 321 / 1,452 ms with 5177d8a0, and 294 / 1,157 with da83f2fd. At 700 it was 302 / 894 and 379 / 810.
+  A steady cap did not make it fall behind at all, so this did not reproduce the stalls. No run at full size has set those two commits side by side.
+- **A machine that is behind reads 40 to 90 MB/s back from the disk that is already too slow.** That is the loop which turns a stall of a second into a lag of twenty.
+
 ## What stands in the way now
 
 The typical order takes 4.4 times as long as on the floor to reach half of the machines, so we are not within twice the limit.
