@@ -624,6 +624,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [own-offer-stops-a-low-controller](bugs/own-offer-stops-a-low-controller.md): A controller's own large value stops it on a small disk
 - [part-of-a-changing-file](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
 - [paused-node-never-caught-up-on-large-orders](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
+- [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order is acknowledged, though some nodes have a gap for it
 - [plane-waited-for-an-evicted-large-value](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
 - [readers-of-a-large-value-stalled-apply](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
 - [ready-without-large-state](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
