@@ -273,6 +273,7 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [passed-descriptors](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready
+- [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order is acknowledged, though some nodes have a gap for it
 - [promise-strands-acknowledged-messages](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
@@ -624,7 +625,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [own-offer-stops-a-low-controller](bugs/own-offer-stops-a-low-controller.md): A controller's own large value stops it on a small disk
 - [part-of-a-changing-file](bugs/part-of-a-changing-file.md): Part of a changing file was acknowledged
 - [paused-node-never-caught-up-on-large-orders](bugs/paused-node-never-caught-up-on-large-orders.md): One pause stopped a node's large orders for as long as the load lasted
-- [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order is acknowledged, though some nodes have a gap for it
 - [plane-waited-for-an-evicted-large-value](bugs/plane-waited-for-an-evicted-large-value.md): A plane that was off waited for ever for a large value that the rest had evicted
 - [readers-of-a-large-value-stalled-apply](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
 - [ready-without-large-state](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
