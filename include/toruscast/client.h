@@ -110,7 +110,8 @@ class Publisher {
   void send_all(const std::vector<Message>& messages);
   Answer next_answer();
   // It is called inside publish() and next_answer(), up to ten times a second, while a value of
-  // over 64 KiB spreads.
+  // over 64 KiB spreads. If it throws, so does that call. A publish() then has no answer, and its
+  // message may be delivered. A next_answer() has taken no answer, and can be called again.
   void on_progress(std::function<void(uint64_t sent_bytes, uint64_t size)> report);
   // Set it before the first message. If that is an order, and goes out before it has its answer,
   // this is called in the same places. It is no acknowledgement.

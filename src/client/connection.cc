@@ -127,7 +127,7 @@ bool Connection::is_hung_up() const {
 void Connection::shutdown() { ::shutdown(fd(), SHUT_RDWR); }
 
 void Connection::give_up(std::string reason) {
-  lost_ = std::move(reason);
+  lost_ = reason.empty() ? "the connection to " + socket_ + " was lost" : std::move(reason);
   shutdown();
   throw Error(lost_);
 }

@@ -55,6 +55,8 @@ class Connection {
   // The last descriptor that the daemon has passed, if any.
   Fd take_descriptor() { return std::move(passed_); }
 
+  // Every reply has been read, and no other will come.
+  bool is_lost() const { return !lost_.empty(); }
   // Replies may still be unread.
   bool is_hung_up() const;
   void shutdown();

@@ -50,6 +50,16 @@ TryAnswer to_answer(Connection& connection, const Reply& reply) {
 
 }  // namespace
 
+std::optional<Message> inline_small_file(const Message& message) {
+  if (!message.file || message.size() > kMaxDataBytes) return std::nullopt;
+  Message inlined = message;
+  inlined.file.reset();
+  inlined.data.clear();
+  // Unlike read(), this throws if the file has changed.
+  message.file->for_each_piece([&](std::string_view piece) { inlined.data += piece; });
+  return inlined;
+}
+
 PublishConnection::PublishConnection(const std::string& socket, Wait wait) : connection_(socket) {
   if (wait == Wait::kEarly) set_terms(request::AnswerEarly{});
 }
@@ -59,16 +69,14 @@ void PublishConnection::set_terms(const Request& request) {
 }
 
 uint64_t PublishConnection::append(const Message& message, std::optional<Seq> first_tried_after) {
-  const bool is_large = message.file && message.size() > kMaxDataBytes;
-  std::string small_file;
-  if (message.file && !is_large)  // unlike read(), this throws if the file has changed
-    message.file->for_each_piece([&](std::string_view piece) { small_file += piece; });
+  if (const auto inlined = inline_small_file(message)) return append(*inlined, first_tried_after);
+  const bool is_large = message.file != nullptr;
   ++sent_;
   if (!message.file && message.size() > kMaxDataBytes) {
     const std::lock_guard lock(failing_);
     too_large_.insert(sent_);
   }
-  const std::string& data = message.file ? small_file : message.data;
+  const std::string_view data = is_large ? std::string_view() : message.data;
   request::Publish request{{.topic = clipped(message.topic),
                             .key = clipped(message.key),
                             .publish_id = clipped(message.id),
@@ -100,21 +108,35 @@ void PublishConnection::write() {
   unwritten_.clear();
 }
 
-void PublishConnection::write(ByteSpan bytes) {
+void PublishConnection::write(ByteSpan bytes) try {
   while (!(bytes = connection_.write_some(bytes, 10ms)).empty()) {
     // The daemon may be waiting for its answers to be taken, by a caller that sends first.
     read_ahead();
   }
+} catch (...) {
+  end_writing();
+  throw;
 }
 
-// The daemon refuses a value whose bytes end early, which is the only way to take it back.
-void PublishConnection::write_file(const ValueFile& file) try {
-  file.for_each_piece([this](std::string_view piece) { write(as_bytes(piece)); });
-} catch (const Error& error) {
-  const std::lock_guard lock(failing_);
-  failure_ = std::string(error.what()) + ": ";
-  ::shutdown(connection_.fd(), SHUT_WR);
+// The daemon drops a value whose bytes end early, which is the only way to take it back.
+void PublishConnection::write_file(const ValueFile& file) {
+  bool is_writing = false;  // so an Error is not the file's
+  try {
+    file.for_each_piece([&](std::string_view piece) {
+      is_writing = true;
+      write(as_bytes(piece));
+      is_writing = false;
+    });
+  } catch (const Error& error) {
+    if (is_writing) throw;
+    const std::lock_guard lock(failing_);
+    failure_ = std::string(error.what()) + ": ";
+    end_writing();
+  }
 }
+
+// Half a frame must not be followed by another.
+void PublishConnection::end_writing() { ::shutdown(connection_.fd(), SHUT_WR); }
 
 TryAnswer PublishConnection::read_answer() try {
   while (true) {
@@ -125,8 +147,9 @@ TryAnswer PublishConnection::read_answer() try {
     if (!progress) return to_answer(connection_, reply);
     if (on_progress_) on_progress_(progress->sent_bytes, progress->size);
   }
-} catch (const Error& lost) {
-  return {{.outcome = Answer::kUnknown, .error = lost.what()}};
+} catch (const Error& error) {
+  if (!connection_.is_lost()) throw;
+  return {{.outcome = Answer::kUnknown, .error = error.what()}};
 }
 
 TryAnswer PublishConnection::next_answer() {

@@ -16,6 +16,15 @@ struct TryAnswer {
   bool is_interim = false;  // it is a reply::Sent, and the answer is yet to come
 };
 
+// The same message with its file's bytes as its data. Nothing unless it has a file that is small
+// enough for that. Throws Error if the file has changed.
+std::optional<Message> inline_small_file(const Message& message);
+
+// Replies carry no ids, so only their order pairs them with the messages. An answer is therefore
+// either a frame from the daemon, or kUnknown once the connection is lost for good. An exception
+// from a callback or a WhileWaiting chore passes through, and uses up no answer. If it interrupts a
+// write, nothing more is sent on this connection.
+//
 // One thread may send while another takes the answers.
 class PublishConnection {
  public:
@@ -47,6 +56,7 @@ class PublishConnection {
  private:
   void write(ByteSpan bytes);
   void write_file(const ValueFile& file);
+  void end_writing();
   TryAnswer read_answer();
 
   Connection connection_;

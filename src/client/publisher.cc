@@ -40,7 +40,7 @@ struct Publisher::Parts {
       const auto waiter = awaited.find(++answers_read);
       if (waiter != awaited.end()) {
         waiter->second = std::move(answer);
-      } else {
+      } else if (abandoned.erase(answers_read) == 0) {
         pipelined.push_back(std::move(*answer));
       }
     }
@@ -60,6 +60,7 @@ struct Publisher::Parts {
   bool is_reading = false;
   uint64_t answers_read = 0;
   std::map<uint64_t, std::optional<Answer>> awaited{};  // by the message's number
+  std::set<uint64_t> abandoned{};  // Their publish() has thrown, so their answers are for nobody.
   std::deque<Answer> pipelined{};
 };
 
@@ -95,6 +96,8 @@ Answer Publisher::publish(const Message& message) {
   } catch (...) {
     const std::lock_guard lock(parts.filing);
     parts.awaited.erase(number);
+    const bool is_sent = !sending || parts.connection.messages_sent() == number;
+    if (is_sent && parts.answers_read < number) parts.abandoned.insert(number);
     throw;
   }
 }
@@ -107,7 +110,13 @@ void Publisher::send(const Message& message) {
 
 void Publisher::send_all(const std::vector<Message>& messages) {
   const auto lock = parts_->begin_sending();
-  for (const Message& message : messages) parts_->connection.append(message);
+  // A file that has changed must throw before any is sent, or the caller could not count answers.
+  std::map<const Message*, Message> inlined;
+  for (const Message& message : messages) {
+    if (auto small = inline_small_file(message)) inlined[&message] = std::move(*small);
+  }
+  for (const Message& message : messages)
+    parts_->connection.append(inlined.contains(&message) ? inlined[&message] : message);
   parts_->connection.write();
 }
 

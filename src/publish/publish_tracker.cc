@@ -3,9 +3,6 @@
 namespace toruscast::publish {
 namespace {
 
-// Answers come in order, so a publish that cannot settle must not hold up those behind it for ever.
-// This is long enough for the sentinels to come back from a restart.
-constexpr Duration kQuorumPatience = 10s;
 // Each running sentinel that has a settled order says so within a heartbeat.
 constexpr Duration kLastWordPatience = 5 * kHeartbeatInterval / 4;
 

@@ -97,7 +97,7 @@ void QuorumRecord::follow_trims(Time now) {
   UnsettledTrims& trims = parts_.trims;
   const Seq committed = parts_.node.acknowledgeable();
   const Seq settled = std::max(accounted_, parts_.quorum.settled_by_statements(own));
-  if (settled < committed && watch_.obstacle(kFreshFor, now)) {
+  if (settled < committed && watch_.is_in_outage(now)) {
     watched_ = std::max(watched_, committed);
     if (!trims.outage_after(own)) trims.set_outage_after(own, accounted_);
   }

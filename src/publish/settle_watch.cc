@@ -29,6 +29,20 @@ void SettleWatch::step(Time now) {
   if (recent_.empty() || now >= recent_.back().at + 1s)
     recent_.push_back({now, committed_, parts_.quorum.settled_by_statements(parts_.own)});
   for (; now >= recent_.front().at + kLongestLag; recent_.pop_front()) overdue_ = recent_.front();
+  watch_outages(now);
+}
+
+// A quorum that keeps coming and going, and settles nothing, must not put the answers off for ever.
+// So a return counts only after progress, or after an outage that has answered all who waited.
+void SettleWatch::watch_outages(Time now) {
+  const Time heard = parts_.quorum.last_heard();
+  if (heard < now - kFreshFor) {
+    silent_since_ = std::max(heard, away_at_);
+  } else if (const std::optional<Time> since = std::exchange(silent_since_, std::nullopt)) {
+    const Seq settled = parts_.quorum.settled_seq(parts_.own);
+    if (std::exchange(settled_when_back_, settled) != settled || now > *since + kQuorumPatience)
+      quorum_back_at_ = now;
+  }
 }
 
 Seq SettleWatch::settled_before(Time time) const {
@@ -40,6 +54,12 @@ Seq SettleWatch::settled_before(Time time) const {
 }
 
 std::optional<std::string_view> SettleWatch::obstacle(Duration patience, Time now) const {
+  const std::optional<std::string_view> cause = diagnose(patience, now);
+  // The other causes are measured over the last 10 to 15 s, and so still reflect the outage.
+  return cause != kNoQuorum && now < quorum_back_at_ + patience ? std::nullopt : cause;
+}
+
+std::optional<std::string_view> SettleWatch::diagnose(Duration patience, Time now) const {
   if (now < away_at_ + patience || now > stepped_at_ + kAwayAfter) return std::nullopt;
   const quorum::QuorumService& quorum = parts_.quorum;
   const Time heard = quorum.last_heard();

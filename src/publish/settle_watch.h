@@ -7,6 +7,10 @@
 
 namespace toruscast::publish {
 
+// Answers come in order, so a publish that cannot settle must not hold up those behind it for ever.
+// This is long enough for the sentinels to come back from a restart.
+constexpr Duration kQuorumPatience = 10s;
+
 class SettleWatch {
  public:
   explicit SettleWatch(const Parts& parts) : parts_(parts) {}
@@ -16,8 +20,10 @@ class SettleWatch {
 
   // Why a message that the neighbours have is not worth waiting for any longer, if it is not. That
   // is so once no quorum has been heard for `patience`, or the stream has stopped settling, or
-  // settles far behind.
+  // settles far behind. Sentinels that are back from an outage first get `patience` to catch up.
   std::optional<std::string_view> obstacle(Duration patience, Time now) const;
+  // The same conditions, but the outage lasts until the sentinels have caught up.
+  bool is_in_outage(Time now) const { return diagnose(kFreshFor, now).has_value(); }
   // The messages up to this seq had settled by that time.
   Seq settled_before(Time time) const;
 
@@ -27,6 +33,9 @@ class SettleWatch {
     Seq committed;
     Seq settled;
   };
+
+  void watch_outages(Time now);
+  std::optional<std::string_view> diagnose(Duration patience, Time now) const;
 
   const Parts& parts_;
   Seq admitted_;
@@ -38,6 +47,9 @@ class SettleWatch {
   // When this controller was last paused or cut off from its neighbours. The sentinels' silence
   // counts only from then.
   Time away_at_;
+  std::optional<Time> silent_since_;  // while no quorum is heard
+  Time quorum_back_at_ = Time::min();
+  std::optional<Seq> settled_when_back_;
 };
 
 }  // namespace toruscast::publish

@@ -4,6 +4,10 @@
 
 A publisher takes the lines "send TOPIC KEY ID", "publish TOPIC KEY ID" and "answer", with "-" for no id. A subscriber
 follows `launch` from the start, and takes the timeout of each next() in milliseconds. Each line gets one in reply.
+
+"set NAME VALUE" changes a publisher's later calls, and "-" undoes it. With `sources`, an acknowledgement is SOURCE:SEQ.
+`size` adds so many bytes, `after` is a SOURCE:SEQ to wait for, and `timeout` is that of Python's calls. With `throw`,
+the next report of progress throws an `error` of the library or some `other` one. A C++ call then says "threw".
 """
 
 import collections
@@ -41,21 +45,50 @@ class ScriptedClient:
         return self.reply()
 
 
-def outcome_of(pending):
+settings = {}
+
+
+def outcome_of(call):
     try:
-        return pending.result()[1]
+        source, seq = call()
+        return f"{source}:{seq}" if settings.get("sources") else seq
     except (toruscast.Refused, toruscast.Unknown) as failure:
         return type(failure).__name__.lower()
+    except RuntimeError:  # from throw_if_set()
+        return "unknown"
+
+
+def throw_if_set(*_):
+    if kind := settings.pop("throw", ""):
+        raise (toruscast.Error if kind == "error" else RuntimeError)("threw")
+
+
+def begin(publisher, topic, key, id):
+    """Returns a function that gives the reply. Python does not pipeline a large value."""
+    options = {"id": "" if id == "-" else id, "timeout": float(settings.get("timeout") or 0) or None,
+               "after": [tuple(map(int, settings["after"].split(":")))] if settings.get("after") else None}
+    if settings.get("size"):
+        value = key + "x" * int(settings["size"])
+        reply = outcome_of(lambda: publisher.publish_large(topic, key, value, on_progress=throw_if_set, **options))
+    elif options["timeout"]:
+        reply = outcome_of(lambda: publisher.publish(topic, key, b"", **options))
+    else:
+        pending = publisher.send(topic, key, b"", **options)
+        return lambda: outcome_of(pending.result)
+    return lambda: reply
 
 
 def publish(publisher):
     sent = collections.deque()
     yield "connected"
     for call, *words in map(str.split, sys.stdin):
+        if call == "set":
+            settings[words[0]] = "" if words[1] == "-" else words[1]
+            yield "set"
+            continue
         if words:
-            topic, key, id = words
-            sent.append(publisher.send(topic, key, b"", id="" if id == "-" else id))
-        yield "sent" if call == "send" else outcome_of(sent.pop() if call == "publish" else sent.popleft())
+            sent.append(begin(publisher, *words))
+        yield "sent" if call == "send" else (sent.pop() if call == "publish" else sent.popleft())()
 
 
 def subscribe(socket):

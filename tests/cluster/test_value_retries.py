@@ -4,7 +4,7 @@ import os
 import unittest
 
 import test_large_values
-from faults import begin_again, start, stop
+from faults import begin_again, start, stop, wait_status
 from harness import PATIENCE_S, wait_until
 from test_large_values import MIB, ValueCluster, blob_files, sha256
 
@@ -52,6 +52,9 @@ class EvictedOrder(ValueCluster):
         start(away)
         for node in away:
             node.wait_ready()
+        # They are a quorum among themselves, and so can be ready before they have reached the controller.
+        wait_status(self.controller, lambda status: status["quorum"]["heard"] >= status["quorum"]["needed"],
+                    "it hears them")
         self.assert_fails(self.controller.try_command(*publish, input=data), "retention has passed it")
 
 
