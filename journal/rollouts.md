@@ -100,7 +100,7 @@ If the program has rejected the key's current value, or has not taken its deleti
 |---|---|
 | Ctrl-C, SIGTERM or SIGHUP | The rollout withdraws the value. A second signal leaves that to the leases. |
 | SIGKILL, or the controller is gone | The leases end. The next rollout of the key first waits 5 s, to see that this one is dead. |
-| a revocation withholds the earlier value, or it is dropped with its topic or controller | An `apply` that has learnt of that from its node goes back to no value. Until the fence, a value up to the named good seq still counts. |
+| a revocation withholds the earlier value, or it is dropped with its topic or controller | An `apply` that has learnt of that from its node goes back to no value, unless the topic needs approvals. Until the fence, a value up to the named good seq still counts. |
 | a node was away | It ends on the kept value. It joins a trial only after two renewals, so never one whose rollout has died. |
 | another run holds `apply` up | Going back waits 3 s for it, and then runs beside it. |
 

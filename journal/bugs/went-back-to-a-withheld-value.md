@@ -22,3 +22,5 @@ The harm is bounded: a revocation or a drop takes no value away from any program
 **Cost.** An extension of the reply to DescribeTopics. After a drop, the canary's program is left with no value, while the others keep theirs.
 
 **Test.** `tests/cluster/test_void_way_back.py`.
+
+**Later.** On a topic with approvals this fix let a thief [delete the table](revoking-a-thief-deleted-the-table.md), so it no longer applies there.

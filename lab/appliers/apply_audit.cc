@@ -94,7 +94,7 @@ ApplyAudit::Fate* ApplyAudit::find(MessageName name) {
   return found == fates_.end() ? nullptr : &found->second;
 }
 
-void ApplyAudit::note_begun(const client::Delivery& delivery) {
+void ApplyAudit::note_begun(const client::Delivery& delivery, bool /*is_on_trial*/) {
   const MessageName name = name_of(delivery);
   world_.clock().trace("apply on n{} begins {}, with the key '{}'", node_, to_text(name),
                        delivery.message.key);

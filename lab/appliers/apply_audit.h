@@ -4,6 +4,7 @@
 #pragma once
 
 #include "apply/apply.h"
+#include "lab/appliers/apply_observer.h"
 #include "lab/sim/world.h"
 #include "toruscast/results.h"
 #include "wire/prerequisites.h"
@@ -13,14 +14,14 @@ namespace toruscast::lab {
 constexpr std::string_view kOrderTopic = "launch";
 constexpr std::string_view kValueTopic = "tables";
 
-class ApplyAudit {
+class ApplyAudit final : public ApplyObserver {
  public:
   ApplyAudit(World& world, NodeId node, const cli::ApplyOptions& options)
       : world_(world), node_(node), options_(options) {}
 
-  void note_start();
-  void note_stop_request() { was_asked_to_stop_ = true; }
-  void note_kill();
+  void note_start() override;
+  void note_stop_request() override { was_asked_to_stop_ = true; }
+  void note_kill() override;
   // The cursor has been removed, or a backup has been put in its place.
   void note_other_cursor();
   // The source's values so far may be withheld from now on, and so may all until the next call.
@@ -29,9 +30,9 @@ class ApplyAudit {
   // Every node has caught up, and so knows of each fence.
   void note_calm() { withheld_until_ = void_until_; }
 
-  void note_begun(const client::Delivery& delivery);
-  void note_ended(const client::Delivery& delivery, int exit_code);
-  void note_said(const std::string& line);
+  void note_begun(const client::Delivery& delivery, bool is_on_trial) override;
+  void note_ended(const client::Delivery& delivery, int exit_code) override;
+  void note_said(const std::string& line) override;
   void note_report(const request::ReportResult& report);
 
   // Describes an order that has neither run nor been named, a result that the node has not been

@@ -113,13 +113,13 @@ void ApplyProcess::write_error(const std::string& text) {
 
 Result<cli::Handler> ApplyProcess::start(const std::vector<std::string>& /*command*/,
                                          const client::Delivery& delivery, int /*lock*/,
-                                         bool /*is_on_trial*/) {
+                                         bool is_on_trial) {
   sleep(random_.spread(20us, 5ms));
   if (is_killed_) return fail("killed");
   std::array<int, 2> ends{};
   INVARIANT(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) == 0);
   const auto program = programs_.insert(programs_.end(), {delivery, Fd(ends[1])});
-  host_.audit.note_begun(delivery);
+  host_.audit.note_begun(delivery, is_on_trial);
   const Duration length = random_.spread(100us, random_.one_in(8) ? 1s : 30ms);
   host_.clock.after(length, [self = weak_from_this(), program] {
     if (const auto process = self.lock(); process && !process->outcome_) process->finish(program);

@@ -5,9 +5,10 @@
 #include <list>
 #include <thread>
 
+#include "apply/apply.h"
 #include "apply/process_runner.h"
 #include "client/env.h"
-#include "lab/appliers/apply_audit.h"
+#include "lab/appliers/apply_observer.h"
 #include "lab/appliers/cursor_folder.h"
 #include "lab/appliers/sim_daemon.h"
 
@@ -25,7 +26,7 @@ class ApplyProcess final : private client::Env,
     Clock& clock;
     SimDaemon& daemon;
     CursorFolder& folder;
-    ApplyAudit& audit;
+    ApplyObserver& audit;
     bool programs_may_fail = true;
   };
 
@@ -53,6 +54,7 @@ class ApplyProcess final : private client::Env,
 
   // These run on the thread of `apply`.
   Time now() override { return host_.clock.now() + time_since_death_; }
+  Time boot_time() override { return now(); }
   WallTime wall_time() override { return host_.clock.wall() + time_since_death_; }
   uint32_t random() override { return static_cast<uint32_t>(random_.next()); }
   int connect(const std::string& path, Fd& connected) override;

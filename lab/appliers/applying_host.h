@@ -2,6 +2,7 @@
 // the manual when it exits.
 #pragma once
 
+#include "lab/appliers/apply_audit.h"
 #include "lab/appliers/apply_process.h"
 
 namespace toruscast::lab {

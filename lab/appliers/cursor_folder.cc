@@ -22,15 +22,20 @@ CursorFolder::~CursorFolder() {
 
 CursorFolder::Snapshot CursorFolder::snapshot() const {
   Snapshot files;
-  for (const auto& file : std::filesystem::directory_iterator(path_))
-    files[file.path().filename()] = read_small_file(file.path()).value();
+  for (const auto& file : std::filesystem::recursive_directory_iterator(path_)) {
+    if (file.is_regular_file())
+      files[file.path().lexically_relative(path_)] = read_small_file(file.path()).value();
+  }
   return files;
 }
 
 void CursorFolder::restore(const Snapshot& files) {
   std::filesystem::remove_all(path_);
   std::filesystem::create_directory(path_);
-  for (const auto& [name, text] : files) INVARIANT(write_small_file(path_ / name, text, 0600));
+  for (const auto& [name, text] : files) {
+    std::filesystem::create_directories((path_ / name).parent_path());
+    INVARIANT(write_small_file(path_ / name, text, 0600));
+  }
 }
 
 }  // namespace toruscast::lab

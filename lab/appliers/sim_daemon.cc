@@ -1,5 +1,6 @@
 #include "lab/appliers/sim_daemon.h"
 
+#include <fmt/ranges.h>
 #include <sys/socket.h>
 
 #include "daemon/applier_connection.h"
@@ -102,10 +103,15 @@ class SimDaemon::Session final : private read::ReplySink {
   // Each of these queues its answer, or returns false and is offered the request again.
   bool handle(const request::Status& /*request*/) {
     const Settings& settings = replica_.settings();
-    return answer(reply::Status{fmt::format(
-        R"({{"cluster":"simulated","shape":"{}","node":{},"epoch":{},"manifest":{{}},"state":"{}"}})",
-        settings.shape.to_string(), settings.self, settings.epoch,
-        to_string(replica_.status(now()).state))});
+    std::vector<std::string> approved;
+    for (const ApprovedTopics::Term& term : settings.approved_topics.terms()) {
+      if (term.covers(settings.manifest)) approved.push_back('"' + term.policy.topic + '"');
+    }
+    return answer(reply::Status{
+        fmt::format(R"({{"cluster":"simulated","shape":"{}","node":{},"epoch":{},)"
+                    R"("manifest":{{"approved_topics":[{}]}},"state":"{}"}})",
+                    settings.shape.to_string(), settings.self, settings.epoch,
+                    fmt::join(approved, ","), to_string(replica_.status(now()).state))});
   }
   bool handle(const request::DescribeTopics& request) {
     const Status status = replica_.status(now());

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "lab/appliers/apply_storm.h"
+#include "lab/appliers/trial_storm.h"
 #include "lab/cli/commands.h"
 #include "lab/sim/campaigns.h"
 
@@ -24,6 +25,7 @@ struct SimArguments {
   bool pairs = false;
   bool full_size = false;
   bool apply = false;
+  bool trials = false;
   bool trace = false;
   bool keep_going = false;
   bool early_answers = false;
@@ -134,6 +136,7 @@ Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed)
   const auto run = options.pairs       ? run_pair
                    : options.full_size ? run_full_size
                    : options.apply     ? run_apply_storm
+                   : options.trials    ? run_trial_storm
                                        : run_storm;
   std::atomic<uint64_t> next = 0;
   const uint64_t end = listed.empty() ? options.count : listed.size();
@@ -216,10 +219,18 @@ Result<> simulate(SimArguments options) {
   for (const auto& [seed, outcome] : totals.failures) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
-  options.apply ? print_apply_totals(totals) : print_totals(totals);
+  if (options.trials) {
+    fmt::print("{} runs, {} failed; {} trials, {} revocations\n", totals.runs,
+               totals.failures.size(), totals.orders_run, totals.revocations);
+  } else {
+    options.apply ? print_apply_totals(totals) : print_totals(totals);
+  }
   if (totals.failures.empty()) return {};
   return fail("a promise was broken; replay it with {}--seed {} --trace",
-              options.apply ? "--apply " : "", totals.failures.begin()->first);
+              options.apply    ? "--apply "
+              : options.trials ? "--trials "
+                               : "",
+              totals.failures.begin()->first);
 }
 
 }  // namespace
@@ -238,6 +249,8 @@ Action define_sim(CLI::App& command) {
   command
       .add_flag("--apply", options->apply, "Run `apply` through crashes, restores and revocations")
       ->excludes(pairs, "--full-size");
+  command.add_flag("--trials", options->trials, "Run `apply` through a thief's rollouts")
+      ->excludes(pairs, "--full-size", "--apply");
   command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--early-answers", options->early_answers,

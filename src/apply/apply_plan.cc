@@ -247,6 +247,12 @@ bool ApplyPlan::may_be_withheld(Source source, Seq seq, bool only_if_certain) co
   });
 }
 
+bool ApplyPlan::is_revoked(Source source, Seq seq) const {
+  return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& each) {
+    return each.source == source && seq <= each.last_seq;
+  });
+}
+
 bool ApplyPlan::is_void(const std::string& topic, Source source, const HeldValue& value) const {
   // Once another source owns the topic, the node can no longer be asked for the value itself.
   const bool is_deposed = owner(topic) && owner(topic)->source != source;

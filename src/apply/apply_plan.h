@@ -52,6 +52,8 @@ class ApplyPlan {
   // The seqs among which a revocation withholds values of the topic.
   std::vector<WithheldValues> withheld(Source source, const std::string& topic) const;
   bool may_be_withheld(Source source, Seq seq, bool only_if_certain = false) const;
+  // Whether that message may be from before a revocation of its source, whatever the good seq.
+  bool is_revoked(Source source, Seq seq) const;
   // Whether the node's description shows that the value has gone with its topic, or that a
   // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known.
   bool is_void(const std::string& topic, Source source, const HeldValue& value) const;

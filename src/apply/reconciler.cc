@@ -255,8 +255,8 @@ void Reconciler::note_keys_past_fence(Source source) try {
 // The key's name stays in `held_`, so a later deletion of it is handed over.
 void Reconciler::report_doubt(const Delivery& deletion) {
   const std::string reason = fmt::format(
-      "a key has gone, perhaps by an attacker's doing, so the program keeps its "
-      "value; publish or delete it again: {} {}",
+      "a key has gone, perhaps by an attacker's doing or without approvals, so the program keeps "
+      "its value; publish or delete it again: {} {}",
       topic_, printable(deletion.message.key));
   warn(reason);
   reporter_.finished(deletion, EX_TEMPFAIL, reason, /*will_retry=*/true);
@@ -625,14 +625,8 @@ void Reconciler::stop_retrying(const Key& key, Source source) {
 }
 
 client::SlotAnswer Reconciler::ask_for(const Digest& slot, Source source) const {
-  // An owner's answer may be in doubt because of the revocation of an earlier one.
-  const bool takes_doubt = std::ranges::any_of(plan_.streams(), [&](const StreamDescription& each) {
-    return (each.source == source || plan_.owner(topic_)) && plan_.fence(each.source, topic_);
-  });
-  const auto outlasted =
-      takes_doubt ? std::optional(held_.outlasted_fence(slot, source)) : std::nullopt;
   return client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source),
-                          outlasted);
+                          held_.outlasted_fence(slot, source));
 }
 
 // The source has dropped its state, or the node withholds it.

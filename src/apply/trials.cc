@@ -3,10 +3,12 @@
 #include <sysexits.h>
 
 #include "apply/cursor_file.h"
+#include "client/env.h"
 #include "client/versioned_key.h"
 #include "command/node_status.h"
 #include "command/output.h"
 #include "state/value.h"
+#include "toruscast/approvals.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
 
@@ -21,6 +23,10 @@ constexpr Duration kLookAgainAfter = 100ms;
 
 Digest slot_of(const client::Message& message) {
   return state::slot_of(message.topic, message.key);
+}
+
+Digest content_of_value(const client::VersionedKey::Unopened& found) {
+  return found.blob.size > 0 ? found.blob.sha256 : sha256(as_bytes(found.value.message.data));
 }
 
 // A key that had no value goes back to having none, if the program can be told so. So does one
@@ -46,16 +52,16 @@ Trials::Trials(const ApplyOptions& options, std::filesystem::path cursor,
   }
 }
 
-Time Trials::now() {
-  timespec time{};
-  ::clock_gettime(CLOCK_BOOTTIME, &time);
-  return Time(time.tv_sec * 1s + time.tv_nsec * 1ns);
-}
+Time Trials::now() { return client::env().boot_time(); }
 
 Trials::Key& Trials::find_or_add(const std::string& topic, std::string_view key) {
   Key fresh{{topic, std::string(key)}, state::slot_of(topic, record_key(key))};
   fresh.last_failure = {EX_TEMPFAIL, "this node no longer holds the value"};
   return keys_.try_emplace(state::slot_of(topic, key), std::move(fresh)).first->second;
+}
+
+client::VersionedKey Trials::stored(const Key& key, Source source) const {
+  return {options_.socket, key.name.topic, key.name.key, source};
 }
 
 bool Trials::awaits_record(const Digest& record_slot) const {
@@ -81,23 +87,37 @@ std::optional<Digest> Trials::note_record(const Delivery& record, Index kept_fro
   rollout::Offer offer{Source(record.source), Seq(record.seq), trial, is_target(trial),
                        dates.settled_after(trial.anchor)};
   Key& key = find_or_add(record.message.topic, users_key(record.message.key));
+  // A value is published before the record says that it is kept.
+  if (trial.phase == rollout::Trial::kKept && key.participant.is_on_trial() &&
+      stored(key, offer.source).stat().seq == key.start->value)
+    offer.trial.phase = rollout::Trial::kWithdrawn;
   key.participant.on_record(std::move(offer), now());
-  if (key.participant.offer().source.value == record.source)
-    key.kept_as = {decoded->kept_as(), kept_from};
+  if (key.participant.offer().source.value == record.source) {
+    const Seq earliest = key.start ? key.start->copy : Seq();
+    key.kept_as = {std::max(earliest, std::min(decoded->kept_as(), Seq(record.seq))), kept_from};
+  }
   const bool needs_turn = key.participant.wants_to_try(now());
   const Digest slot = slot_of(key.name);
   tidy_up();
   return needs_turn ? std::optional(slot) : std::nullopt;
 }
 
+void Trials::withdraw(Key& key) {
+  rollout::Offer offer = key.participant.offer();
+  if (!offer.trial.is_open()) return;
+  offer.trial.phase = rollout::Trial::kWithdrawn;
+  key.participant.on_record(std::move(offer), now());
+}
+
 void Trials::note_owner(const std::string& topic, Source owner) {
   for (auto& [slot, key] : keys_) {
-    rollout::Offer offer = key.participant.offer();
-    if (key.name.topic != topic || offer.source == owner || !offer.trial.is_open()) continue;
-    offer.trial.phase = rollout::Trial::kWithdrawn;
-    key.participant.on_record(std::move(offer), now());
+    if (key.name.topic == topic && key.participant.offer().source != owner) withdraw(key);
   }
   tidy_up();
+}
+
+bool Trials::may_give_up_way_back(const Key& key) {
+  return key.undo && key.undo->earlier.seq > 0 && !key.undo->is_approved.value;
 }
 
 void Trials::give_up_way_back(Key& key) {
@@ -110,7 +130,13 @@ void Trials::give_up_way_back(Key& key) {
 
 void Trials::note_plan(const std::string& topic, const ApplyPlan& plan) {
   for (auto& [slot, key] : keys_) {
-    if (key.name.topic != topic || !key.undo || key.undo->earlier.seq == 0) continue;
+    if (key.name.topic != topic) continue;
+    const rollout::Offer& offer = key.participant.offer();
+    if (offer.record > Seq() &&
+        (plan.is_revoked(offer.source, offer.record) ||
+         plan.is_void(topic, offer.source, {offer.record, key.kept_as.kept_from})))
+      withdraw(key);
+    if (!may_give_up_way_back(key)) continue;
     const Source source(key.undo->earlier.source);
     HeldValue value{Seq(key.undo->earlier.seq)};
     const HeldKeys::Key* accepted = held_.accepted(slot);
@@ -118,18 +144,18 @@ void Trials::note_plan(const std::string& topic, const ApplyPlan& plan) {
       value = accepted->value;
     if (plan.is_void(topic, source, value)) give_up_way_back(key);
   }
+  tidy_up();
 }
 
 void Trials::note_fence(const std::string& topic, Source source, const ApplyPlan& plan,
                         const std::string& verdict) {
   for (auto& [slot, key] : keys_) {
-    if (key.name.topic != topic || !key.undo || key.undo->earlier.source != source.value ||
-        key.undo->earlier.seq == 0 || key.outlasted_verdict == verdict)
+    if (key.name.topic != topic || !may_give_up_way_back(key) ||
+        key.undo->earlier.source != source.value || key.outlasted_verdict == verdict)
       continue;
     // A successor's value is good even if the node no longer has it.
     if (!plan.may_be_withheld(source, Seq(key.undo->earlier.seq))) continue;
-    const client::VersionedKey stored(options_.socket, topic, key.name.key, source);
-    if (!client::find_version(stored, Seq(key.undo->earlier.seq), kFetchPatience))
+    if (!client::find_version(stored(key, source), Seq(key.undo->earlier.seq), kFetchPatience))
       give_up_way_back(key);
     key.outlasted_verdict = verdict;
   }
@@ -148,14 +174,15 @@ std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& st
   // A rollout of a deleted key has the base 0, and may mend a deletion that the program rejects.
   const bool is_base = offer.trial.base == Seq() && standing.is_rejected &&
                        standing.current->kind == Delivery::kDeleted;
-  if (!has_changed || is_base) {
+  if ((!has_changed || is_base) && !has_changed_since_start(key, standing)) {
     if (participant.wants_to_try(now())) {
       if (has_yet_to_run(slot, standing)) return value;
       if (std::optional<Delivery> candidate = begin_trial(key, standing)) return candidate;
     }
     return participant.state() == State::kHolding ? std::nullopt : std::move(value);
   }
-  if (!value || !participant.on_new_value(value->message.id)) return value;
+  if (!value || !participant.on_new_value(is_value_on_trial(key, *value) ? value->message.id : ""))
+    return value;
   held_.accept(
       {key.name.topic, key.name.key, Source(value->source), {Seq(value->seq), standing.kept_from}});
   tidy_up();
@@ -163,6 +190,23 @@ std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& st
   if (options_.count != UINT64_MAX) return value;
   reporter_.finished(*value, 0);
   return std::nullopt;
+}
+
+bool Trials::has_changed_since_start(const Key& key, const KeyStanding& standing) {
+  if (!key.start || key.start->trial_id != key.participant.offer().trial.id || !standing.current)
+    return false;
+  const auto [source, seq] = key.start->message;
+  // The node may have forgotten a deletion's seq.
+  if (standing.current->kind == Delivery::kDeleted && key.start->value > Seq()) return true;
+  return standing.current->source != source.value || standing.current->seq > seq.value;
+}
+
+// Anybody who may publish can give any value the trial's publish id.
+bool Trials::is_value_on_trial(const Key& key, const Delivery& value) const {
+  if (!key.start) return false;
+  if (!value.message.file) return sha256(as_bytes(value.message.data)) == key.start->content;
+  const auto found = stored(key, Source(value.source)).look_up();
+  return found && found->value.seq == value.seq && content_of_value(*found) == key.start->content;
 }
 
 // A value is no way back until the program has accepted it, so a new one is run before a trial.
@@ -175,15 +219,24 @@ bool Trials::has_yet_to_run(const Digest& slot, const KeyStanding& standing) con
 
 std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standing) {
   const rollout::Offer& offer = key.participant.offer();
-  const client::VersionedKey stored(options_.socket, key.name.topic, key.name.key, offer.source);
-  std::optional<Delivery> candidate = stored.read_copy(offer.trial.value, kFetchPatience);
-  if (!candidate) return std::nullopt;  // it has been withdrawn
+  const client::VersionedKey versions = stored(key, offer.source);
+  std::optional<client::VersionedKey::Unopened> copy = versions.look_up_copy(offer.trial.value);
+  if (!copy) return std::nullopt;  // it has been withdrawn
+  Start start{
+      offer.trial.id, content_of_value(*copy), offer.trial.value.seq, {offer.source, Seq()}};
+  if (const std::optional<Delivery>& current = standing.current) {
+    start.message = {Source(current->source), Seq(current->seq)};
+    if (current->kind != Delivery::kDeleted) start.value = Seq(current->seq);
+  }
+  Delivery candidate = versions.open(std::move(*copy), kFetchPatience);
+  candidate.message.key = key.name.key;
 
-  const auto earlier = find_way_back(stored, held_, standing);
+  const auto earlier = find_way_back(versions, held_, standing);
   Undo undo{offer.trial,
             earlier.value_or(std::nullopt)
                 .value_or(Delivery{
                     .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
+  undo.is_approved.value = client::needs_approvals(options_.socket, key.name.topic);
   const Result<> saved = earlier ? save_undo(cursor_, undo) : fail("{}", earlier.error());
   if (!saved) {
     key.participant.decline();
@@ -193,6 +246,7 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standin
   key.undo = std::move(undo);
   if (!key.participant.wants_to_try(now())) return std::nullopt;  // all this may have taken long
   if (!*earlier) held_.note_no_value(slot_of(key.name));
+  key.start = start;
   key.participant.begin_trial();
   return candidate;
 }

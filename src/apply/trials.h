@@ -1,4 +1,8 @@
 // The part that `toruscast apply` takes in rollouts. It does the I/O for each key's Participant.
+//
+// A rollout's record needs no approvals, so it may begin and end a trial, but never decides what
+// the program holds afterwards. That is the node's value, or else the one that the program had
+// before.
 #pragma once
 
 #include "apply/apply.h"
@@ -31,7 +35,8 @@ class Trials {
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
-  // Gives up each way back that the plan shows to be void.
+  // Ends each trial whose controller has been revoked or has lost the topic, however long its
+  // lease. Gives up each way back that the plan shows to be void.
   void note_plan(const std::string& topic, const ApplyPlan& plan);
   // For a source whose fence is in force. A way back that the node now withholds is given up. Each
   // is looked up again only when `verdict`, which describes the revocation, has changed.
@@ -59,12 +64,21 @@ class Trials {
   bool is_at_rest() const;
 
  private:
+  // What this process has itself seen at the start of a trial.
+  struct Start {
+    uint64_t trial_id = 0;
+    Digest content{};     // of the value on trial
+    Seq copy;             // the seq of that value
+    MessageName message;  // the key's value or deletion, with the seq 0 if it had neither
+    Seq value;            // the same, but 0 for a deletion too
+  };
   struct Key {
     client::Message name;  // only the topic and the key
     Digest record_slot{};
     rollout::Participant participant;
-    std::optional<Undo> undo;  // as on the disk
-    HeldValue kept_as;         // what the value on trial has become, once the record says so
+    std::optional<Undo> undo;    // as on the disk
+    std::optional<Start> start;  // of the last trial
+    HeldValue kept_as;           // what the value on trial has become, once the record says so
     Exit last_failure;
     std::string outlasted_verdict;  // the last under which the node still gave the way back
   };
@@ -74,10 +88,15 @@ class Trials {
   };
 
   Key& find_or_add(const std::string& topic, std::string_view key);
+  client::VersionedKey stored(const Key& key, Source source) const;
+  static bool has_changed_since_start(const Key& key, const KeyStanding& standing);
+  bool is_value_on_trial(const Key& key, const client::Delivery& value) const;
   bool has_yet_to_run(const Digest& slot, const KeyStanding& standing) const;
   bool is_target(const rollout::Trial& trial);
   std::optional<client::Delivery> begin_trial(Key& key, const KeyStanding& standing);
   void report_failure(Key& key, const std::string& reason);
+  static void withdraw(Key& key);
+  static bool may_give_up_way_back(const Key& key);
   void give_up_way_back(Key& key);
   void retire_undo(Key& key);
   void tidy_up();

@@ -33,11 +33,11 @@ Digest checksum_of(const client::ValueFile& value) {
   return sha256(digests);
 }
 
-// The file has these, after their SHA-256. The last is zeros unless the value is large.
+// The file has these, after their SHA-256. The checksum is zeros unless the value is large.
 void undo_fields(auto&& io, auto& undo, auto& value_checksum) {
   auto& message = undo.earlier.message;
   io(undo.trial, undo.is_done, undo.earlier.source, undo.earlier.seq, message.topic, message.key,
-     message.expires_unix_ms, message.data, value_checksum);
+     message.expires_unix_ms, message.data, value_checksum, undo.is_approved);
 }
 
 Result<Undo> load(const fs::path& file) try {

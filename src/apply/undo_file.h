@@ -16,6 +16,10 @@ struct Undo {
   // The node has gone back. The file stays while the trial is open, so that no later `apply` tries
   // the value again and reports a success in place of the failure.
   bool is_done = false;
+  // The topic needed approvals when the trial began. No attacker can have chosen `earlier` then,
+  // and nobody has approved its deletion, so it stays the way back even if the node comes to
+  // withhold it.
+  Extension<1, bool> is_approved{};
 
   client::Delivery no_value() const {
     return {.source = earlier.source,

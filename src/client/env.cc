@@ -18,6 +18,12 @@ thread_local Env* replaced_env = nullptr;
 
 Time Env::now() { return std::chrono::steady_clock::now(); }
 
+Time Env::boot_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return Time(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
 WallTime Env::wall_time() { return std::chrono::system_clock::now(); }
 
 uint32_t Env::random() { return std::random_device()(); }

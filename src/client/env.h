@@ -17,6 +17,8 @@ class Env {
   virtual ~Env() = default;
 
   virtual Time now();
+  // The same, but it also counts the time that the host has been suspended.
+  virtual Time boot_time();
   virtual WallTime wall_time();
   uint64_t unix_ms() { return wall_time().time_since_epoch() / 1ms; }
   // It is fit for a secret.

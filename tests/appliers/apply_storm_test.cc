@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/appliers/trial_storm.h"
+
 namespace toruscast::lab {
 namespace {
 
@@ -13,6 +15,13 @@ TEST(ApplyStorm, ReplaysExactly) {
   EXPECT_GT(first.orders_run, 0);
   EXPECT_EQ(again.orders_run, first.orders_run);
   EXPECT_EQ(again.fingerprint, first.fingerprint);
+}
+
+TEST(TrialStorm, ReplaysExactly) {
+  const Outcome first = run_trial_storm(2);
+  EXPECT_EQ(first.violation, "");
+  EXPECT_GT(first.orders_run, 0);
+  EXPECT_EQ(run_trial_storm(2).fingerprint, first.fingerprint);
 }
 
 }  // namespace
