@@ -112,7 +112,8 @@ std::vector<NodeId> await_nodes(client::Connection& connection, const NodeStatus
 Result<> check_no_topic_is_lost(Source source, const Json& kept) {
   if (!kept.contains("lost_topics")) return {};
   return fail(
-      "source {} is revoked, but its attacker has dropped all keys of the topics {}, even the good "
+      "source {} is revoked, but its attacker seems to have dropped all keys of the topics {}, "
+      "even the good "
       "ones. Publish them again on a clean controller",
       source, kept.at("lost_topics").dump());
 }

@@ -3,13 +3,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
 #include <set>
 
 #include "base/limits.h"
+#include "cli/approve.h"
 #include "command/json.h"
 #include "command/message_line.h"
 #include "command/node_status.h"
 #include "command/output.h"
+#include "wire/approval.h"
 #include "wire/transaction.h"
 
 namespace toruscast::cli {
@@ -68,24 +71,57 @@ std::string to_line(const std::string& key) {
   return is_text ? key : printable(key);
 }
 
-Result<> delete_prefix(const PublishOptions& options, const std::string& prefix) {
+// The approvals in those files, by key. A request has no room for those of all the batches.
+Result<std::multimap<std::string, std::string>> approvals_by_key(
+    const std::vector<std::string>& files) {
+  std::vector<std::string> texts;
+  TRY(load_approvals(files, texts));
+  std::multimap<std::string, std::string> by_key;
+  for (const std::string& text : texts) {
+    const Result<std::vector<Approval>> approvals = approvals_from_text(text);
+    TRY(approvals);
+    for (const Approval& each : *approvals) by_key.emplace(each.key, approval_to_text(each));
+  }
+  return by_key;
+}
+
+// Transactions that each fit into a request and into an entry.
+std::vector<client::Message> batch_deletions(
+    const std::string& topic, const std::vector<Delivery>& keys,
+    const std::multimap<std::string, std::string>& approvals) {
+  // In an entry, an approved deletion has its key once more, up to six signatures and a proof.
+  constexpr size_t kApprovalBytes = 2 * KiB;
+  std::vector<client::Message> batches;
+  size_t filled = 0;
+  for (const Delivery& each : keys) {
+    const std::string& key = each.message.key;
+    std::string text;
+    for (auto [approval, end] = approvals.equal_range(key); approval != end; ++approval)
+      text += approval->second + '\n';
+    size_t bytes = kLeastMessageBytes * (key.size() > kMaxKeyBytes / 2 ? 2 : 1);
+    if (!text.empty()) bytes += std::max(key.size() + kApprovalBytes, text.size());
+    if (batches.empty() || filled + bytes > kMaxDataBytes) {
+      batches.push_back(client::transaction(topic, {}));
+      filled = 0;
+    }
+    filled += bytes;
+    batches.back().operations->push_back(Operation::remove(key));
+    if (!text.empty()) batches.back().approvals.push_back(std::move(text));
+  }
+  return batches;
+}
+
+Result<> delete_prefix(PublishOptions options, const std::string& prefix) {
   // An empty one is what a script makes of a variable that it lacks.
   if (prefix.empty())
     return fail("--prefix is empty; to drop every key, take the topic out of `state_topics`");
   const Result<uint32_t> source = own_source(options.socket);
   TRY(source);
-  std::vector<Delivery> keys =
-      client::list(options.socket, options.topic, prefix, {*source}).values;
-  const auto is_long = [](const Delivery& each) {
-    return each.message.key.size() > kMaxKeyBytes / 2;
-  };
-  const size_t batch_size = kMaxOperations / (std::ranges::any_of(keys, is_long) ? 2 : 1);
-  std::vector<client::Message> batches;
-  for (Delivery& each : keys) {
-    if (batches.empty() || batches.back().operations->size() == batch_size)
-      batches.push_back(client::transaction(options.topic, {}));
-    batches.back().operations->push_back(Operation::remove(std::move(each.message.key)));
-  }
+  const auto approvals = approvals_by_key(std::exchange(options.approvals, {}));
+  TRY(approvals);
+  std::vector<client::Message> batches = batch_deletions(
+      options.topic, client::list(options.socket, options.topic, prefix, {*source}).values,
+      *approvals);
   if (batches.empty()) {
     warn("this controller has no key with that prefix");
     if (options.json) print_line(R"({"found":false})");

@@ -60,7 +60,7 @@ void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
 
-tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
+tl::expected<Seq, Refusal> Proposer::publish(MessageView message, PublishedBy by) {
   if (!context_.settings.is_at_third_level(batch_.header)) message.origin = {};
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
@@ -111,8 +111,7 @@ tl::expected<Seq, Refusal> Proposer::publish(MessageView message) {
   auto operations = *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
   std::span<const MessageView> messages =
       *transaction ? operations : std::span<const MessageView>(&message, 1);
-  auto approved =
-      stamper_ ? stamper_->approvals_for(message, messages) : std::vector<MessageView>();
+  auto approved = stamper_ ? stamper_->prepare(message, messages, by) : std::vector<MessageView>();
   if (!approved) return tl::unexpected(std::move(approved.error()));
   if (!approved->empty()) {
     approved->insert(approved->end(), messages.begin(), messages.end());

@@ -35,7 +35,7 @@ class Proposer {
   Recovery* recovery() { return recovery_ ? &*recovery_ : nullptr; }
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
-  tl::expected<Seq, Refusal> publish(MessageView message);
+  tl::expected<Seq, Refusal> publish(MessageView message, PublishedBy by);
   // A publisher waits for a message that has been admitted, just now or earlier, to settle.
   void mark_awaited();
   // It stays hurried until a seal has taken the open batch.

@@ -7,6 +7,10 @@
 
 namespace toruscast {
 
+// Who publishes a message. A takeover may write the reserved keys that a client may not, and its
+// copies carry the approvals of their originals.
+enum class PublishedBy { kClient, kTakeover };
+
 // Gives a controller's entries their stamp, which the protocol signs and carries but does not read.
 class Stamper {
  public:
@@ -21,15 +25,16 @@ class Stamper {
   virtual void adopt(const Header& next, ManifestVersion before) = 0;
   // Unless it is refused, the message will be sent at this place.
   virtual std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) = 0;
-  // Unless it is refused, admit() will take each of its messages.
+  // Judges a transaction's conditions.
   virtual std::optional<Refusal> check(std::string_view /*topic*/,
                                        const Transaction& /*transaction*/) const {
     return Refusal{Refusal::kInvalid, "this controller keeps no state"};
   }
-  // The messages that go ahead of a request's `changes` in the same entry, and carry their
-  // approvals. They stay good until the next call. If there are any, admit() will take them all.
-  virtual tl::expected<std::vector<MessageView>, Refusal> approvals_for(
-      const MessageView& /*request*/, std::span<const MessageView> /*changes*/) {
+  // Judges a request's `changes` as a whole, so that admit() refuses none but the first. Returns
+  // the messages that go ahead of them in the same entry, and carry their approvals. Those stay
+  // good until the next call.
+  virtual tl::expected<std::vector<MessageView>, Refusal> prepare(
+      const MessageView& /*request*/, std::span<const MessageView> /*changes*/, PublishedBy) {
     return {};
   }
   // For the entry that holds what was admitted since the last.

@@ -163,6 +163,19 @@ void add_unapproved(Json& kept, const Core& core, const Controller& controller) 
   }
 }
 
+// Whether another member had taken the topic from that controller before that version.
+bool had_lost_before(ManifestVersion version, const Core& core, Source source,
+                     const std::string& topic) {
+  standby::Owners& owners = core.replica().owners();
+  const auto has_taken_it = [&](Source member) {
+    const auto record = owners.record_of(topic, member).value_or(std::nullopt);
+    return record && record->keys == standby::TermRecord::kWhole &&
+           record->held > owners.highest_claim(topic, source) && record->held.version < version;
+  };
+  return std::ranges::any_of(core.settings().standby_groups.at(topic).members | std::views::keys,
+                             has_taken_it);
+}
+
 // A takeover copies the keys that are in force at the time, so no later good seq has a say in them.
 void add_taken_over(Json& kept, const Core& core, const Controller& controller,
                     ManifestVersion fenced_in) {
@@ -170,7 +183,7 @@ void add_taken_over(Json& kept, const Core& core, const Controller& controller,
   for (const auto& [topic, group] : core.settings().standby_groups) {
     if (!group.members.contains(controller.source)) continue;
     const Result<standby::LoggedRecord> owner = core.replica().owners().owner(topic);
-    if (!owner) continue;
+    if (!owner || had_lost_before(fenced_in, core, controller.source, topic)) continue;
     const auto is_old_key = [&](const std::pair<Seq, state::Slot>& each) {
       return each.second != state::slot_of(topic, kTermKey) &&
              table.rows().at(each.second).index <= controller.fence();

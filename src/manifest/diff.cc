@@ -127,6 +127,27 @@ void describe(Description& out, const Revocation& revocation) {
   }
 }
 
+// The topics that lose that controller's record of approvals if `after` lists it. A removed
+// controller's record counts until it is added again.
+std::vector<std::string> topics_losing_approvals(Source source,
+                                                 std::span<const ManifestPtr> versions,
+                                                 const Manifest& after) {
+  const auto is_listed_in = [source](const ManifestPtr& version) {
+    const ControllerRecord* record = version->controller(source);
+    return record && record->state != ControllerState::kRemoved;
+  };
+  size_t listed = versions.size();
+  while (listed > 0 && !is_listed_in(versions[listed - 1])) --listed;
+  if (listed == 0) return {};
+  std::vector<std::string> topics = lost_topics(
+      source, versions.first(listed), listed < versions.size() ? *versions[listed] : after);
+  std::erase_if(topics, [&](const std::string& topic) {
+    return policy_of(topic, after.site).needed == 0 ||
+           only_in(after.keepers_of(topic), {source}).empty();
+  });
+  return topics;
+}
+
 // A renumbering gives a running controller's neighbours logs with every stream, and the trees that
 // begin at its node start from them.
 std::optional<NodeId> choose_root_of_removed(const Manifest& parent, const Manifest& wanted) {
@@ -191,7 +212,7 @@ std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
                                          const ManifestChange& change,
                                          std::span<const std::string> hosts) {
   const Manifest& parent = *versions.back();
-  Manifest after{.controllers = parent.controllers};
+  Manifest after{.site = change.site.value_or(parent.site), .controllers = parent.controllers};
   for (const Source source : change.removed) after.put({{source}});
   for (const ControllerPolicy& policy : change.controllers) after.put({policy});
   Description out(hosts);
@@ -226,6 +247,12 @@ std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
     if (old) out.compare("node", old->policy.node, policy.node);
     const ControllerPolicy before = is_new ? ControllerPolicy() : old->policy;
     describe(out, before, policy, lost_topics(policy.source, versions, after));
+    for (const std::string& topic : topics_losing_approvals(policy.source, versions, after)) {
+      out.say(
+          "forget its approvals of the topic {}, and so WITHHOLD the other keepers' values until "
+          "each is published again. Have their files and approvals at hand",
+          topic);
+    }
   }
   for (const GoodState& good : change.good_state) {
     turn_to(good.source);

@@ -468,10 +468,14 @@ tl::expected<void, Refusal> Node::check_version_is_current(Time now) const {
 }
 
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
-  if (parts_->proposer) return parts_->proposer->publish(message);
+  if (parts_->proposer) return parts_->proposer->publish(message, PublishedBy::kClient);
   return tl::unexpected(Refusal{may_be_retry(message) ? Refusal::kForgotten : Refusal::kInvalid,
                                 fmt::format("node {} is not a controller; publish on one that is",
                                             parts_->context.settings.self)});
+}
+
+tl::expected<Seq, Refusal> Node::publish_for_takeover(const MessageView& message) {
+  return parts_->proposer->publish(message, PublishedBy::kTakeover);
 }
 
 Seq Node::acknowledgeable() const {

@@ -52,6 +52,8 @@ class Node final : public LinkListener {
   // The message's seq. Acknowledge it once acknowledgeable() has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // The same, with the rights of a takeover: see PublishedBy.
+  tl::expected<Seq, Refusal> publish_for_takeover(const MessageView& message);
   Seq acknowledgeable() const;
   // Has the sentinels speak at once for the message that publish() has just admitted.
   void mark_awaited();

@@ -32,7 +32,7 @@ Result<> check_approval_dates(ByteSpan approvals_text, WallTime now) {
 
 // A retry is answered with its first try, whatever has been approved since.
 Result<> check_approvals_ahead(const MessageView& message, const Parts& parts) {
-  const auto approvals = parts.digester.approvals_for(message, {&message, 1});
+  const auto approvals = parts.digester.prepare(message, {&message, 1}, PublishedBy::kClient);
   if (approvals || approvals.error().kind != Refusal::kInvalid || parts.node.may_be_retry(message))
     return {};
   return tl::unexpected(approvals.error().reason);

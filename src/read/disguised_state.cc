@@ -35,12 +35,16 @@ bool has_restarted_topic(const Controller& controller, std::string_view topic, c
   const EntryPtr before = log.is_at_hand(controller.source, since - 1)
                               ? log.read(controller.source, since - 1)
                               : nullptr;
-  if (!before) return false;
+  const Seq good = state::good_state_until(controller);
+  // Without that entry, only a good key that is left shows that the topic began before the attack.
+  if (!before) {
+    const auto oldest = parts.keeper.table(controller.source).changed_after(topic, Seq(), 1);
+    return good > Seq() && (oldest.empty() || oldest.front().first > good);
+  }
   const Header& header = before->header();
   // A controller that lacks its table repeats the topics of an older version.
   const ManifestVersion version =
       state::decode_stamp(before->stamp()).chosen_under(header.manifest);
-  const Seq good = state::good_state_until(controller);
   return good > Seq() && header.last_seq() >= good &&
          controller.right_under(version, topic) == TopicRight::kState &&
          !controller.has_dropped_state(topic, version);

@@ -4,6 +4,7 @@
 
 #include "manifest/lost_topics.h"
 #include "manifest/retired_sources.h"
+#include "wire/ed25519_keys.h"
 
 namespace toruscast {
 namespace {
@@ -153,6 +154,31 @@ Result<> check_hosts_differ(const std::vector<std::string>& hosts) {
   return {};
 }
 
+// The message leaves the key out, since it may be copied to where others read it.
+Result<> check_is_public(const NodeKeyBytes& key, std::string_view where) {
+  if (could_be_public_key(key)) return {};
+  return fail(
+      "{} is not a public key, and may be the secret from a key's file. Give the line that "
+      "`toruscast key make` has printed. If others have seen that secret, make a new key",
+      where);
+}
+
+// A key that is in force already passes, so that it cannot hold up a revocation.
+Result<> check_new_keys_are_public(const SitePolicy& before, const SitePolicy& after) {
+  for (size_t i = 0; i < after.site_keys.size(); ++i) {
+    if (!lists(before.site_keys, after.site_keys[i]))
+      TRY(check_is_public(after.site_keys[i], fmt::format("key {} of `site_keys`", i + 1)));
+  }
+  for (const ApprovalPolicy& policy : after.approvals) {
+    const auto old = std::ranges::find(before.approvals, policy.topic, &ApprovalPolicy::topic);
+    for (const NodeKeyBytes& key : policy.approvers) {
+      if (old == before.approvals.end() || !lists(old->approvers, key))
+        TRY(check_is_public(key, fmt::format("one of the `approvers` of {}", policy.topic)));
+    }
+  }
+  return {};
+}
+
 class Drafter {
  public:
   Drafter(const Inventory& inventory, std::span<const KeyRecord> records,
@@ -180,6 +206,7 @@ class Drafter {
       manifest.site.site_keys = before_->site.site_keys;
       manifest.site.signatures_needed = before_->site.signatures_needed;
     }
+    TRY(check_new_keys_are_public(before_ ? before_->site : SitePolicy(), manifest.site));
     TRY(add_node_keys());
     for (const ListedController& listed : inventory_.controllers) TRY(add_controller(listed));
     return std::move(draft_);
@@ -214,8 +241,11 @@ class Drafter {
         return fail("keys/{}.toml and keys/{}.toml have the same node key; make one on each host",
                     offered[*key], host);
       }
-      if (!key || used_node_keys_.contains(*key))
+      if (!key || used_node_keys_.contains(*key)) {
         key = kept.contains(host) ? kept[host] : new_node_key(node);
+      } else {
+        TRY(check_is_public(*key, fmt::format("`node` in keys/{}.toml", host)));
+      }
       draft_.manifest.node_keys.set(node, *key);
     }
     return {};
@@ -247,6 +277,11 @@ class Drafter {
     if (const ControllerRecord* old = before_ ? before_->controller(policy.source) : nullptr) {
       if (lacks_receipt) policy.earlier_epoch_end = old->policy.earlier_epoch_end;
       policy.cancelled_end = std::max(policy.cancelled_end, old->policy.cancelled_end);
+    }
+    const std::string& offered = records_[policy.node.value].signing;
+    if (const auto key = parse_node_key(offered); key && !used_signing_keys_.contains(offered)) {
+      TRY(check_is_public(
+          *key, fmt::format("`signing` in keys/{}.toml", inventory_.hosts[policy.node.value])));
     }
     policy.signing_key = signing_key_for(policy);
     draft_.manifest.put({.policy = std::move(policy)});

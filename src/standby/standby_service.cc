@@ -2,7 +2,6 @@
 
 #include "standby/conditions.h"
 #include "wire/reserved_keys.h"
-#include "wire/transaction.h"
 
 namespace toruscast::standby {
 namespace {
@@ -22,13 +21,6 @@ constexpr std::string_view kDeposed =
 constexpr std::string_view kContested =
     "the message is sent, but this controller cannot tell whether a standby has taken the topic "
     "over; see its status";
-
-bool touches_term_record(const MessageView& message) {
-  const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
-  return message.key == kTermKey ||
-         (transaction &&
-          std::ranges::count(transaction->operations, kTermKey, &Transaction::Operation::key) > 0);
-}
 
 }  // namespace
 
@@ -102,7 +94,6 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     }
     return refusal;
   }
-  if (touches_term_record(message)) return Refusal{Refusal::kInvalid, "that key is reserved"};
   if (parts_.node.is_recovering()) return std::nullopt;  // The node then holds it, and says why.
   const Result<Ownership> ownership = parts_.owners.ownership(message.topic);
   if (!ownership) return Refusal{Refusal::kNotReady, ownership.error()};
@@ -111,7 +102,11 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
     const bool is_coming = ownership->is_claimed_by(parts_.own);
     return Refusal{is_coming ? Refusal::kNotReady : Refusal::kInvalid, ownership->explain()};
   }
-  if (newest.source == parts_.own && ownership->owner()->is_presumed)
+  // A full table has no room for the record of that renewal, until a client deletes a key.
+  const state::Rows& rows = parts_.keeper.table(parts_.own).rows();
+  if (newest.source == parts_.own && ownership->owner()->is_presumed &&
+      (rows.size() < parts_.keeper.max_keys() ||
+       rows.contains(state::slot_of(message.topic, kTermKey))))
     return Refusal{Refusal::kNotReady, "this controller is renewing its term; see its status"};
   if (newest.source == parts_.own)
     return if_source ? std::nullopt : check_earlier_owners(parts_, message);

@@ -37,6 +37,47 @@ TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, sta
   }
 }
 
+size_t TableCopy::count_rows(std::string_view topic, Source own, const Controller* donor,
+                             const state::Keeper& keeper, bool needs_approvals) {
+  const auto approval_of = [&](const state::Slot& slot) {
+    return state::slot_of(topic, approval_key(as_text(slot)));
+  };
+  // A row's key is unknown only if it is long, or the node has yet to read its value.
+  const auto is_users = [](const state::Table& table, const state::Slot& slot) {
+    return !is_reserved_key(table.rows().at(slot).key.value_or("")) &&
+           !table.approvals().record_in(slot);
+  };
+  std::set<state::Slot> rows{state::slot_of(topic, kTermKey)};
+  const state::Slot term_slot = *rows.begin();
+  if (donor) {
+    const state::Table& table = keeper.table(donor->source);
+    for (const auto& [seq, slot] : state::changed_in_force(*donor, table, topic, {}, SIZE_MAX)) {
+      rows.insert(slot);
+      if (needs_approvals && slot != term_slot && is_users(table, slot))
+        rows.insert(approval_of(slot));
+    }
+  }
+  // Its own approvals are never deleted. To clear an older value takes a new one, which is written
+  // before that value goes. And an approved value goes only if the donor has a newer change.
+  const state::Table& table = keeper.table(own);
+  bool clears_a_value = false;
+  const auto own_rows = table.changed_after(topic, Seq(), SIZE_MAX);
+  for (const auto& [seq, slot] : own_rows) {
+    const ApprovalRecordPtr record = table.approvals().record_in(slot);
+    if (record && slot == approval_of(record->subject)) rows.insert(slot);
+    if (!needs_approvals || slot == term_slot || !is_users(table, slot) || rows.contains(slot))
+      continue;
+    const ApprovalRecordPtr its = table.approvals().record_in(approval_of(slot));
+    const ApprovalRecordPtr donors =
+        donor ? keeper.table(donor->source).approvals().record_in(approval_of(slot)) : nullptr;
+    if (its && !its->is_unsigned() && (!donors || donors->rank() <= its->rank())) rows.insert(slot);
+    clears_a_value |= !its;
+    rows.insert(approval_of(slot));
+  }
+  const size_t while_clearing = own_rows.size() + !table.rows().contains(term_slot) + 1;
+  return std::max(rows.size(), clears_a_value ? while_clearing : 0);
+}
+
 const state::Row* TableCopy::donors_row(const state::Slot& slot) const {
   if (!donor_ || slot == term_slot_) return nullptr;
   const state::Rows& rows = keeper_.table(donor_->source).rows();
@@ -182,8 +223,10 @@ Result<bool> TableCopy::read_ahead(Time now) {
 Result<bool> TableCopy::copy_approved_deletion(const StoredMessage& message) {
   const std::optional<ApprovalMessage> approval = ApprovalMessage::decode(message);
   if (!approval || approval->record.content != kDeletedContent) return true;
-  const Bytes deletion =
-      Transaction{{{.is_deletion = true, .key = approval->record.deleted_key}}}.encode();
+  // A thief can write any row, so this one may name the term record, or a key that has a value.
+  const std::string& key = approval->record.deleted_key;
+  if (is_reserved_key(key) || donors_row(state::slot_of(topic_, key))) return true;
+  const Bytes deletion = Transaction{{{.is_deletion = true, .key = key}}}.encode();
   const auto seq =
       try_publish({.topic = topic_, .transaction = deletion, .origin = message.origin});
   TRY(seq);
@@ -206,10 +249,10 @@ Result<bool> TableCopy::publish_next(Time now) {
   if (auto record =
           is_record_key(old.key) ? rollout::Record::decode(as_text(old.data)) : std::nullopt) {
     records_[next.slot] = {std::string(users_key(old.key)), std::move(*record)};
-  } else if (is_approval_key(old.key) || is_copy_approval_key(old.key)) {
+  } else if (is_approval_key(old.key)) {
     const Result<bool> is_copied = copy_approved_deletion(state::decode_value(next.value)->message);
     if (!is_copied.value_or(false)) return is_copied;
-  } else {
+  } else if (!is_copy_approval_key(old.key)) {
     const auto seq = try_publish({.topic = topic_,
                                   .key = old.key,
                                   .expires_unix_ms = old.expires_unix_ms,

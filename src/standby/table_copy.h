@@ -29,6 +29,10 @@ class TableCopy {
   Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
+  // The most rows that the own table will have on the topic, with the term record. The rest is as
+  // for the constructor.
+  static size_t count_rows(std::string_view topic, Source own, const Controller* donor,
+                           const state::Keeper& keeper, bool needs_approvals);
   // The donor's keys that it could not copy, because an approved change has replaced their values.
   const std::set<state::Slot>& left_out() const { return left_out_; }
 

@@ -4,6 +4,7 @@
 #include "standby/lineage.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
+#include "wire/transaction.h"
 
 namespace toruscast::standby {
 namespace {
@@ -31,8 +32,8 @@ const std::optional<LoggedRecord>& donor_of(const Ownership& ownership, bool acc
 tl::expected<Seq, Refusal> Takeover::write(TermRecord record, bool accepts_risk) {
   record.accepts_risk = {accepts_risk};
   const Bytes data = record.encode();
-  auto seq =
-      parts_.node.publish({.topic = topic_, .key = kTermKey, .data = data, .origin = asker_});
+  auto seq = parts_.node.publish_for_takeover(
+      {.topic = topic_, .key = kTermKey, .data = data, .origin = asker_});
   if (!seq) return seq;
   parts_.node.mark_awaited();
   return written_ = *seq;
@@ -163,38 +164,27 @@ bool Takeover::takes_row(Source donor, const state::Row& row) const {
   return donor == parts_.own || !state::is_withheld(*parts_.settings.controller(donor), row);
 }
 
-size_t Takeover::count_keys_from(Source donor) const {
-  const state::Slot term_slot = state::slot_of(topic_, kTermKey);
-  const state::Table& table = parts_.keeper.table(donor);
-  const bool needs_approvals =
-      parts_.settings.approved_topics.find(topic_, parts_.settings.manifest);
-  size_t keys = 0;
-  for (const auto& [slot, row] : table.rows()) {
-    if (row.topic != topic_ || slot == term_slot || !takes_row(donor, row)) continue;
-    // The copy of a value from before approvals were required gets a record, which takes a key.
-    const bool gains_record =
-        needs_approvals && !is_reserved_key(row.key.value_or("")) &&
-        !table.approvals().record_in(slot) &&
-        !table.rows().contains(state::slot_of(topic_, approval_key(as_text(slot))));
-    keys += gains_record ? 2 : 1;
-  }
-  return keys;
-}
-
 Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
   const state::Table& own = parts_.keeper.table(parts_.own);
   const size_t of_other_topics =
       own.rows().size() - own.changed_after(topic_, Seq(), SIZE_MAX).size();
-  const size_t keys = of_other_topics + 1 + (donor ? count_keys_from(donor->source()) : 0);
+  const Settings& settings = parts_.settings;
+  const size_t keys =
+      of_other_topics +
+      (donor && donor->source() == parts_.own
+           ? 1 + count_keys(own, topic_)
+           : TableCopy::count_rows(
+                 topic_, parts_.own, donor ? settings.controller(donor->source()) : nullptr,
+                 parts_.keeper, settings.approved_topics.find(topic_, settings.manifest)));
   // What the donor keeps past a lowered limit may change hands, with a term record.
   const size_t donors = donor ? parts_.keeper.table(donor->source()).rows().size() : 0;
-  const size_t limit = parts_.settings.max_state_keys;
+  const size_t limit = settings.max_state_keys;
   if (fits(donors > limit ? donors + 1 : 0, keys, limit) && keys <= parts_.keeper.max_keys())
     return donor ? check_room_for_blobs(donor->source()) : Result<>();
   return fail(
       "this controller would keep {} keys, with one for its term, and `max_state_keys` is {}; "
       "raise that limit in the manifest",
-      keys, parts_.settings.max_state_keys);
+      keys, limit);
 }
 
 Result<> Takeover::check_room_for_blobs(Source donor) const {
@@ -235,6 +225,18 @@ bool Takeover::must_renew(const Ownership& ownership, Time now) const {
          check_fences() && parts_.owners.age(topic_, now) <= kFreshFor;
 }
 
+// StandbyService admits no client's write once this node has the higher claim.
+bool Takeover::mark_end_of_writes(const Ownership& ownership) {
+  const std::optional<Term> claim = hand_over_.unfinished_claim(ownership, parts_.own);
+  if (!claim || claim == ended_) return true;
+  const std::string key = hand_over_key(*claim);
+  const Bytes deletion = Transaction{{{.is_deletion = true, .key = key}}}.encode();
+  const auto seq = parts_.node.publish_for_takeover({.topic = topic_, .transaction = deletion});
+  if (!seq && seq.error().kind != Refusal::kInvalid) return false;
+  ended_ = claim;
+  return true;
+}
+
 Time Takeover::step(Time now) {
   const Result<Ownership> ownership = current_ownership();
   if (!ownership) {
@@ -249,7 +251,8 @@ Time Takeover::step(Time now) {
     donor_.reset();
     copy_.reset();
     obstacle_.clear();
-    return Time::max();
+    return ownership->owner() || mark_end_of_writes(*ownership) ? Time::max()
+                                                                : now + kLookAgainAfter;
   }
   const Result<bool> has_more = advance(*ownership, now);
   obstacle_ = has_more ? "the keys are being copied" : has_more.error();
@@ -259,11 +262,13 @@ Time Takeover::step(Time now) {
 
 Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
   const LoggedRecord own = **parts_.owners.record_of(topic_, parts_.own);
+  const Result<> is_handed_over = hand_over_.await_others(ownership, now);
   // planted: a-copy-does-not-wait-for-its-claim
   if (!donor_ && parts_.owners.uncontested(topic_, parts_.own, now).index < own.index)
     return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
   TRY(check_fences());
   TRY(check_donor(ownership, accepts_risk_));
+  if (!copy_) TRY(is_handed_over);
   if (const auto& donor = donor_of(ownership, accepts_risk_);
       !donor || donor->source() != parts_.own)
     return copy_keys(ownership, now);
@@ -307,7 +312,7 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   // Only now does its own table have all that an earlier try has published.
   if (!copy_) {
     copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
-                  std::bind_front(&Node::publish, &parts_.node), parts_.blobs, asker_);
+                  std::bind_front(&Node::publish_for_takeover, &parts_.node), parts_.blobs, asker_);
   }
   const Result<TableCopy::Progress> progress =
       copy_->step(parts_.quorum.settled_seq(parts_.own), now);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/node.h"
+#include "standby/hand_over.h"
 #include "standby/owners.h"
 #include "standby/table_copy.h"
 
@@ -25,7 +26,8 @@ struct ControllerParts {
 
 // A takeover is three records in the controller's own table:
 //
-//   1. It claims a term above all that it knows of, and waits until that entry is uncontested.
+//   1. It claims a term above all that it knows of, and waits until that entry is uncontested
+//      and the deposed controller has handed over.
 //   2. It notes that its rows are being replaced, and copies those of the highest term.
 //   3. It notes that it holds the keys, which begins its term.
 //
@@ -34,7 +36,9 @@ struct ControllerParts {
 class Takeover {
  public:
   Takeover(const ControllerParts& parts, std::string topic)
-      : parts_(parts), topic_(std::move(topic)) {}
+      : parts_(parts),
+        topic_(std::move(topic)),
+        hand_over_(parts.settings, parts.keeper, parts.owners, topic_) {}
 
   // Returns its term, which is a new one unless its own is already the highest. After a refusal
   // that is not kInvalid, ask again. With `accepts_risk` it takes the newest keys that it can find,
@@ -61,10 +65,11 @@ class Takeover {
   std::optional<Source> find_member_with_keys(const std::optional<LoggedRecord>& holder) const;
   Result<> check_fences() const;
   bool takes_row(Source donor, const state::Row& row) const;
-  size_t count_keys_from(Source donor) const;
   Result<> check_room(const std::optional<LoggedRecord>& donor) const;
   Result<> check_room_for_blobs(Source donor) const;
   bool must_renew(const Ownership& ownership, Time now) const;
+  // False if it must try again.
+  bool mark_end_of_writes(const Ownership& ownership);
   // Returns whether there is more to do at once.
   Result<bool> advance(const Ownership& ownership, Time now);
   Lineage lineage_of_copy(const Ownership& ownership, const Controller* donor) const;
@@ -73,7 +78,9 @@ class Takeover {
 
   const ControllerParts parts_;
   const std::string topic_;
-  Seq written_;  // the last record's seq
+  HandOver hand_over_;
+  std::optional<Term> ended_;  // the last claim for which it has marked the end of its writes
+  Seq written_;                // the last record's seq
   bool accepts_risk_ = false;
   // The origin of all that it publishes but the copies. It has none if nobody has asked since the
   // controller started.

@@ -14,6 +14,21 @@ Refusal lacks_state() {
       "see the runbook on ToruscastStateMissing"};
 }
 
+// It leaves room for `repeated_from`, since any stamp may have to be repeated after a restart.
+bool fits_in_entry(Stamp stamp, const TermClaims& claims) {
+  stamp.repeated_from = kFirstManifest;
+  return encode_stamp(stamp, claims).size() <= kMaxStampBytes;
+}
+
+Refusal keeps_too_many_topics() {
+  return {
+      Refusal::kInvalid,
+      fmt::format("this controller has no room for another topic. It keeps up to {}, also those "
+                  "that it has handed to a standby, and one that needs approvals may count "
+                  "twice. Drop one, or give this topic to another controller",
+                  kMaxStateTopics)};
+}
+
 }  // namespace
 
 bool StateDigester::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
@@ -74,15 +89,20 @@ bool StateDigester::choose_topics(const Stamp& earlier) {
     if (awaits_trees_) return !tree_in(earlier, each.first);
     return !should_keep(each.first) && !has_keys_to_keep(each.first);
   });
+  chosen_under_ = controller_.terms_since;
+  roots_ = roots_under(chosen_under_, {.topics = topics, .approval_roots = earlier.approval_roots});
   // A topic is kept from entry 1 if no earlier message can have had it, so that an absent key is
   // certain.
   for (const std::string& topic : controller_.state_topics) {
     const bool is_late = last_seq > Seq() && (controller_.ever_had(topic, last_version) ||
                                               controller_.generation() > Generation());
-    if (topics.size() < kMaxStateTopics) topics.emplace(topic, is_late ? next : Index(1));
+    Stamp wider{.topics = topics, .approval_roots = earlier.approval_roots};
+    wider.topics.emplace(topic, is_late ? next : Index(1));
+    wider.approval_roots = roots_under(chosen_under_, wider);
+    if (wider.topics.size() > kMaxStateTopics || !fits_in_entry(wider, claims_)) continue;
+    topics = std::move(wider.topics);
+    roots_ = std::move(wider.approval_roots);
   }
-  chosen_under_ = controller_.terms_since;
-  roots_ = roots_under(chosen_under_, {.topics = topics, .approval_roots = earlier.approval_roots});
   dropped_ = dropped_after(earlier, topics, last_seq);
   const bool has_changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
@@ -98,12 +118,16 @@ Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   const bool has_seq = named_good_seq(controller_) > Seq();
   const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
   const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
-  if (!(has_seq || wants_trees) || has_false_stamp(controller_))
+  // An attacker may have filled its stamp, which then has no room to say that it is repeated.
+  const bool can_repeat =
+      fits_in_entry({.topics = revoked.topics, .approval_roots = revoked.approval_roots}, claims_);
+  if (!(has_seq || wants_trees) || has_false_stamp(controller_) || !can_repeat)
     return {.dropped = std::move(revoked.dropped)};
   awaits_trees_ = !has_seq;
   // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
   std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });
   revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());
+  if (!fits_in_entry(revoked, claims_)) revoked.dropped.clear();
   return revoked;
 }
 
@@ -163,10 +187,7 @@ std::optional<Refusal> StateDigester::admit(const StoredMessage& message, Index 
   }
   if (!draft_->topics().contains(message.topic)) {
     if (!should_keep(message.topic)) return std::nullopt;
-    return Refusal{Refusal::kInvalid,
-                   fmt::format("this controller already keeps {} other topics, which is the most; "
-                               "take one of them out of its `topics`",
-                               kMaxStateTopics)};
+    return keeps_too_many_topics();
   }
   if (!message.targets.empty()) {
     return Refusal{Refusal::kInvalid,
@@ -178,15 +199,6 @@ std::optional<Refusal> StateDigester::admit(const StoredMessage& message, Index 
         Refusal::kInvalid,
         "every node keeps this topic as state, and only an order can wait for a message"};
   }
-  // check() has judged a transaction as a whole, so none is stopped after its first message.
-  if (message.change.before == 0 && !message.change.is_deletion &&
-      draft_->rows().size() >= key_limit_for(message) &&
-      !draft_->rows().contains(slot_of(message.topic, message.key))) {
-    return Refusal{Refusal::kInvalid, fmt::format("this controller already keeps {} keys, which is "
-                                                  "max_state_keys; delete one, or publish "
-                                                  "under one of them, or on another controller",
-                                                  settings_.max_state_keys)};
-  }
   draft_->put({index, seq, message}, false);
   if (message.key == kTermKey) note_claim(message);
   if (is_approval_key(message.key) && !message.change.is_deletion) {
@@ -197,38 +209,91 @@ std::optional<Refusal> StateDigester::admit(const StoredMessage& message, Index 
   return std::nullopt;
 }
 
-// A takeover has been judged as a whole before its claim, and must not stop halfway at a limit that
-// has been lowered.
-size_t StateDigester::key_limit_for(const StoredMessage& message) const {
-  const bool is_of_takeover =
-      settings_.standby_groups.contains(message.topic) &&
-      (message.key == kTermKey || being_taken_over_.contains(message.topic));
-  return is_of_takeover ? keeper_.max_keys() : settings_.max_state_keys;
+tl::expected<std::vector<MessageView>, Refusal> StateDigester::prepare(
+    const MessageView& request, std::span<const MessageView> changes, PublishedBy by) {
+  for (const MessageView& change : changes) {
+    if (auto refusal = by == PublishedBy::kClient ? check_client_may_write(change) : std::nullopt)
+      return tl::unexpected(std::move(*refusal));
+  }
+  auto approvals = approvals_for(request, changes, by);
+  if (!approvals || !draft_ || !draft_->topics().contains(request.topic)) return approvals;
+  std::optional<Refusal> refusal = check_room_in_table(*approvals, changes, by);
+  if (!refusal && (!approvals->empty() || request.key == kTermKey))
+    refusal = check_room_in_stamp(request.topic);
+  if (refusal) return tl::unexpected(std::move(*refusal));
+  return approvals;
 }
 
-// See standby/term_record.h for the record's fields.
-void StateDigester::note_claim(const StoredMessage& term_record) {
-  // Before the topic has a standby, any of its publishers can use that key.
-  const auto group = settings_.standby_groups.find(term_record.topic);
-  if (group == settings_.standby_groups.end()) return;
-  const auto member = group->second.members.find(controller_.source);
-  if (member == group->second.members.end()) return;
-  const size_t slot = member->second.claim_slot;
+// A client may also delete what is left of approvals or terms once the topic has neither.
+std::optional<Refusal> StateDigester::check_client_may_write(const MessageView& change) const {
+  const std::string_view key = change.key;
+  if (!is_reserved_key(key) || is_record_key(key) || is_copy_key(key)) return std::nullopt;
+  const bool is_in_use =
+      key == kTermKey ? settings_.standby_groups.contains(change.topic)
+                      : settings_.approved_topics.find(change.topic, settings_.manifest) != nullptr;
+  if (change.change.is_deletion && !is_in_use) return std::nullopt;
+  return Refusal{Refusal::kInvalid, "that key is reserved"};
+}
 
+// The table must have room after each message, and the approvals go ahead of any deletion. A
+// takeover has been judged as a whole before its claim, and must not stop halfway at a limit that
+// has been lowered.
+std::optional<Refusal> StateDigester::check_room_in_table(std::span<const MessageView> approvals,
+                                                          std::span<const MessageView> changes,
+                                                          PublishedBy by) const {
+  const size_t limit = by == PublishedBy::kTakeover ? keeper_.max_keys() : settings_.max_state_keys;
+  const Rows& rows = draft_->rows();
+  if (rows.size() + approvals.size() + changes.size() <= limit) return std::nullopt;
+  size_t keys = rows.size();
+  size_t most = keys;
+  for (const MessageView& message : std::array{approvals, changes} | std::views::join) {
+    if (rows.contains(slot_of(message.topic, message.key))) --keys;
+    if (!message.change.is_deletion) ++keys;
+    most = std::max(most, keys);
+  }
+  if (fits(rows.size(), most, limit)) return std::nullopt;
+  return Refusal{
+      Refusal::kInvalid,
+      fmt::format("this controller would keep {} keys{}, and its max_state_keys is {}; delete "
+                  "some, or raise that limit",
+                  most, approvals.empty() ? "" : ", with one for each key's approvals",
+                  settings_.max_state_keys)};
+}
+
+// The manifest's rule leaves out the topics that this controller has handed on, which stay in its
+// stamp. The topic's root and claim are counted together, so that no takeover stops halfway.
+std::optional<Refusal> StateDigester::check_room_in_stamp(std::string_view topic) const {
+  Stamp stamp{.topics = draft_->topics(), .approval_roots = roots_};
+  if (const auto* term = settings_.approved_topics.find(topic, settings_.manifest)) {
+    stamp.approval_roots.try_emplace(
+        approval_tree_id(topic, tree_since(*term, controller_, settings_.manifest)));
+  }
+  TermClaims claims = claims_;
+  if (const auto slot = claim_slot(topic)) claims.resize(std::max(claims.size(), *slot + 1));
+  const bool grows = stamp.approval_roots.size() > roots_.size() || claims.size() > claims_.size();
+  if (!grows || fits_in_entry(std::move(stamp), claims)) return std::nullopt;
+  return keeps_too_many_topics();
+}
+
+std::optional<size_t> StateDigester::claim_slot(std::string_view topic) const {
+  const auto group = settings_.standby_groups.find(topic);
+  if (group == settings_.standby_groups.end()) return std::nullopt;
+  const auto member = group->second.members.find(controller_.source);
+  if (member == group->second.members.end() || member->second.claim_slot >= kMaxTermClaims)
+    return std::nullopt;
+  return member->second.claim_slot;
+}
+
+// A term record begins with the term that it claims.
+void StateDigester::note_claim(const StoredMessage& term_record) {
+  const std::optional<size_t> slot = claim_slot(term_record.topic);
   TermClaim claim{controller_.generation()};
   Bytes scratch;
   Reader in(decompress(term_record.data, scratch));
   in(claim.version, claim.number);
-  if (!in.ok() || slot >= kMaxTermClaims) return;
-  claims_.resize(std::max(claims_.size(), slot + 1));
-  claims_[slot] = std::max(claims_[slot], claim);
-
-  Source source;
-  uint8_t keys = 0;
-  TermClaim held{claim.generation};
-  in(source, keys, held.version, held.number);
-  being_taken_over_.erase(group->first);
-  if (held != claim) being_taken_over_.insert(group->first);
+  if (!in.ok() || !slot) return;
+  claims_.resize(std::max(claims_.size(), *slot + 1));
+  claims_[*slot] = std::max(claims_[*slot], claim);
 }
 
 std::optional<Refusal> StateDigester::check(std::string_view topic,
@@ -252,15 +317,7 @@ std::optional<Refusal> StateDigester::check(std::string_view topic,
     return refuse(fmt::format("a condition does not hold: the key `{}` is at seq {}, and not {}",
                               key, found, seq));
   }
-  size_t keys = rows.size();
-  for (const Transaction::Operation& operation : transaction.operations) {
-    if (rows.contains(slot_of(topic, operation.key))) --keys;
-    if (!operation.is_deletion) ++keys;
-  }
-  if (fits(rows.size(), keys, settings_.max_state_keys)) return std::nullopt;
-  return refuse(
-      fmt::format("this controller would keep {} keys, and its max_state_keys is {}; delete some",
-                  keys, settings_.max_state_keys));
+  return std::nullopt;
 }
 
 Bytes StateDigester::stamp() const {

@@ -37,8 +37,9 @@ class StateDigester final : public Stamper {
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   std::optional<Refusal> check(std::string_view topic,
                                const Transaction& transaction) const override;
-  tl::expected<std::vector<MessageView>, Refusal> approvals_for(
-      const MessageView& request, std::span<const MessageView> changes) override;
+  tl::expected<std::vector<MessageView>, Refusal> prepare(const MessageView& request,
+                                                          std::span<const MessageView> changes,
+                                                          PublishedBy by) override;
   Bytes stamp() const override;
 
   // Returns when to call it again.
@@ -57,7 +58,9 @@ class StateDigester final : public Stamper {
   Topics still_kept(const Stamp& stamp) const;
   bool choose_topics(const Stamp& earlier);
   Stamp as_successor(Stamp revoked, const Header& last);
-  size_t key_limit_for(const StoredMessage& message) const;
+  std::optional<Refusal> check_client_may_write(const MessageView& change) const;
+  // Nothing if the topic has no standbys, or the stamp has no place for this controller's claim.
+  std::optional<size_t> claim_slot(std::string_view topic) const;
   void note_claim(const StoredMessage& term_record);
   // Those of the roots that belong to a tree of that version.
   ApprovalRoots roots_under(ManifestVersion version, const Stamp& stamp) const;
@@ -66,8 +69,12 @@ class StateDigester final : public Stamper {
                                                             std::string_view topic) const;
   bool has_repeated_trees() const;
   bool lacks_approvals(std::string_view topic, const Slot& slot) const;
-  std::optional<Refusal> check_room(std::span<const MessageView> approvals,
-                                    std::span<const MessageView> changes) const;
+  tl::expected<std::vector<MessageView>, Refusal> approvals_for(
+      const MessageView& request, std::span<const MessageView> changes, PublishedBy by);
+  std::optional<Refusal> check_room_in_table(std::span<const MessageView> approvals,
+                                             std::span<const MessageView> changes,
+                                             PublishedBy by) const;
+  std::optional<Refusal> check_room_in_stamp(std::string_view topic) const;
   bool should_keep(std::string_view topic) const;
   bool has_keys_to_keep(std::string_view unlisted_topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
@@ -85,9 +92,8 @@ class StateDigester final : public Stamper {
   std::optional<Table> draft_;
   DroppedTopics dropped_;
   ApprovalRoots roots_;
-  std::vector<WrittenApproval> written_;                 // for the last publish
-  TermClaims claims_;                                    // A successor keeps them too.
-  std::set<std::string, std::less<>> being_taken_over_;  // topics whose claimed term has not begun
+  std::vector<WrittenApproval> written_;  // for the last publish
+  TermClaims claims_;                     // A successor keeps them too.
 };
 
 }  // namespace toruscast::state

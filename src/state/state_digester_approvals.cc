@@ -62,16 +62,12 @@ bool StateDigester::lacks_approvals(std::string_view topic, const Slot& slot) co
 }
 
 tl::expected<std::vector<MessageView>, Refusal> StateDigester::approvals_for(
-    const MessageView& request, std::span<const MessageView> changes) {
+    const MessageView& request, std::span<const MessageView> changes, PublishedBy by) {
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
   const std::string_view topic = request.topic;
   const ApprovedTopics::Term* term = settings_.approved_topics.find(topic, settings_.manifest);
-  for (const MessageView& change : changes) {
-    const bool is_reserved = is_approval_key(change.key) && (term || !change.change.is_deletion);
-    if (is_reserved) return refuse(Refusal::kInvalid, "that key is reserved");
-  }
   if (!term) {
     if (request.approvals.empty()) return {};
     return refuse(Refusal::kInvalid,
@@ -92,35 +88,15 @@ tl::expected<std::vector<MessageView>, Refusal> StateDigester::approvals_for(
                   "this controller lacks part of its approvals, and is asking its neighbours");
   }
 
-  ApprovalWriter writer(
-      *term, controller_.source, draft_->approvals().tree_to_change(topic, since), settings_,
-      keeper_, settings_.standby_groups.contains(topic) && being_taken_over_.contains(topic));
+  ApprovalWriter writer(*term, controller_.source, draft_->approvals().tree_to_change(topic, since),
+                        settings_, keeper_, by == PublishedBy::kTakeover);
   auto written = writer.write(changes, request.approvals);
   if (!written) return tl::unexpected(std::move(written.error()));
   written_ = *std::move(written);
   std::vector<MessageView> approvals;
   for (const auto& [key, data] : written_)
     approvals.push_back({.topic = topic, .key = key, .data = data, .origin = request.origin});
-  if (auto refusal = check_room(approvals, changes)) return tl::unexpected(std::move(*refusal));
   return approvals;
-}
-
-// An entry with an approval and without its change would not be valid, so admit() must take both.
-std::optional<Refusal> StateDigester::check_room(std::span<const MessageView> approvals,
-                                                 std::span<const MessageView> changes) const {
-  if (approvals.empty()) return std::nullopt;
-  const auto is_new = [this](const MessageView& message) {
-    return !message.change.is_deletion &&
-           !draft_->rows().contains(slot_of(message.topic, message.key));
-  };
-  const size_t added = std::ranges::count_if(approvals, is_new) +  //
-                       std::ranges::count_if(changes, is_new);
-  const size_t keys = draft_->rows().size() + added;
-  if (added == 0 || keys <= key_limit_for(uncompressed(approvals.front()))) return std::nullopt;
-  return Refusal{Refusal::kInvalid,
-                 fmt::format("this controller would keep {} keys, with one for each key's "
-                             "approvals, and its max_state_keys is {}; raise that",
-                             keys, settings_.max_state_keys)};
 }
 
 }  // namespace toruscast::state

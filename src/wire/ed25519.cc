@@ -3,6 +3,7 @@
 #include <array>
 
 #include "wire/codec.h"
+#include "wire/ed25519_keys.h"
 #include "wire/schemes.h"
 
 namespace toruscast {
@@ -94,9 +95,7 @@ class Ed25519Verifier final : public Verifier {
 };
 
 KeyBytes generate() {
-  INVARIANT(sodium_init() >= 0);
-  Bytes seed(crypto_sign_SEEDBYTES);
-  randombytes_buf(seed.data(), seed.size());
+  const Bytes seed = generate_ed25519_secret();
   const Ed25519Signer signer(seed);
   return {seed, {signer.public_key().begin(), signer.public_key().end()}};
 }

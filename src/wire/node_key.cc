@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "wire/codec.h"
+#include "wire/ed25519_keys.h"
 #include "wire/key_text.h"
 
 namespace toruscast {
@@ -24,9 +25,8 @@ struct ExpandedKey {
 }  // namespace
 
 NodeKeyPair generate_node_key() {
-  INVARIANT(sodium_init() >= 0);
   NodeKeyBytes secret;
-  randombytes_buf(secret.data(), secret.size());
+  std::ranges::copy(generate_ed25519_secret(), secret.begin());
   return {node_key_text(secret), node_key_text(node_public_key(secret))};
 }
 

@@ -16,6 +16,8 @@ constexpr uint8_t kCopyNumbers = 10;  // whose tags are the digits
 // After these two comes the slot of a key or of a copy. See wire/approval_tree.h.
 constexpr char kApprovalTag = '!';
 constexpr char kCopyApprovalTag = '"';
+// After this one comes a term. Such a key is only ever deleted: see standby/hand_over.h.
+constexpr char kHandOverTag = '^';
 // It holds a controller's standby::TermRecord, and no client is ever given it.
 constexpr std::string_view kTermKey{"\0rollout\0@", 10};
 

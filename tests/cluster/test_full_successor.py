@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import PATIENCE_S, known_issue, succeed
+from harness import PATIENCE_S, succeed
 from test_deletions_after_a_fence import FenceTest, RevokedOwnerTest
 from test_standby import TOPIC
 
@@ -10,7 +10,6 @@ from test_standby import TOPIC
 class FullSuccessor(FenceTest):
     INVENTORY = "max_state_keys = 2\n" + RevokedOwnerTest.INVENTORY + f'standby_topics = ["{TOPIC}"]\n'
 
-    @known_issue("this controller is renewing its term")
     def test_it_can_delete_a_key(self) -> None:
         self.revoke(self.put(self.revoked, "old"))
         self.put(self.revoked, "new")
@@ -18,6 +17,10 @@ class FullSuccessor(FenceTest):
         succeed("toruscast", "config", "show", "--save", base, "--socket", self.other.socket)
         self.sign_and_push(self.other, "--base", base, "--state-of", "cn0", "--good-state-until", 0)
         self.revoked.command("delete", TOPIC, "old", "--timeout", PATIENCE_S)
+        self.revoked.publish(b"newer", topic=TOPIC, key="new")
+        self.other.command("take-over", TOPIC)
+        self.assertEqual(self.other.command("list", TOPIC).split(), [b"new"])
+        self.assertEqual(self.other.command("get", TOPIC, "new"), b"newer")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import os
 import subprocess
 import unittest
 
-from harness import known_issue, run, succeed, wait_until
+from harness import run, succeed, wait_until
 from manifests import change_manifest, manifest_version, setting, sign
 from test_deletions_after_a_fence import FenceTest, RevokedOwnerTest
 from test_site import INVENTORY
@@ -67,12 +67,11 @@ class RevokedOwner(LaterGoodSeqTest):
         self.assert_fails(self.try_to_set_good_seq(good), "it restores nothing")
 
 
-class KnownIssueOfAFormerOwner(LaterGoodSeqTest):
+class FormerOwner(LaterGoodSeqTest):
     INVENTORY = (INVENTORY.replace('"policy"]', f'"{TOPIC}", "mine"]') + f'state_topics = ["{TOPIC}", "mine"]\n'
                  f'[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstandby_topics = ["{TOPIC}"]\n'
                  f'[[controller]]\nhost = "cn8"\nstandby_topics = ["{TOPIC}"]\n')
 
-    @known_issue("no key of the topics")
     def test_a_good_seq_passes_though_a_topic_that_it_had_lost_has_changed_hands(self) -> None:
         first = self.put(self.revoked, "a")
         self.other.command("take-over", TOPIC)

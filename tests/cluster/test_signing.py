@@ -64,6 +64,49 @@ class Offline(SigningTest):
             self.assertTrue(line.endswith(end), line)
         self.assertEqual(lines[-1], "source 0 on cn0: retire the topic policy")
 
+    def test_a_secret_in_the_place_of_a_public_key_is_refused_and_not_shown(self):
+        def make(use):
+            public = succeed("toruscast", "key", "make", use, self.dir / f"{use}.key").decode().strip()
+            return public, (self.dir / f"{use}.key").read_text().strip()
+
+        def approved_by(key):
+            return setting(approval=[{"topic": "policy", "approvers": [key], "needed": 1}])
+
+        def assert_refused(where):
+            for done in (self.try_sign(), run("toruscast", "init", self.inventory)):
+                self.assert_fails(done, f"{where} is not a public key")
+                self.assertNotIn(b"ed25519:", done.stdout + done.stderr)
+
+        edit_inventory(self.site, controller_setting("cn0", state_topics=["policy"]))
+        for use, where, edit in (("approver", "`approvers` of policy", approved_by),
+                                 ("site", "key 1 of `site_keys`", lambda key: setting(site_keys=[key]))):
+            public, secret = make(use)
+            edit_inventory(self.site, edit(secret))
+            assert_refused(where)
+            edit_inventory(self.site, edit(public))
+        for use in ("node", "signing"):
+            record = self.site / "keys/cn0.toml"
+            before = record.read_text()
+            record.write_text(f'{use} = "{make(use)[1]}"\n')
+            assert_refused(f"`{use}` in keys/cn0.toml")
+            record.write_text(before)
+        self.start_over()
+        edit_inventory(self.site, setting(site_keys=[(self.dir / "site.key").read_text().strip()]))
+        self.assert_fails(run("toruscast", "init", self.inventory), "is not a public key")
+
+    def test_it_says_when_the_other_keepers_of_an_approved_topic_must_publish_again(self):
+        def warns(*edits):
+            return any("WITHHOLD the other keepers' values" in line for line in self.shown(*edits))
+
+        key = succeed("toruscast", "key", "make", "approver", self.dir / "approver.key").decode().strip()
+        second = controller_setting("cn4", topics=["jobs", "policy"], state_topics=["policy"])
+        self.assertFalse(warns(controller_setting("cn0", state_topics=["policy"]), second,
+                               setting(approval=[{"topic": "policy", "approvers": [key], "needed": 1}])))
+        self.assertTrue(warns(controller_setting("cn4", topics=["jobs"], state_topics=[])))
+        self.assertFalse(warns(second))
+        self.assertFalse(warns(without_controller("cn4")))
+        self.assertTrue(warns(controller_setting("cn4", topics=["jobs"])))
+
     def test_it_changes_no_file_of_a_host_and_neither_does_init_afterwards(self):
         before = {file: text for file, text in self.files().items() if "hosts" in file.parts}
         sign(self, topics("jobs"))

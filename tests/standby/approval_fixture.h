@@ -23,8 +23,9 @@ class ThiefStamper final : public Stamper {
     table.put({index, seq, message}, false);
     return std::nullopt;
   }
-  tl::expected<std::vector<MessageView>, Refusal> approvals_for(
-      const MessageView&, std::span<const MessageView>) override {
+  tl::expected<std::vector<MessageView>, Refusal> prepare(const MessageView&,
+                                                          std::span<const MessageView>,
+                                                          PublishedBy) override {
     if (!record) return {};
     const std::string_view slot = as_text(record->subject);
     written_ = {is_for_copy ? copy_approval_key(slot) : approval_key(slot),

@@ -1,6 +1,6 @@
 // Writers and readers go on while the topic changes hands, and nodes fail. Each seed is another
 // run.
-#include "tests/standby/standby_world.h"
+#include "tests/standby/approval_fixture.h"
 
 namespace toruscast::lab {
 namespace {
@@ -83,11 +83,123 @@ TEST_P(Churn, NothingThatWasAcknowledgedOrReadIsLost) {
   EXPECT_EQ(world.violation(), "");
 }
 
+// The topic needs approvals, and its writers never wait for an answer. No node fails, and nothing
+// is published again, so each key must at rest have its last acknowledged change or a later one.
+class ApprovedChurn : public Approvals, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr size_t kKeys = 40;
+  struct Key {
+    std::vector<std::string> changes{"absent"};  // all that were admitted, as `get` would give them
+    size_t acknowledged = 0;
+  };
+
+  void write_for(Duration time) {
+    for (const Time end = world.clock().now() + time; world.clock().now() < end;) {
+      for (const Source source : {a, b, c}) write(source);
+      world.run_for(random.spread(500us, 8ms));
+    }
+  }
+  void write(Source source) {
+    if (at(source).standby()->check_publish({.topic = kShared})) return;
+    const std::string name = fmt::format("key-{}", random.below(keys_in_use));
+    const Value value = random.one_in(5) ? Value() : std::to_string(++writes);
+    const bool is_approved = !random.one_in(4);
+    std::string text;
+    for (const Approval& each : is_approved ? approve(name, value) : Signed())
+      text += approval_to_text(each);
+    const Bytes deletion = Transaction{{{true, name}}}.encode();
+    MessageView message{.topic = kShared, .transaction = deletion};
+    if (value) message = {.topic = kShared, .key = name, .data = as_bytes(*value)};
+    message.approvals = as_bytes(text);
+    Key& key = keys[name];
+    const auto refusal = world.send(source, message, [&key, change = key.changes.size()] {
+      key.acknowledged = std::max(key.acknowledged, change);
+    });
+    if (refusal) {
+      EXPECT_FALSE(is_approved && refusal->kind == Refusal::kInvalid) << refusal->reason;
+    } else {
+      EXPECT_TRUE(is_approved) << name;
+      key.changes.push_back(value.value_or("absent"));
+    }
+  }
+
+  void delay_links(Source source, Duration incoming, Duration outgoing) {
+    const NodeId node = world.host(source);
+    for (const NodeId neighbour : world.neighbours(node)) {
+      world.network().set_extra_delay(neighbour, *world.shape().port_to(neighbour, node), incoming);
+      world.network().set_extra_delay(node, *world.shape().port_to(node, neighbour), outgoing);
+    }
+  }
+  void take_over_under_load(std::initializer_list<Source> takers) {
+    std::vector<const StandbyWorld::Request*> requests;
+    for (const Source source : takers) requests.push_back(&world.ask(source));
+    for (const StandbyWorld::Request* request : requests) {
+      for (int turn = 0; turn < 400 && !request->outcome; ++turn) write_for(50ms);
+      ASSERT_TRUE(request->outcome) << request->request.obstacle();
+    }
+  }
+  // The owner then renews its term.
+  void remove_under_load(Source standby) {
+    const auto is_removed = std::make_shared<bool>(false);
+    write_until(is_removed);
+    take_topic_from(standby);
+    world.run_for(200ms);
+    *is_removed = true;
+    ASSERT_TRUE(world.add_standby(standby));
+  }
+  void write_until(const std::shared_ptr<bool>& ends) {
+    if (*ends) return;
+    write(owner());
+    world.clock().at(world.clock().now() + 500us, [=, this] { write_until(ends); });
+  }
+  Source owner() { return at(a).owners().ownership(kShared)->newest.source; }
+
+  Random random{GetParam()};
+  std::map<std::string, Key> keys;
+  size_t keys_in_use = 4;
+  size_t writes = 0;
+};
+
+TEST_P(ApprovedChurn, EveryAcknowledgedChangeStaysInForce) {
+  // There is just room for each key, its approvals and the term record.
+  ASSERT_TRUE(
+      world.change([](Manifest& manifest) { manifest.site.max_state_keys = 2 * kKeys + 1; }));
+  for (int episode = 0; episode < 6 && !HasFailure(); ++episode) {
+    write_for(random.spread(10ms, 100ms));
+    keys_in_use = std::min(kKeys, keys_in_use + 8);
+    std::vector<Source> others{a, b, c};
+    std::erase(others, owner());
+    if (random.one_in(2)) std::swap(others[0], others[1]);
+    switch ((GetParam() + episode) % 3) {
+      case 0:
+        remove_under_load(others[0]);
+        break;
+      case 1:
+        delay_links(owner(), random.spread(2ms, 200ms), random.spread(2ms, 200ms));
+        take_over_under_load({others[0]});
+        break;
+      default:
+        delay_links(others[0], {}, random.spread(2ms, 400ms));
+        take_over_under_load({others[0], others[1]});
+    }
+    write_for(random.spread(1ms, 20ms));
+    world.run_for(1s);
+    world.mend();
+    world.run_for(1s);
+    for (const auto& [name, key] : keys) {
+      const std::vector possible(key.changes.begin() + key.acknowledged, key.changes.end());
+      EXPECT_THAT(possible, testing::Contains(get(name))) << name << " in episode " << episode;
+    }
+  }
+  EXPECT_TRUE(std::ranges::any_of(keys, [](auto& each) { return each.second.acknowledged > 0; }));
+}
+
 uint64_t seeds() {
   const char* const wanted = std::getenv("TORUSCAST_TAKEOVER_SEEDS");
   return wanted ? std::stoull(wanted) : 16;
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, Churn, testing::Range<uint64_t>(1, seeds() + 1));
+INSTANTIATE_TEST_SUITE_P(Seeds, ApprovedChurn, testing::Range<uint64_t>(1, seeds() / 2 + 1));
 
 }  // namespace
 }  // namespace toruscast::lab

@@ -32,9 +32,9 @@ class Standby : public testing::Test {
     const auto row = rows.find(state::slot_of(kShared, key));
     return row != rows.end() && row->second.seq > after;
   }
-  // As a client of a controller that does not know, or does not care, that it is deposed.
+  // As a controller that does not know, or does not care, that it is deposed. It can write any key.
   void force(Source source, const MessageView& message) {
-    ASSERT_TRUE(at(source).node().publish(message));
+    ASSERT_TRUE(at(source).node().publish_for_takeover(message));
   }
   void take_topic_from(Source source) {
     ASSERT_TRUE(world.change(source, [](ControllerPolicy& policy) {

@@ -84,18 +84,18 @@ void StandbyWorld::serve_clients() {
   }
 }
 
-bool StandbyWorld::admit(Source source, const MessageView& message,
-                         std::optional<VersionAudit::Version> version) {
+std::optional<Refusal> StandbyWorld::send(Source source, const MessageView& message,
+                                          std::function<void()> on_acknowledged) {
   Replica* replica = serving(host(source));
-  if (!replica || !replica->standby() || replica->standby()->check_publish(message, source))
-    return false;
+  if (!replica || !replica->standby()) return Refusal{Refusal::kNotReady, "it is down"};
+  if (auto refusal = replica->standby()->check_publish(message, source)) return refusal;
   const auto seq = replica->node().publish(message);
-  if (!seq) return false;
+  if (!seq) return seq.error();
   const publish::Pending pending = replica->publishes()->pending(*seq, kShared,
                                                                  /*wants_early_answer=*/false);
   replica->publishes()->note_admitted(pending);
-  admitted_[source].push_back({version, pending});
-  return true;
+  admitted_[source].push_back({std::nullopt, pending, std::move(on_acknowledged)});
+  return std::nullopt;
 }
 
 bool StandbyWorld::write(Source source) {
@@ -119,7 +119,8 @@ bool StandbyWorld::write(Source source) {
        {false, "head", as_bytes(data)}},
       {{"head",
         parent.pending.seq}}}.encode();
-  if (!admit(source, {.topic = kShared, .transaction = transaction}, version)) return false;
+  if (send(source, {.topic = kShared, .transaction = transaction}, {})) return false;
+  admitted_[source].back().version = version;
   audit.add(*parent.version);
   return true;
 }
@@ -129,7 +130,7 @@ bool StandbyWorld::put(Source source, const std::string& key, const std::string&
   const MessageView message{.topic = kShared, .key = key, .data = as_bytes(data)};
   bool is_admitted = false;
   const auto is_answered = [&] {
-    is_admitted = is_admitted || admit(source, message, std::nullopt);
+    is_admitted = is_admitted || !send(source, message, {});
     return is_admitted && admitted_[source].empty();
   };
   return run_until(is_answered, kPatience) && unknown_answers == before;
@@ -140,13 +141,14 @@ void StandbyWorld::collect_answers(Source source) {
   Replica* replica = waiting.empty() ? nullptr : serving(host(source));
   if (replica && !replica->standby()) waiting.clear();
   for (; replica && !waiting.empty(); waiting.pop_front()) {
-    const auto& [version, pending] = waiting.front();
+    const auto& [version, pending, on_acknowledged] = waiting.front();
     const publish::Answer answer =
         replica->publishes()->answer(pending, nullptr, /*is_in_the_way=*/false, clock().now());
     // Its clients outwait an outage of the quorum.
     if (answer.kind == publish::Answer::kWait || answer.kind == publish::Answer::kUnsettled) return;
     unknown_answers += answer.kind == publish::Answer::kUnknown;
     if (answer.kind == publish::Answer::kUnknown) continue;
+    if (on_acknowledged) on_acknowledged();
     const std::string broken = version ? audit.acknowledged(*version, clock().now()) : "";
     if (!broken.empty()) ledger().violate("source {}: {}", source, broken);
   }

@@ -28,6 +28,10 @@ class StandbyWorld : public ChangingWorld {
   // Outside the audit. It returns once the value is acknowledged.
   [[nodiscard]] bool put(Source source, const std::string& key, const std::string& data);
 
+  // Outside the audit, and it does not wait for the answer.
+  std::optional<Refusal> send(Source source, const MessageView& message,
+                              std::function<void()> on_acknowledged);
+
   struct Request {
     Source source;
     standby::TakeoverRequest request;
@@ -60,6 +64,7 @@ class StandbyWorld : public ChangingWorld {
   struct Admitted {
     std::optional<VersionAudit::Version> version;
     publish::Pending pending;
+    std::function<void()> on_acknowledged{};
   };
   struct Reading {
     standby::LoggedRecord owner;
@@ -72,7 +77,6 @@ class StandbyWorld : public ChangingWorld {
   Replica* serving(NodeId node);
   void serve_clients();
   void collect_answers(Source source);
-  bool admit(Source source, const MessageView& message, std::optional<VersionAudit::Version>);
   Result<Reading> begin_read(NodeId node);
   // Nothing while it has to wait.
   Result<std::optional<Reading>> poll_read(NodeId node);

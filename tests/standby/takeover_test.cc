@@ -88,9 +88,10 @@ TEST_F(Standby, APublishOfAnEarlierTermIsNotAcknowledgedInALaterOne) {
 
 TEST_F(Standby, OnlyTheOwnerTakesPublishesAndNoneOfItsRecord) {
   EXPECT_THAT(at(b).standby()->check_publish({.topic = kShared})->reason, HasSubstr("21 owns"));
-  EXPECT_TRUE(at(a).standby()->check_publish({.topic = kShared, .key = kTermKey}));
+  EXPECT_EQ(world.send(a, {.topic = kShared, .key = kTermKey}, {}).value().kind, Refusal::kInvalid);
   const Bytes deletion = Transaction{{{true, kTermKey}}}.encode();
-  EXPECT_TRUE(at(a).standby()->check_publish({.topic = kShared, .transaction = deletion}));
+  EXPECT_EQ(world.send(a, {.topic = kShared, .transaction = deletion}, {}).value().kind,
+            Refusal::kInvalid);
   EXPECT_FALSE(at(b).standby()->check_publish({.topic = "routes"}));
 }
 

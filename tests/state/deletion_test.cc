@@ -248,10 +248,13 @@ TEST(Tombstones, AreBoundedInNumberAndInBytes) {
 TEST_F(Deletion, MakesRoomForThePutsOfItsTransaction) {
   for (size_t key = 0; key < kDefaultStateKeys; ++key) put(std::to_string(key));
   const auto check = [&](std::string_view deleted) {
-    return author_.digester->check("routes", {.operations = {{false, "new"}, {true, deleted}}});
+    const MessageView request{.topic = "routes"};
+    const Transaction transaction{.operations = {{false, "new"}, {true, deleted}}};
+    return author_.digester->prepare(request, transaction.messages(request), PublishedBy::kClient);
   };
-  EXPECT_FALSE(check("7"));
-  EXPECT_THAT(check("absent").value().reason, HasSubstr("would keep 4097 keys"));
+  EXPECT_TRUE(check("7"));
+  ASSERT_FALSE(check("absent"));
+  EXPECT_THAT(check("absent").error().reason, HasSubstr("would keep 4097 keys"));
 }
 
 }  // namespace

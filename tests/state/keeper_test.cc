@@ -537,6 +537,27 @@ TEST(StateDigester, OfASuccessorStillNamesWhatUsedToBeState) {
   EXPECT_EQ(stamp.dropped, (DroppedTopics{{"routes", Seq(1)}, {"policy", Seq(2)}}));
 }
 
+TEST(StateDigester, OfASuccessorDoesNotRepeatAStampThatAnAttackerHasFilled) {
+  Author author;
+  const Header header = author.publish("routes", "a", "1")->header();
+  Stamp full{.topics = {{"routes", Index(1)}}, .fingerprint = {1}};
+  full.topics.emplace(std::string(kMaxStampBytes - encode_stamp(full).size() - 12, 'x'), Index(1));
+  ASSERT_EQ(encode_stamp(full).size(), kMaxStampBytes);
+  Bytes body;
+  append_stored(body, uncompressed({.topic = "launch"}));
+  append_stamp(body, encode_stamp(full));
+  author.last = Entry::seal(header, body, ClusterId(), Unsigned());
+
+  author.controller.keys.push_back({.starts_after = author.last->id(), .good_state_until = Seq(1)});
+  author.controller.terms_since = ++author.settings.manifest;
+  SimDisk disk(1);
+  Keeper without_the_table(disk);
+  without_the_table.apply(*author.last);
+  StateDigester successor(without_the_table, author.settings, kKeeping);
+  successor.resume(author.last, {});
+  EXPECT_LE(successor.stamp().size(), kMaxStampBytes);
+}
+
 TEST(StateDigester, RefusesTargetsOnlyOnATopicThatItKeeps) {
   Author author;
   StoredMessage message{.topic = "routes", .targets = as_bytes("some nodes")};
