@@ -68,6 +68,11 @@ class Reporter {
   // fails.
   void passed_orders(uint32_t source, const std::string& topic, uint64_t seq,
                      uint64_t last_in_hand);
+  // In place of that, or with it: the program is done with the source's orders up to `seq`, but for
+  // `held`, which are in rising order. A program that gives such marks should begin with one for
+  // seq 0, before its first keep_alive().
+  void holds_orders(uint32_t source, const std::string& topic, uint64_t seq,
+                    const std::vector<uint64_t>& held);
   // The program shows as stuck, with this phrase, until it gives an empty one.
   void overdue(const std::string& topic, std::string_view phrase);
 
@@ -80,7 +85,10 @@ class Reporter {
   // for each refusal, it returns why the daemon takes no reports from this program.
   std::optional<std::string> keep_alive();
   // The program is stopping on purpose. Without this call, it shows as dead until it is back.
+  // If the daemon restarts within the hour, as in a reboot, the program is expected back.
   void leave();
+  // The same for a program whose work is done. It is not expected back after a reboot.
+  void leave_for_good();
 
  private:
   struct Parts;

@@ -111,6 +111,8 @@ void ApplyAudit::note_begun(const client::Delivery& delivery, bool /*is_on_trial
   if (fate->is_value) {
     check_value(name, *fate);
   } else {
+    if (fate->is_blamed)
+      violate("false excuse", "begins {}, whose job it has failed", to_text(name));
     check_once(name, *fate);
     check_turn(name, *fate);
     check_prerequisites(name, *fate);
@@ -226,15 +228,29 @@ void ApplyAudit::note_said(const std::string& line) {
   const bool is_expiry = says("#:# has expired");
   const bool is_crash = !is_expiry && says("the order #:# was interrupted");
   const bool is_copy = numbers.empty() && says("the order #:# is a copy of #:#");
-  if (numbers.empty() && !says("the order #:# is not run")) return;
+  const bool is_unmet =
+      numbers.empty() && says("the order #:# is not run: it was to run after #:#");
+  if (numbers.empty() && !says("the order #:# is not run: it has expired")) return;
   Fate* order = find({Source(numbers[0]), Seq(numbers[1])});
   if (!order) return expect(false);
   const Fate* first = is_copy ? find({Source(numbers[2]), Seq(numbers[3])}) : nullptr;
   expect(is_expiry  ? has_expired(*order)
          : is_crash ? was_ever_killed_
          : is_copy  ? first && are_copies(first->message, order->message)
-                    : !order->message.after.empty());
+         : is_unmet ? blame({Source(numbers[2]), Seq(numbers[3])})
+                    : has_expired(*order));
   order->is_named = true;
+}
+
+// Whether a job may fail for that message. An order that is blamed must not begin later either.
+bool ApplyAudit::blame(MessageName awaited) {
+  Fate* fate = find(awaited);
+  if (!fate || fate->is_value) return true;
+  fate->is_blamed = true;
+  const bool may_be_forgotten = keeps_few_results_ || first_process_of_cursor_ > 0;
+  // A crash may have hidden the success, and a copy may have expired or lie in a gap.
+  const bool is_known_success = fate->succeeded_in && !fate->is_named;
+  return !fate->is_running && (may_be_forgotten || !is_known_success);
 }
 
 void ApplyAudit::name_range(Source source, Seq first, Seq last) {

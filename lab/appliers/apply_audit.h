@@ -24,6 +24,8 @@ class ApplyAudit final : public ApplyObserver {
   void note_kill() override;
   // The cursor has been removed, or a backup has been put in its place.
   void note_other_cursor();
+  // The node drops results for room.
+  void note_few_results() { keeps_few_results_ = true; }
   // The source's values so far may be withheld from now on, and so may all until the next call.
   void note_revoking(Source source) { void_until_[source] = Seq(UINT64_MAX); }
   void note_fenced(Source source) { void_until_[source] = world_.ledger().last_seq(source); }
@@ -56,6 +58,7 @@ class ApplyAudit final : public ApplyObserver {
     bool may_repeat = false;
     bool is_named = false;  // `apply` has said that it is not run
     bool owes_result = false;
+    bool is_blamed = false;  // A job that was to run after it has been thrown away.
   };
 
   void read_ledger();
@@ -65,6 +68,7 @@ class ApplyAudit final : public ApplyObserver {
   void check_once(MessageName name, const Fate& order);
   void check_turn(MessageName name, const Fate& order);
   void check_prerequisites(MessageName name, const Fate& order);
+  bool blame(MessageName awaited);
   void name_range(Source source, Seq first, Seq last);
   bool has_expired(const Fate& order) const;
   bool has_succeeded(const Fate& order) const;
@@ -90,6 +94,7 @@ class ApplyAudit final : public ApplyObserver {
   uint64_t orders_begun_ = 0;
   bool was_asked_to_stop_ = false;  // this process
   bool was_ever_killed_ = false;
+  bool keeps_few_results_ = false;
 };
 
 }  // namespace toruscast::lab

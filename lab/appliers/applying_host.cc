@@ -28,6 +28,10 @@ ApplyingHost::ApplyingHost(World& world, NodeId node, uint64_t seed)
     if (process_) process_->look_at_descriptors();
   };
   daemon_.on_report = std::bind_front(&ApplyAudit::note_report, &audit_);
+  if (seed % 3 == 0) {
+    daemon_.keep_few_results(256 << seed / 3 % 4);
+    audit_.note_few_results();
+  }
 }
 
 std::string ApplyingHost::describe() const {

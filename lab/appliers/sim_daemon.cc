@@ -135,7 +135,7 @@ class SimDaemon::Session final : private read::ReplySink {
   bool handle(const request::GetSlot& request) { return ask_state(request); }
   bool handle(const request::Get& request) { return ask_state(request); }
   bool handle(const request::AskPrerequisite& request) {
-    const auto found = find_wait_status({request.source, request.seq}, replica_.reads(), now());
+    const auto found = find_wait_status({request.source, request.seq}, replica_.reads());
     return found && answer(reply::Prerequisite{found->verdict, found->reason});
   }
   bool handle(const request::BeginApplying& request) {
@@ -196,8 +196,14 @@ void SimDaemon::hang_up() {
   machine_.wake();
 }
 
+void SimDaemon::keep_few_results(size_t bytes) {
+  most_result_bytes_ = bytes;
+  if (replica_) replica_->result_store().set_most_result_bytes(bytes);
+}
+
 void SimDaemon::note_started(Replica& replica) {
   replica_ = &replica;
+  replica.result_store().set_most_result_bytes(most_result_bytes_);
   feed_.emplace(replica).note_opened(clock_.wall());
 }
 

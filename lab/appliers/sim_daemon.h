@@ -29,6 +29,9 @@ class SimDaemon final : private LocalClients {
   // The clients have died. What they have written can still be read.
   void hang_up();
 
+  // The node keeps only a few results, also after a restart.
+  void keep_few_results(size_t bytes);
+
   Registry registry{std::in_place};
   // A connection may have become readable.
   std::function<void()> on_output;
@@ -50,6 +53,7 @@ class SimDaemon final : private LocalClients {
   Replica* replica_ = nullptr;  // while the node runs
   std::optional<LogFeed> feed_;
   std::list<Session> sessions_;
+  size_t most_result_bytes_ = results::ResultStore::kMaxResultBytes;
   bool may_have_input_ = false;
 };
 

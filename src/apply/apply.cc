@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "apply/apply.h"
+#include "apply/order_marks.h"
 #include "apply/order_reader.h"
 #include "apply/process_runner.h"
 #include "apply/ran_orders_file.h"
@@ -59,6 +60,7 @@ class Applier {
   }
 
   Result<> run() {
+    announce_order_marks(options_.topics, reporter_);
     reporter_.wait_for_name();
     TRY(check_name());
     while (true) {
@@ -78,8 +80,10 @@ class Applier {
     TRY(cursor_.save());
     report_last_version();
     TRY(cursor_.save());  // with what the answer has said
+    if (reader_) report_progress();
     // Any other end must show in the node's health.
-    if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
+    if (obstacle_ && counted_ >= options_.count) reporter_.leave_for_good();
+    if (is_stopping_) reporter_.leave();
     unsaved_results_.drop_saved();
     TRY(cursor_.save());
     TRY(obstacle_);
@@ -203,10 +207,7 @@ class Applier {
     stop_reading_at(reader_->refresh());
     // A trial that was left behind may end before the cursor's witnesses have spoken.
     for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);
-    for (const Source source : reader_->checked()) {
-      unsaved_results_.report_leftovers(source);
-      report_passed_orders(source);
-    }
+    report_progress();
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();
     refresh_at_ = client::env().now() + (!reader_->is_subscribed()    ? kPollEvery
@@ -214,13 +215,12 @@ class Applier {
                                                                       : kRefreshEvery);
   }
 
-  // It must follow the results of those orders, or the node would take them for passed over.
-  void report_passed_orders(Source source) {
-    const Place& place = cursor_.places.at(source);
-    const Seq in_hand = place.unfinished.empty() ? place.after() : place.unfinished.rbegin()->first;
-    if (in_hand == Seq()) return;
-    for (const std::string& topic : options_.topics)
-      reporter_.passed_orders(source.value, topic, place.after().value, in_hand.value);
+  void report_progress() {
+    for (const Source source : reader_->checked()) {
+      unsaved_results_.report_leftovers(source);
+      report_order_marks(options_.topics, source, cursor_.places.at(source),
+                         /*is_giving_up=*/!obstacle_, reporter_);
+    }
   }
 
   void refresh_after_failure() {

@@ -7,7 +7,7 @@
 #include "client/failed_start.h"
 #include "client/sharing.h"
 #include "toruscast/results.h"
-#include "wire/report_notes.h"
+#include "wire/held_orders.h"
 
 namespace toruscast::client {
 namespace {
@@ -154,6 +154,7 @@ struct Reporter::Parts {
 
   std::string socket;
   Bytes greeting;
+  std::optional<std::string> first_topic;  // A note must name one.
   std::optional<Connection> connection;
   Time connect_at = Time::min();
   Time keep_alive_at = Time::min();
@@ -186,6 +187,7 @@ Reporter::Reporter(std::string socket, const std::string& name,
                                   .topics = {topics.begin(), topics.end()},
                                   .only = {{keys, prefixes}}};
   parts_->greeting = encode(greeting);
+  if (!topics.empty()) parts_->first_topic = topics.front();
   parts_->exchange();
 }
 
@@ -284,6 +286,14 @@ void Reporter::passed_orders(uint32_t source, const std::string& topic, uint64_t
                     PassedOrders{Seq(seq), Seq(last_in_hand)}.to_note());
 }
 
+void Reporter::holds_orders(uint32_t source, const std::string& topic, uint64_t seq,
+                            const std::vector<uint64_t>& held) {
+  const auto lock = parts_->begin_call();
+  HeldOrdersNote note{Seq(seq)};
+  for (const uint64_t each : held) note.seqs.emplace_back(each);
+  parts_->send_note(topic, Source(source), HeldOrdersNote::kPrefix, note.to_note());
+}
+
 void Reporter::overdue(const std::string& topic, std::string_view phrase) {
   const auto lock = parts_->begin_call();
   parts_->send_note(
@@ -317,6 +327,13 @@ std::optional<std::string> Reporter::keep_alive() {
 void Reporter::leave() {
   const auto lock = parts_->begin_call();
   if (!std::exchange(parts_->has_left, true)) parts_->flush(/*leaves=*/true);
+}
+
+void Reporter::leave_for_good() {
+  const auto lock = parts_->begin_call();
+  if (parts_->first_topic)
+    parts_->send_note(*parts_->first_topic, Source(), kDoneNote, std::string(kDoneNote));
+  leave();
 }
 
 void report_failed_start(const std::string& socket, const std::string& name,

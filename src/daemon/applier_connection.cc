@@ -7,6 +7,7 @@ namespace toruscast {
 
 using results::Outcome;
 using results::ResultStore;
+using enum ResultStore::Departure;
 
 Result<> ApplierConnection::begin(const request::BeginApplying& request, const ClientRights& rights,
                                   Time now) {
@@ -27,7 +28,7 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
       continue;
     }
     if (Result<> connected = store().connect(name, greeting, now); !connected) {
-      end(/*on_purpose=*/false);
+      end(kDied);
       return connected;
     }
     names_.push_back(std::move(name));
@@ -45,7 +46,7 @@ void ApplierConnection::note_new_rights(const ClientRights& rights) {
   request::BeginApplying again;
   for (const results::ApplierName& name : names_) again.topics.emplace_back(name.topic);
   permission_ = rights.check(again);
-  if (!permission_) end(/*on_purpose=*/true);
+  if (!permission_) end(kLeftForGood);
 }
 
 Result<> ApplierConnection::report(const request::ReportResult& request, Time now) {
@@ -72,11 +73,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
     const std::optional<PassedValues> passed = PassedValues::from_note(request.error);
     if (passed && replica_.settings().controller(request.source))
       store().note_passed(*name, request.source, *passed);
-    const std::optional<PassedOrders> orders = PassedOrders::from_note(request.error);
-    if (orders && replica_.settings().controller(request.source)) {
-      early_marks_[{name - names_.begin(), request.source}] = *orders;
-      take_early_marks();
-    }
+    take_order_mark(name - names_.begin(), request.source, request.error);
+    is_done_ |= request.error == kDoneNote;
     if (request.error.starts_with(kOverdueNote))
       store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
   }
@@ -98,10 +96,28 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
                   request.will_retry,
                   request.holds_up_others,
                   request.scope.value != kMessage,
-                  is_of_a_run && !is_idle && !is_reserved_key(request.key)},
+                  is_of_a_run && !is_idle && !is_reserved_key(request.key),
+                  request.key},
                  now);
   last_version_ = store().version();
   return {};
+}
+
+void ApplierConnection::take_order_mark(size_t place, Source source, std::string_view note) {
+  std::optional<HeldOrdersNote> mark = HeldOrdersNote::from_note(note);
+  // `apply` sends both kinds, since an older daemon knows only the second.
+  lists_held_orders_ |= mark.has_value();
+  if (const auto passed = PassedOrders::from_note(note); passed && !lists_held_orders_)
+    mark = {passed->last};
+  if (!mark) return;
+  store().expect_order_marks(names_.at(place));
+  const Seq delivered = replica_.log().delivered(source);
+  if (!replica_.settings().controller(source) && delivered == Seq()) return;
+  early_marks_.erase({place, source});
+  if (mark->last <= delivered) return store().note_passed_orders(names_.at(place), source, *mark);
+  mark->shorten(0);  // The store bounds the room for lists, and this is outside it.
+  early_marks_[{place, source}] = *mark;
+  take_early_marks();
 }
 
 // A program says each mark only once, which may be before the log has delivered that far.
@@ -119,7 +135,7 @@ bool ApplierConnection::keep_alive(const request::KeepAlive& request, Time now) 
   take_early_marks();
   for (const results::ApplierName& name : names_) store().keep_alive(name, now);
   if (request.leaves && !names_.empty()) {
-    end(/*on_purpose=*/true);
+    end(is_done_ ? kLeftForGood : kStopped);
     last_version_ = store().version();
   }
   return !request.waits_until_saved || saved_version() >= last_version_;
@@ -145,10 +161,11 @@ uint64_t ApplierConnection::saved_reports() {
   return saved_reports_;
 }
 
-void ApplierConnection::end(bool on_purpose) {
+void ApplierConnection::end(ResultStore::Departure departure) {
   early_marks_.clear();
+  lists_held_orders_ = is_done_ = false;
   for (const results::ApplierName& name : std::exchange(names_, {})) {
-    store().disconnect(name, on_purpose, clock_());
+    store().disconnect(name, departure, clock_());
   }
 }
 

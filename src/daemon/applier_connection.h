@@ -14,7 +14,7 @@ class ApplierConnection {
       : replica_(replica), clock_(std::move(clock)) {}
   ApplierConnection(const ApplierConnection&) = delete;
   ApplierConnection& operator=(const ApplierConnection&) = delete;
-  ~ApplierConnection() { end(/*on_purpose=*/false); }
+  ~ApplierConnection() { end(results::ResultStore::Departure::kDied); }
 
   Result<> begin(const request::BeginApplying& request, const ClientRights& rights, Time now);
   // A program that has lost its grant is not dead, so these two count it as having left.
@@ -33,14 +33,17 @@ class ApplierConnection {
  private:
   results::ResultStore& store() const { return replica_.result_store(); }
   uint64_t saved_version() const { return replica_.result_file().saved_version(); }
+  void take_order_mark(size_t place, Source source, std::string_view note);
   void take_early_marks();
-  void end(bool on_purpose);
+  void end(results::ResultStore::Departure departure);
 
   Replica& replica_;
   const std::function<Time()> clock_;
   std::vector<results::ApplierName> names_;
   // By the place in `names_` and the source: how far it has come, while the log is short of that.
-  std::map<std::pair<size_t, Source>, PassedOrders> early_marks_;
+  std::map<std::pair<size_t, Source>, HeldOrdersNote> early_marks_;
+  bool lists_held_orders_ = false;
+  bool is_done_ = false;  // See kDoneNote.
   Result<> permission_;
   uint64_t reports_ = 0;
   uint64_t saved_reports_ = 0;

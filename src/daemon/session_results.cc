@@ -80,9 +80,9 @@ Session::Progress Session::handle(const request::FollowResults& request, Turn tu
   return answer(reply::Refused{fed.error()});
 }
 
-Session::Progress Session::handle(const request::AskPrerequisite& request, Turn turn) {
+Session::Progress Session::handle(const request::AskPrerequisite& request, Turn) {
   const std::optional<results::WaitStatus> found =
-      find_wait_status({request.source, request.seq}, core_.reads(), turn.now);
+      find_wait_status({request.source, request.seq}, core_.reads());
   waits_for_entry_ = !found;
   return found ? answer(reply::Prerequisite{found->verdict, found->reason}) : Progress::kWaiting;
 }

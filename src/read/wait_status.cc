@@ -93,7 +93,7 @@ bool may_have_been_state(MessageName name, const std::string& topic, const Parts
           seq <= parts.version_marks.last_seq_before(source, dropped_in).value_or(seq));
 }
 
-KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& parts, Time now) {
+KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& parts) {
   const auto [source, seq] = name;
   const Cursor cursor{source, seq};
   const NextEntry next = parts.log.try_read_next({&cursor, 1});
@@ -118,7 +118,7 @@ KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& p
             .key_text = known.key_text,
             .replaced_at = last};
   }
-  if (store.may_be_in_hand(source, seq, now)) return {KnownMessage::kInHand};
+  if (store.may_be_in_hand(source, seq)) return {KnownMessage::kInHand};
   // The log waits at a hole that it is filling, and so does the table after a gap.
   const bool may_come = (!next.entry && !parts.log.lacks_all_from(cursor)) ||
                         parts.keeper.is_filling_gap(source) ||
@@ -281,19 +281,19 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, const P
 
 }  // namespace
 
-std::optional<WaitStatus> find_wait_status(MessageName name, const Parts& parts, Time now) {
+std::optional<WaitStatus> find_wait_status(MessageName name, const Parts& parts) {
   const auto [source, seq] = name;
   if (seq == Seq()) return WaitStatus{WaitStatus::kFailed, "no message has the seq 0"};
   if (parts.log.delivered(source) < seq)
     return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
-  const KnownMessage last = find_known(name, /*needs_transaction=*/true, parts, now);
+  const KnownMessage last = find_known(name, /*needs_transaction=*/true, parts);
   const std::optional<Earlier> earlier = find_earlier(name, last, parts);
   if (!earlier) return WaitStatus{WaitStatus::kWaiting, "this node is fetching it"};
   std::optional<WaitStatus> worst;
   const size_t members = earlier->is_certain ? earlier->count : 0;
   for (size_t back = 0; back <= members; ++back) {
     const MessageName each{source, seq - back};
-    const KnownMessage message = back == 0 ? last : find_known(each, false, parts, now);
+    const KnownMessage message = back == 0 ? last : find_known(each, false, parts);
     if (message.kind == KnownMessage::kBeingRead) return std::nullopt;
     if (message.kind == KnownMessage::kReserved && members > 0) continue;
     WaitStatus status = wait_status_of(each, message, parts);

@@ -9,6 +9,6 @@
 namespace toruscast::read {
 
 // Nothing while the disk is being read.
-std::optional<results::WaitStatus> find_wait_status(MessageName name, const Parts& parts, Time now);
+std::optional<results::WaitStatus> find_wait_status(MessageName name, const Parts& parts);
 
 }  // namespace toruscast::read

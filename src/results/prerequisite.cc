@@ -27,24 +27,6 @@ WaitStatus wait_status_of_failure(std::string_view subject, const NodeResult& re
                       error.empty() ? "" : ": ", error)};
 }
 
-WaitStatus wait_status_of_result(const NodeResult& result) {
-  switch (result.outcome) {
-    case Outcome::kSucceeded:
-      return {WaitStatus::kApplied};
-    case Outcome::kFailed:
-    case Outcome::kExpired:
-      return wait_status_of_failure("it", result);
-    case Outcome::kForgotten:
-      return {WaitStatus::kFailed, "this node has forgotten how it ended"};
-    case Outcome::kRunning:
-      return {WaitStatus::kWaiting, "it is still running"};
-    case Outcome::kNoApply:
-      return {WaitStatus::kWaiting, "its `apply` is not running"};
-    default:
-      return {WaitStatus::kWaiting, "it has not begun"};
-  }
-}
-
 void keep_worst(std::optional<WaitStatus>& worst, WaitStatus status) {
   if (!worst || status.verdict > worst->verdict) worst = std::move(status);
 }
@@ -82,56 +64,42 @@ Seq ResultStore::last_with_key_of(const Order& message) const {
   return last;
 }
 
-bool ResultStore::may_be_in_hand(Source source, Seq seq, Time now) const {
+bool ResultStore::may_be_in_hand(Source source, Seq seq) const {
   return std::ranges::any_of(appliers_ | std::views::values, [&](const Applier& applier) {
-    if (!applier.is_connected)
-      return !applier.has_left && now < applier.heard_at + kReconnectWithin;
+    if (!applier.has_left) return !applier.is_past(source, seq);
     const auto history = applier.histories.find(source);
-    return history != applier.histories.end() && history->second.passed_orders.last < seq &&
-           seq <= history->second.passed_orders.last_in_hand;
+    return history != applier.histories.end() && history->second.orders.holds(seq);
   });
 }
 
 WaitStatus ResultStore::wait_status_of(const Order& order) const {
-  // A latecomer came after the order, and may yet run it or pass it over.
-  std::optional<WaitStatus> of_present, of_latecomers, of_stopped;
-  const ApplierName* stopped = nullptr;
-  bool is_left_out = false;
-  bool is_passed = false;
-  for (auto each = appliers_.lower_bound({order.topic});
-       each != appliers_.end() && each->first.topic == order.topic; ++each) {
-    const auto& [name, applier] = *each;
-    const MessageId message{order.source, {order.seq}};
-    const bool has_had_it = applier.find(message) || applier.running.contains(message);
-    if (!has_had_it &&
-        applier.leaves_out(order.key, order.keys.empty() ? nullptr : order.keys.data())) {
-      is_left_out = true;
-      continue;
+  const std::optional<OrderStatus> status =
+      status_of(order, order.keys.empty() ? nullptr : order.keys.data());
+  if (!status || status->stopped || appliers_of(order.topic).empty())
+    return wait_status_of_untaken(status ? status->stopped : nullptr, /*is_left_out=*/!status);
+  switch (status->result.outcome) {
+    case Outcome::kSucceeded:
+      return {WaitStatus::kApplied};
+    case Outcome::kFailed:
+    case Outcome::kExpired: {
+      WaitStatus failure = wait_status_of_failure("it", status->result);
+      if (!status->is_pending) return failure;
+      return {WaitStatus::kWaiting, "it is to be tried again, since " + failure.reason};
     }
-    const std::optional<NodeResult> result = applier.result_of(order);
-    WaitStatus status = wait_status_of_result(result.value_or(NodeResult{Outcome::kNoApply}));
-    const auto history = applier.histories.find(order.source);
-    const bool may_be_behind = !has_had_it && history != applier.histories.end();
-    if (may_be_behind && status.verdict == WaitStatus::kWaiting &&
-        order.seq <= history->second.passed_orders.last) {
-      is_passed = true;
-    } else if (!result) {
-      stopped = &name;
-    } else {
-      const bool is_late = may_be_behind && order.seq <= history->second.joined_after;
-      keep_worst(applier.has_left ? of_stopped
-                 : is_late        ? of_latecomers
-                                  : of_present,
-                 std::move(status));
-    }
+    case Outcome::kForgotten:
+      if (status->is_pending)
+        return {WaitStatus::kWaiting, "its `apply` has not said whether it has ended"};
+      return {WaitStatus::kFailed,
+              status->was_passed_over
+                  ? "`apply` has gone past it, and this node has no result for it"
+                  : "this node has forgotten how it ended"};
+    case Outcome::kRunning:
+      return {WaitStatus::kWaiting, "it is still running"};
+    case Outcome::kNoApply:
+      return {WaitStatus::kWaiting, "its `apply` is not running"};
+    default:
+      return {WaitStatus::kWaiting, "it has not begun"};
   }
-  if (of_present) return *of_present;
-  if (of_stopped && (of_stopped->verdict == WaitStatus::kApplied || !of_latecomers))
-    return *of_stopped;
-  if (of_latecomers) return *of_latecomers;
-  if (is_passed)
-    return {WaitStatus::kFailed, "`apply` has gone past it, and this node has no result for it"};
-  return wait_status_of_untaken(stopped, is_left_out);
 }
 
 // After a trial that is not kept, the program is handed an older value of that key again.
@@ -207,9 +175,7 @@ WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
   std::optional<WaitStatus> of_present, of_stopped;
   const ApplierName* stopped = nullptr;
   bool is_left_out = false;
-  for (auto each = appliers_.lower_bound({value.topic});
-       each != appliers_.end() && each->first.topic == value.topic; ++each) {
-    const auto& [name, applier] = *each;
+  for (const auto& [name, applier] : appliers_of(value.topic)) {
     // What the file says of a program that has not been heard since may be from before a reboot.
     std::optional<WaitStatus> status = applier.has_greeted
                                            ? applier.wait_status_of(value)
@@ -223,7 +189,10 @@ WaitStatus ResultStore::wait_status_of(const AwaitedValue& value) const {
       }
       status->reason = fmt::format("the `apply` called {} {}", name.name, status->reason);
     }
-    keep_worst(applier.has_left ? of_stopped : of_present, std::move(*status));
+    // A stopped program is not waited for, but its failure on the key's newest value stands.
+    const Finished* newest = value.newest ? applier.find({value.keeper, {*value.newest}}) : nullptr;
+    const bool has_failed = newest && newest->result.outcome == Outcome::kFailed;
+    keep_worst(applier.has_left && !has_failed ? of_stopped : of_present, std::move(*status));
   }
   if (of_present || of_stopped) return of_present ? *of_present : *of_stopped;
   // Only a result is left of it, which may be that of an order, or of a topic that has been

@@ -1,7 +1,5 @@
 #include "results/store.h"
 
-#include <sysexits.h>
-
 #include <set>
 #include <utility>
 
@@ -21,6 +19,7 @@ constexpr uint8_t kDeletionsRecord = 3;  // a result whose report `covers_deleti
 // These come last in their batch. Release 0.3.0 ends a batch at a kind that it does not know, and
 // goes on with the next, so it loses nothing else.
 constexpr uint8_t kIncidentsRecord = 4;
+constexpr uint8_t kFilterRecord = 5;  // after those, for release 0.4.0
 
 // The exit code that the libraries call kInterrupted.
 constexpr int16_t kInterruptedCode = INT16_MIN;
@@ -32,10 +31,13 @@ constexpr size_t kMaxHistories = 1024;
 
 size_t bytes_of(const NodeResult& result) { return kMapNodeBytes + result.error.size(); }
 
+// The last byte says of a failure that it will be tried again, and of any other result that it is
+// unanimous. Release 0.4.0 ignores it for those.
 void write_result(Bytes& out, const Report& report) {
   Writer{out}(report.covers_deletions ? kDeletionsRecord : kResultRecord, report.source, report.seq,
               report.key, static_cast<uint8_t>(report.result.outcome), report.result.exit_code,
-              std::string_view(report.result.error), report.will_retry);
+              std::string_view(report.result.error),
+              report.result.outcome == Outcome::kFailed ? report.will_retry : report.is_unanimous);
 }
 
 std::optional<Report> read_result(uint8_t kind, Reader& in) {
@@ -45,15 +47,23 @@ std::optional<Report> read_result(uint8_t kind, Reader& in) {
   in(report.source, report.seq, report.key, outcome, report.result.exit_code, report.result.error,
      report.will_retry);
   report.result.outcome = static_cast<Outcome>(outcome);
+  if (report.result.outcome != Outcome::kFailed)
+    report.is_unanimous = std::exchange(report.will_retry, false);
   const bool is_sound = in.ok() && report.result.outcome <= Outcome::kExpired &&
                         report.result.error.size() <= kMaxErrorBytes;
   return is_sound ? std::optional(std::move(report)) : std::nullopt;
 }
 
-// With several appliers, a failure shows at once, and any other verdict waits for them all.
-int severity(Outcome outcome) {
-  if (outcome == Outcome::kFailed) return UINT8_MAX;
-  return static_cast<int>(outcome);
+void write_filter(Bytes& out, const ApplierName& name, const KeyFilter& only) {
+  Writer{out}(kFilterRecord, std::string_view(name.topic), std::string_view(name.name), only.keys,
+              only.prefixes);
+}
+
+template <class Appliers>
+size_t sum_over(const Appliers& appliers, const auto& count) {
+  size_t sum = 0;
+  for (const auto& [name, applier] : appliers) sum += count(applier);
+  return sum;
 }
 
 }  // namespace
@@ -66,11 +76,11 @@ std::string_view to_string(State state) {
 // The results, and while they are written a snapshot of them and its aligned copy.
 size_t ResultStore::most_bytes(size_t sources) {
   return 3 * kMaxResultBytes + kMaxUnsavedBytes + kLatestReports * sizeof(MessageId) +
-         kMaxTracked * kMapNodeBytes +
+         (kMaxRunning + kMaxFailing) * kMapNodeBytes + kMaxHeld * sizeof(Seq) +
          kMaxAppliers *
-             (sizeof(Applier) + KeyFilter::kMostBytes + 2 * kMaxApplierNameBytes +
+             (sizeof(Applier) + 3 * KeyFilter::kMostBytes + 2 * kMaxApplierNameBytes +
               kMaxApplierNameBytes + kMaxErrorBytes +
-              sources * (kMapNodeBytes + sizeof(History::passed) + sizeof(PassedOrders)) +
+              sources * (kMapNodeBytes + sizeof(History::passed) + sizeof(History::orders)) +
               4 * Incidents::kMaxGaps * sizeof(Incidents::Gap));
 }
 
@@ -88,6 +98,19 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
       history.joined_after = std::min(history.joined_after, last);
       history.forgotten = std::min(history.forgotten, last);
     }
+  }
+}
+
+void ResultStore::set_clock(Time now, WallTime wall_time) {
+  clock_zero_ = wall_time - (now - Time());
+  if (now < next_lasting_stop_at_) return;
+  next_lasting_stop_at_ = Time::max();
+  for (auto& [name, applier] : appliers_) {
+    if (applier.stop_is_lasting_at <= now) {
+      applier.stop_is_lasting_at = Time::max();
+      note_applier(name);
+    }
+    next_lasting_stop_at_ = std::min(next_lasting_stop_at_, applier.stop_is_lasting_at);
   }
 }
 
@@ -119,10 +142,12 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
     }
   }
   applier.note_run(greeting.run);
-  applier.has_left = false;
+  applier.has_left = applier.has_spoken = false;
+  applier.stop_is_lasting_at = Time::max();
   applier.is_connected = applier.was_connected = applier.has_greeted = true;
   applier.heard_at = now;
   applier.only = greeting.only;
+  applier.is_filter_known = applier.has_unsaved_filter = true;
   applier.stuck_after = greeting.stuck_after;
   note_applier(name);
   return {};
@@ -132,9 +157,10 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
 void ResultStore::Applier::note_run(uint64_t new_run) {
   if (std::exchange(run, new_run) == new_run) return;
   failing.clear();
+  gives_order_marks = false;
   for (History& history : histories | std::views::values) {
     history.passed.reset();
-    history.passed_orders = {};
+    history.orders = {};
     for (Finished& finished : history.results | std::views::values)
       finished.is_of_this_run = finished.has_expired_since = false;
   }
@@ -146,10 +172,25 @@ void ResultStore::note_passed(const ApplierName& name, Source source, PassedValu
     histories[source].passed = passed;
 }
 
-void ResultStore::note_passed_orders(const ApplierName& name, Source source, PassedOrders passed) {
+void ResultStore::note_passed_orders(const ApplierName& name, Source source, HeldOrdersNote held) {
+  expect_order_marks(name);
   auto& histories = appliers_.at(name).histories;
-  if (histories.size() < kMaxHistories || histories.contains(source))
-    histories[source].passed_orders = passed;
+  if (histories.size() >= kMaxHistories && !histories.contains(source)) return;
+  HeldOrdersNote& mark = histories[source].orders = {};
+  if (!held.seqs.empty()) {
+    const size_t of_others = sum_over(appliers_, [](const Applier& applier) {
+      return sum_over(applier.histories,
+                      [](const History& each) { return each.orders.seqs.size(); });
+    });
+    held.shorten(kMaxHeld - of_others);
+  }
+  mark = std::move(held);
+}
+
+void ResultStore::keep_alive(const ApplierName& name, Time now) {
+  Applier& applier = appliers_.at(name);
+  applier.heard_at = now;
+  applier.has_spoken = true;
 }
 
 void ResultStore::note_overdue(const ApplierName& name, std::string_view phrase) {
@@ -169,12 +210,6 @@ bool ResultStore::make_room_for_applier() {
   return true;
 }
 
-bool ResultStore::may_track_more() const {
-  size_t tracked = 0;
-  for (const auto& [name, each] : appliers_) tracked += each.running.size() + each.failing.size();
-  return tracked < kMaxTracked;
-}
-
 ResultStore::MessageId ResultStore::id_of(const Report& report) {
   return {report.source, {report.seq, report.covers_deletions ? report.key : KeyHash()}};
 }
@@ -182,7 +217,9 @@ ResultStore::MessageId ResultStore::id_of(const Report& report) {
 void ResultStore::note_running(Applier& applier, const Report& report, Time now) const {
   const MessageId message = id_of(report);
   const auto holds_up_others = [](const auto& each) { return each.second.holds_up_others; };
-  if (may_track_more() || applier.running.contains(message) ||
+  const size_t running =
+      sum_over(appliers_, [](const Applier& each) { return each.running.size(); });
+  if (running < kMaxRunning || applier.running.contains(message) ||
       (report.holds_up_others && std::ranges::none_of(applier.running, holds_up_others)))
     applier.running[message] = {now, report.holds_up_others, report.key};
 }
@@ -223,6 +260,8 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
     report.will_retry = false;
   }
   if (report.result.error.size() > kMaxErrorBytes) report.result.error.resize(kMaxErrorBytes);
+  report.is_unanimous = report.result.outcome != Outcome::kFailed &&
+                        ((earlier && earlier->is_unanimous) || is_unanimous(name, report));
 
   if (last_written_ != &applier) note_applier(name);
   Bytes record;
@@ -232,6 +271,16 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   latest_.emplace_back(report.source, report.seq);
   if (latest_.size() > kLatestReports) latest_.pop_front();
   put(applier, std::move(report));
+}
+
+bool ResultStore::is_unanimous(const ApplierName& name, const Report& report) const {
+  if (report.covers_deletions || !report.key_text) return false;
+  return std::ranges::all_of(appliers_of(name.topic), [&](const auto& each) {
+    if (each.first == name) return true;
+    const Finished* finished = each.second.find(id_of(report));
+    return finished ? finished->result.outcome == Outcome::kSucceeded
+                    : !each.second.only.takes(*report.key_text);
+  });
 }
 
 std::vector<std::pair<Source, Seq>> ResultStore::finished_since(uint64_t& seen) const {
@@ -276,18 +325,30 @@ void ResultStore::put(Applier& applier, Report report) {
     return;
   }
   applier.failing.erase(report.key);
-  if (report.result.outcome == Outcome::kFailed && report.will_retry &&
-      (applier.failing.empty() || may_track_more())) {
+  const bool will_retry = report.result.outcome == Outcome::kFailed && report.will_retry;
+  const auto failing = [](const Applier& each) { return each.failing.size(); };
+  if (will_retry && (applier.failing.empty() || sum_over(appliers_, failing) < kMaxFailing))
     applier.failing[report.key] = id_of(report);
-  }
   History& history = applier.histories[report.source];
   const ResultId id = id_of(report).second;
   if (const auto old = history.results.find(id); old != history.results.end()) {
     erase(applier, history, old);
   }
   applier.result_bytes += bytes_of(report.result);
-  history.results[id] = {report.key, std::move(report.result), ++history.arrivals};
+  if (report.result.outcome != Outcome::kSucceeded) note_dissent(id_of(report));
+  history.results[id] = {.key = report.key,
+                         .result = std::move(report.result),
+                         .arrival = ++history.arrivals,
+                         .will_retry = will_retry,
+                         .is_unanimous = report.is_unanimous};
   make_room_for_results();
+}
+
+void ResultStore::note_dissent(MessageId message) {
+  for (auto& [name, applier] : appliers_) {
+    if (applier.find(message))
+      applier.histories.at(message.first).results.at(message.second).is_unanimous = false;
+  }
 }
 
 void ResultStore::erase(Applier& applier, History& history,
@@ -306,7 +367,7 @@ void ResultStore::make_room_for_results() {
       total += applier.result_bytes;
       if (!largest || applier.result_bytes > largest->result_bytes) largest = &applier;
     }
-    if (total <= kMaxResultBytes) return;
+    if (total <= most_result_bytes_) return;
     const auto count = [](const auto& each) { return each.second.results.size(); };
     History& history = std::ranges::max_element(largest->histories, {}, count)->second;
     // A long job's result has a low seq and yet is new, so the newer half is spared.
@@ -314,18 +375,25 @@ void ResultStore::make_room_for_results() {
       return each.second.arrival + history.results.size() / 2 <= history.arrivals;
     });
     history.forgotten = std::max(history.forgotten, oldest->first.seq);
+    // The order may have ended since the last mark.
+    if (!oldest->second.will_retry && history.orders.holds(oldest->first.seq))
+      std::erase(history.orders.seqs, oldest->first.seq);
     erase(*largest, history, oldest);
   }
 }
 
-void ResultStore::disconnect(const ApplierName& name, bool on_purpose, Time now) {
+void ResultStore::disconnect(const ApplierName& name, Departure departure, Time now) {
   Applier& applier = appliers_.at(name);
   applier.is_connected = false;
   applier.heard_at = now;
   applier.running.clear();
   applier.overdue.clear();
-  if (!on_purpose) return;
+  if (departure == Departure::kDied) return;
   applier.has_left = true;
+  if (departure == Departure::kStopped) {
+    applier.stop_is_lasting_at = now + kStopIsLastingAfter;
+    next_lasting_stop_at_ = std::min(next_lasting_stop_at_, applier.stop_is_lasting_at);
+  }
   applier.failing.clear();
   note_applier(name);
 }
@@ -341,7 +409,7 @@ void ResultStore::note_failed_start(const ApplierName& name, Time now) {
 void ResultStore::note_refused(uint64_t run) {
   for (auto& [name, applier] : appliers_) {
     if (run != 0 && applier.run == run && !applier.is_connected && !applier.has_left)
-      disconnect(name, /*on_purpose=*/true, applier.heard_at);
+      disconnect(name, Departure::kLeftForGood, applier.heard_at);
   }
 }
 
@@ -360,113 +428,6 @@ const ResultStore::Finished* ResultStore::Applier::find(MessageId message) const
   if (history == histories.end()) return nullptr;
   const auto found = history->second.results.find(message.second);
   return found == history->second.results.end() ? nullptr : &found->second;
-}
-
-// What later results say of a state message that has none under its own seq.
-std::optional<NodeResult> ResultStore::History::implied_result(const Order& order) const {
-  const bool is_deletion = (order.deletions & 1) != 0;
-  std::optional<NodeResult> of_its_key;
-  bool is_passed = false;
-  for (const auto& [id, later] :
-       std::ranges::subrange(results.upper_bound({order.seq}), results.end())) {
-    is_passed |= id.deleted_key == kOtherKeys;
-    if (later.key != order.key) continue;
-    if (!is_deletion || id.deleted_key == KeyHash())
-      return of_its_key.value_or(NodeResult{Outcome::kSuperseded});
-    of_its_key = later.result;  // a retry may come under a higher seq than the failure did
-    if (later.result.outcome == Outcome::kSucceeded) break;
-  }
-  if (of_its_key || !is_passed) return of_its_key;
-  if (is_deletion) return NodeResult{Outcome::kSucceeded};
-  // Not even the controller remembers what this message of a transaction did.
-  if (order.key == KeyHash()) return NodeResult{Outcome::kForgotten};
-  return std::nullopt;
-}
-
-// Nothing if this applier has no result for the order, and owes none.
-std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) const {
-  if (const Finished* finished = find({order.source, {order.seq}})) {
-    // Once the node has forgotten a deletion, its retry comes under another seq.
-    const auto is_its_retry = [&](const auto& each) {
-      return each.first.seq >= order.seq && each.first.deleted_key == order.key &&
-             each.second.arrival > finished->arrival &&
-             each.second.result.outcome == Outcome::kSucceeded;
-    };
-    const bool is_mended = (order.deletions & 1) != 0 && order.key != KeyHash() &&
-                           finished->result.outcome == Outcome::kFailed &&
-                           std::ranges::any_of(histories.at(order.source).results, is_its_retry);
-    return is_mended ? NodeResult{Outcome::kSucceeded} : finished->result;
-  }
-  if (running.contains({order.source, {order.seq}})) return NodeResult{Outcome::kRunning};
-  if (const auto found = histories.find(order.source); found != histories.end()) {
-    const History& history = found->second;
-    if (order.seq <= history.forgotten) return NodeResult{Outcome::kForgotten};
-    if (!order.is_state && incidents.covers(order.source, {order.seq, order.seq}))
-      return NodeResult{Outcome::kFailed, EX_DATAERR, "it was passed over in a gap"};
-    if (auto implied = order.is_state ? history.implied_result(order) : std::nullopt)
-      return implied;
-  }
-  if (has_left) return std::nullopt;
-  return NodeResult{is_connected ? Outcome::kNotBegun : Outcome::kNoApply};
-}
-
-bool ResultStore::Applier::leaves_out(KeyHash hash, const std::string* key) const {
-  if (key) return !only.takes(*key);
-  return only.prefixes.empty() && !only.keys.empty() && hash != KeyHash() &&
-         std::ranges::none_of(only.keys, [hash](const std::string& each) {
-           return hash == hash_key(each) || hash == hash_key(record_key(each));
-         });
-}
-
-bool ResultStore::has_prefixes(const std::string& topic) const {
-  return std::ranges::any_of(appliers_, [&](const auto& each) {
-    return each.first.topic == topic && !each.second.only.prefixes.empty();
-  });
-}
-
-NodeResult ResultStore::result_of(const Order& order) const {
-  const auto key_of = [&](Seq seq) {
-    return order.seq - seq < order.keys.size() ? &order.keys[order.seq - seq] : nullptr;
-  };
-  std::optional<NodeResult> worst = result_of_message(order, key_of(order.seq));
-  Order earlier{.source = order.source, .seq = order.seq, .topic = order.topic, .is_state = true};
-  for (const KeyHash key : order.earlier_keys | std::views::reverse) {
-    earlier.seq = earlier.seq - 1;
-    earlier.key = key;
-    earlier.deletions = order.deletions >> (order.seq - earlier.seq);
-    std::optional<NodeResult> result = result_of_message(earlier, key_of(earlier.seq));
-    if (result && (!worst || severity(result->outcome) >= severity(worst->outcome)))
-      worst = std::move(result);
-  }
-  return worst.value_or(NodeResult{Outcome::kNoApply});
-}
-
-// Nothing if the topic's appliers take only other keys.
-std::optional<NodeResult> ResultStore::result_of_message(const Order& order,
-                                                         const std::string* key) const {
-  bool is_left_out = false;
-  std::optional<NodeResult> worst;
-  // An applier that came after the order counts only if none was there at the time.
-  std::optional<NodeResult> of_latecomers;
-  for (auto each = appliers_.lower_bound({order.topic});
-       each != appliers_.end() && each->first.topic == order.topic; ++each) {
-    const Applier& applier = each->second;
-    if (!applier.find({order.source, {order.seq}}) && applier.leaves_out(order.key, key)) {
-      is_left_out = true;
-      continue;
-    }
-    std::optional<NodeResult> result = applier.result_of(order);
-    if (!result) continue;
-    const bool has_had_it =
-        result->outcome <= Outcome::kExpired || result->outcome == Outcome::kRunning;
-    const auto history = applier.histories.find(order.source);
-    const bool is_late = !has_had_it && history != applier.histories.end() &&
-                         order.seq <= history->second.joined_after;
-    std::optional<NodeResult>& kept = is_late ? of_latecomers : worst;
-    if (!kept || severity(result->outcome) > severity(kept->outcome)) kept = std::move(result);
-  }
-  if (is_left_out && !worst && !of_latecomers) return std::nullopt;
-  return worst.value_or(of_latecomers.value_or(NodeResult{Outcome::kNoApply}));
 }
 
 std::pair<State, std::string> ResultStore::Applier::health(Time now, WallTime wall_time) const {
@@ -526,7 +487,8 @@ void ResultStore::write_applier(Bytes& out, const ApplierName& name, const Appli
                                 uint64_t run) {
   Writer write(out);
   write(kApplierRecord, std::string_view(name.topic), std::string_view(name.name), run,
-        applier.has_left, static_cast<uint32_t>(applier.histories.size()));
+        applier.has_left && applier.stop_is_lasting_at == Time::max(),
+        static_cast<uint32_t>(applier.histories.size()));
   for (const auto& [source, history] : applier.histories) {
     write(source, history.joined_after, history.forgotten);
   }
@@ -579,6 +541,17 @@ bool ResultStore::replay_incidents(Reader& in) {
   return true;
 }
 
+bool ResultStore::replay_filter(Reader& in) {
+  ApplierName name;
+  KeyFilter only;
+  in(name.topic, name.name, only.keys, only.prefixes);
+  const auto applier = appliers_.find(name);
+  if (!in.ok() || only.bytes() > KeyFilter::kMostBytes || applier == appliers_.end()) return false;
+  applier->second.only = std::move(only);
+  applier->second.is_filter_known = true;
+  return true;
+}
+
 void ResultStore::note_applier(const ApplierName& name) {
   Bytes record;
   last_written_ = &appliers_.at(name);
@@ -598,6 +571,10 @@ std::optional<Bytes> ResultStore::take_records() {
     if (std::exchange(applier.has_unsaved_incidents, false) && records_)
       write_incidents(*records_, name, applier);
   }
+  for (auto& [name, applier] : appliers_) {
+    if (std::exchange(applier.has_unsaved_filter, false) && records_)
+      write_filter(*records_, name, applier.only);
+  }
   return std::exchange(records_, Bytes());
 }
 
@@ -605,15 +582,21 @@ void ResultStore::write_results(Bytes& out, const Applier& applier, bool of_this
   for (const auto& [source, history] : applier.histories) {
     std::map<uint64_t, ResultId> by_arrival;
     for (const auto& [id, finished] : history.results) {
-      if (finished.is_of_this_run == of_this_run) by_arrival[finished.arrival] = id;
+      // A failure whose key has been mended counts as an earlier run's, or a start would revive it.
+      const auto failing = applier.failing.find(finished.key);
+      const bool is_over = finished.will_retry && (failing == applier.failing.end() ||
+                                                   failing->second != MessageId(source, id));
+      if ((finished.is_of_this_run && !is_over) == of_this_run) by_arrival[finished.arrival] = id;
     }
     for (const ResultId& id : by_arrival | std::views::values) {
       const Finished& finished = history.results.at(id);
-      const auto failing = applier.failing.find(finished.key);
-      const bool will_retry =
-          failing != applier.failing.end() && failing->second == MessageId(source, id);
-      write_result(out, {source, id.seq, finished.key, finished.result, will_retry,
-                         /*holds_up_others=*/true, id.deleted_key != KeyHash()});
+      write_result(out, {.source = source,
+                         .seq = id.seq,
+                         .key = finished.key,
+                         .result = finished.result,
+                         .will_retry = finished.will_retry,
+                         .covers_deletions = id.deleted_key != KeyHash(),
+                         .is_unanimous = finished.is_unanimous});
     }
   }
 }
@@ -628,6 +611,9 @@ Bytes ResultStore::snapshot() const {
     write_results(out, applier, /*of_this_run=*/true);
   }
   for (const auto& [name, applier] : appliers_) write_incidents(out, name, applier);
+  for (const auto& [name, applier] : appliers_) {
+    if (applier.is_filter_known) write_filter(out, name, applier.only);
+  }
   return out;
 }
 
@@ -637,6 +623,7 @@ void ResultStore::replay(ByteSpan records) {
     uint8_t kind = 0;
     in(kind);
     if (kind == kIncidentsRecord && replay_incidents(in)) continue;
+    if (kind == kFilterRecord && replay_filter(in)) continue;
     if (kind == kApplierRecord && (applier = replay_applier(in))) continue;
     std::optional<Report> report = read_result(kind, in);
     if (!report || !applier) return;

@@ -10,6 +10,7 @@
 #include "results/prerequisite.h"
 #include "results/record_store.h"
 #include "wire/codec.h"
+#include "wire/held_orders.h"
 #include "wire/key_filter.h"
 #include "wire/report_notes.h"
 
@@ -35,6 +36,9 @@ struct Report {
   // False if it only answers a rollout's record, or stands for keys that had nothing to undo. No
   // command has run then, so it is left out of the applier's counts.
   bool is_counted = true;
+  std::optional<std::string_view> key_text{};
+  // The store sets it. See Finished::is_unanimous.
+  bool is_unanimous = false;
 };
 // In such a report, this stands for all keys that have none: the applier had nothing to undo.
 constexpr KeyHash kOtherKeys{UINT64_MAX};
@@ -68,15 +72,22 @@ class ResultStore final : public RecordStore {
   static constexpr size_t kReservedAppliers = 16;
   static constexpr size_t kMaxResultBytes = 512 * KiB;
   static constexpr size_t kMaxUnsavedBytes = 64 * KiB;
-  // Running and failing messages, of all appliers together. Beyond these, a message is tracked only
-  // if its applier would otherwise look well.
-  static constexpr size_t kMaxTracked = 1024;
+  // These three count the messages of all appliers together. Beyond the first two, a message is
+  // tracked only if its applier would otherwise look well.
+  static constexpr size_t kMaxRunning = 4096;
+  static constexpr size_t kMaxFailing = 1024;
+  static constexpr size_t kMaxHeld = 32768;
   static constexpr Duration kSilentAfter = 10s;
   // After the daemon's start, the appliers have this long to connect again.
   static constexpr Duration kReconnectWithin = 5s;
   static constexpr size_t kFailuresInARow = 5;
   // Long enough for monitoring to see it. The warning then ends without an operator.
   static constexpr Duration kWarnOfInterruptionFor = 10min;
+  // A host that shuts down stops its programs just as an operator does. So a stop outlasts the
+  // daemon only once it has lasted this long. systemd ends a shutdown after 30 minutes.
+  static constexpr Duration kStopIsLastingAfter = 1h;
+
+  enum class Departure { kDied, kStopped, kLeftForGood };
 
   struct Greeting {
     uint64_t run = 0;        // differs between two processes
@@ -93,20 +104,26 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
+  // For the simulator, whose few orders would never fill kMaxResultBytes.
+  void set_most_result_bytes(size_t bytes) { most_result_bytes_ = bytes; }
+
   // Call it at each turn of the event loop. An interruption is dated by the wall clock.
-  void set_clock(Time now, WallTime wall_time) { clock_zero_ = wall_time - (now - Time()); }
+  void set_clock(Time now, WallTime wall_time);
 
   // Fails if that applier is connected already, or if there are too many.
   Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
-  // These seven are for an applier that is connected.
+  // These nine are for an applier that is connected.
   void report(const ApplierName& name, Report report, Time now);
   void note_skipped(const ApplierName& name, Source source, SkippedSeqs seqs);
   void note_passed(const ApplierName& name, Source source, PassedValues passed);
-  void note_passed_orders(const ApplierName& name, Source source, PassedOrders passed);
+  // From now on only this process's marks say that it is past an order.
+  void expect_order_marks(const ApplierName& name) { appliers_.at(name).gives_order_marks = true; }
+  void note_passed_orders(const ApplierName& name, Source source, HeldOrdersNote held);
   // The applier counts as stuck until this is called with an empty phrase.
   void note_overdue(const ApplierName& name, std::string_view phrase);
-  void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
-  void disconnect(const ApplierName& name, bool on_purpose, Time now);
+  // On a new connection, a program says all that it knows before its first sign of life.
+  void keep_alive(const ApplierName& name, Time now);
+  void disconnect(const ApplierName& name, Departure departure, Time now);
   // An applier that had left on purpose has tried to come back and could not, so it is dead.
   void note_failed_start(const ApplierName& name, Time now);
   // That process lives, but may no longer report. Its appliers count as having left.
@@ -115,6 +132,7 @@ class ResultStore final : public RecordStore {
   bool forget(std::string_view name);
 
   // The worst of its topic's appliers' results, so an order succeeds only if it does in them all.
+  // These two are in order_status.cc.
   NodeResult result_of(const Order& order) const;
   // Whether an answer on that topic may need the keys themselves.
   bool has_prefixes(const std::string& topic) const;
@@ -126,7 +144,7 @@ class ResultStore final : public RecordStore {
   // The latest message with the same source, topic and key that has a result here.
   Seq last_with_key_of(const Order& message) const;
   // Whether a program may have read that order, and have yet to begin it.
-  bool may_be_in_hand(Source source, Seq seq, Time now) const;
+  bool may_be_in_hand(Source source, Seq seq) const;
   // These two are as in LocalResults.
   std::vector<std::pair<Source, Seq>> finished_since(uint64_t& seen) const;
   std::vector<Seq> finished_among(Source source, const std::vector<Seq>& seqs) const;
@@ -149,9 +167,22 @@ class ResultStore final : public RecordStore {
   struct Finished {
     KeyHash key;
     NodeResult result;
-    uint64_t arrival : 62 = 0;  // its number among the results of its history
+    uint64_t arrival : 60 = 0;  // its number among the results of its history
     bool is_of_this_run : 1 = true;
     bool has_expired_since : 1 = false;  // This run has passed the message over.
+    bool will_retry : 1 = false;
+    // Each other applier had either succeeded on the message or left its key out, and none has
+    // failed on it since. That holds even when the node no longer knows the key or their filters.
+    bool is_unanimous : 1 = false;
+  };
+  // What has become of a message, in one applier or on the whole node.
+  struct OrderStatus {
+    NodeResult result;
+    // A result may yet come, or replace this one. If so, an order that waits for it goes on
+    // waiting.
+    bool is_pending = false;
+    bool was_passed_over = false;          // It is forgotten, but no result was dropped for room.
+    const ApplierName* stopped = nullptr;  // If it is set, only stopped appliers take the message.
   };
   struct Running {
     Time since;
@@ -160,12 +191,13 @@ class ResultStore final : public RecordStore {
   };
   struct History {
     Seq joined_after;
-    Seq forgotten;  // results up to this seq have been dropped for room
+    // The highest seq whose result has been dropped for room. A lower one may yet have to run.
+    Seq forgotten;
     std::map<ResultId, Finished> results;
     uint64_t arrivals = 0;
     // These two do not outlast the daemon.
     std::optional<PassedValues> passed;
-    PassedOrders passed_orders;
+    HeldOrdersNote orders;
 
     std::optional<NodeResult> implied_result(const Order& order) const;
     bool has_gone_back_from(ResultId id) const;
@@ -177,29 +209,37 @@ class ResultStore final : public RecordStore {
     std::map<KeyHash, MessageId> failing;  // and to be tried again
     size_t result_bytes = 0;
     Incidents incidents;
+    KeyFilter only;
+    bool is_filter_known = false;  // The file of release 0.4.0 does not have it.
 
     // The rest does not outlast the daemon.
     bool is_connected = false;
     bool was_connected = false;
     bool has_greeted = false;  // This daemon has heard from the process that `run` names.
+    bool has_spoken = false;   // It has said all that it knew when it connected.
+    bool gives_order_marks = false;
+    Time stop_is_lasting_at = Time::max();  // Until then the file does not say that it has left.
     std::string overdue;
-    KeyFilter only;
     Time heard_at;
     Duration stuck_after{};
     std::map<MessageId, Running> running;
     MessageId last_finished;
     bool has_unsaved_incidents = false;
+    bool has_unsaved_filter = false;
     size_t failures_in_a_row = 0;
     uint64_t succeeded = 0;
     uint64_t failed = 0;
 
     // True only if it is certain. `key` is null if only its hash is known.
     bool leaves_out(KeyHash hash, const std::string* key) const;
+    bool certainly_takes(KeyHash hash, const std::string* key) const;
+    bool is_past(Source source, Seq seq) const;
     void note_run(uint64_t new_run);
     const Finished* find(MessageId message) const;
     std::optional<WaitStatus> wait_status_of(const AwaitedValue& value) const;
     std::optional<WaitStatus> wait_status_by_mark(const AwaitedValue& value) const;
-    std::optional<NodeResult> result_of(const Order& order) const;
+    std::optional<OrderStatus> reported_status_of(const Order& order) const;
+    OrderStatus inferred_status_of(const Order& order) const;
     std::pair<ApplierStatus::State, std::string> health(Time now, WallTime wall_time) const;
   };
 
@@ -210,20 +250,28 @@ class ResultStore final : public RecordStore {
   Applier* replay_applier(Reader& in);
   void write_incidents(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_incidents(Reader& in);
+  bool replay_filter(Reader& in);
   WallTime wall_time_at(Time now) const { return clock_zero_ + (now - Time()); }
   void note_applier(const ApplierName& name);
   void note_record(const Bytes& record);
   void note_running(Applier& applier, const Report& report, Time now) const;
+  bool is_unanimous(const ApplierName& name, const Report& report) const;
   void put(Applier& applier, Report report);
+  void note_dissent(MessageId message);
   void erase(Applier& applier, History& history, std::map<ResultId, Finished>::iterator result);
   void make_room_for_results();
   bool make_room_for_applier();
-  std::optional<NodeResult> result_of_message(const Order& order, const std::string* key) const;
-  bool may_track_more() const;
+  std::optional<OrderStatus> status_of(const Order& order, const std::string* key) const;
+  auto appliers_of(const std::string& topic) const {
+    return std::ranges::subrange(appliers_.lower_bound({topic}),
+                                 appliers_.lower_bound({topic + '\0'}));
+  }
 
   std::map<ApplierName, Applier> appliers_;
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   WallTime clock_zero_;                               // when the steady clock began
+  Time next_lasting_stop_at_ = Time::max();
+  size_t most_result_bytes_ = kMaxResultBytes;
   uint64_t version_ = 0;
   std::deque<std::pair<Source, Seq>> latest_;  // of the final reports
   uint64_t final_reports_ = 0;

@@ -7,6 +7,7 @@ namespace toruscast::results::prerequisite_test {
 namespace {
 
 using enum Outcome;
+using enum ResultStore::Departure;
 using testing::HasSubstr;
 
 constexpr auto kApplied = WaitStatus::kApplied;
@@ -65,19 +66,19 @@ TEST_F(AwaitedTable, AValueFromWhichTheProgramHasGoneBackDoesNotCount) {
   EXPECT_EQ(verdict(), kWaits);
 }
 
-TEST_F(AwaitedTable, AFailureOfAStoppedProgramCountsOnlyUntilAnotherTakesItsPlace) {
-  const Order order{Source(0), Seq(7), "routes", value.key};
+TEST_F(AwaitedTable, AFailureOfAStoppedProgramCountsUntilANewerValueOrUntilItIsForgotten) {
   connect(kMirror);
   report(7, kFailed, kMirror);
-  store->disconnect(kMirror, /*on_purpose=*/true, now);
+  store->disconnect(kMirror, kStopped, now);
   EXPECT_EQ(verdict(), kUnmet);
-  EXPECT_EQ(store->wait_status_of(order).verdict, kUnmet);
   connect();
-  EXPECT_EQ(verdict(), kWaits);
-  EXPECT_EQ(store->wait_status_of(order).verdict, kWaits);
   report(7, kSucceeded);
+  EXPECT_EQ(verdict(), kUnmet);
+  value.newest = Seq(9);
   EXPECT_EQ(verdict(), kApplied);
-  EXPECT_EQ(store->wait_status_of(order).verdict, kApplied);
+  value.newest = Seq(7);
+  store->forget(kMirror.name);
+  EXPECT_EQ(verdict(), kApplied);
 }
 
 TEST_F(AwaitedTable, AFailureIsFinalOnlyIfNoNewerValueIsToCome) {
@@ -115,8 +116,8 @@ TEST_F(AwaitedTable, EveryProgramMustHaveItButOneThatHasStopped) {
   connect(kMirror);
   report(7, kSucceeded);
   EXPECT_THAT(reason(), HasSubstr("/mirror has not installed it"));
-  store->disconnect(kMirror, /*on_purpose=*/true, now);
-  store->disconnect(kRoutes, /*on_purpose=*/true, now);
+  store->disconnect(kMirror, kLeftForGood, now);
+  store->disconnect(kRoutes, kLeftForGood, now);
   EXPECT_EQ(verdict(), kApplied);
   restart_daemon();
   EXPECT_THAT(reason(), HasSubstr("has stopped"));
@@ -185,7 +186,7 @@ TEST_F(AwaitedTable, AKeyThatIsKnownByItsHashNeedsAResultAndEveryOtherMark) {
   EXPECT_EQ(verdict(), kWaits);
   store->note_passed(kMirror, Source(0), {Seq(7)});
   EXPECT_EQ(verdict(), kApplied);
-  store->disconnect(kRoutes, /*on_purpose=*/false, now);
+  store->disconnect(kRoutes, kDied, now);
   connect(kRoutes, /*run=*/2);
   store->note_passed(kRoutes, Source(0), {Seq(7)});
   EXPECT_EQ(verdict(), kUnmet);
@@ -195,7 +196,7 @@ TEST_F(AwaitedTable, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
   ASSERT_TRUE(store->connect(kRoutes, {.only = {.keys = {"other"}}}, now));
   connect(kMirror);
   store->note_passed(kRoutes, Source(0), {Seq(7)});
-  store->disconnect(kMirror, /*on_purpose=*/true, now);
+  store->disconnect(kMirror, kLeftForGood, now);
   EXPECT_EQ(verdict(), kWaits);
   store->forget(kMirror.name);
   EXPECT_EQ(verdict(), kApplied);

@@ -11,6 +11,7 @@ namespace {
 
 using State = ApplierStatus::State;
 using enum Outcome;
+using enum ResultStore::Departure;
 using testing::HasSubstr;
 
 const ApplierName kFirst{"launch", "/first"};
@@ -103,7 +104,7 @@ TEST_F(Store, SaysWhyAnOrderHasNoResultYet) {
   EXPECT_EQ(result(kRoutes, 1).outcome, kNoApply);
   report(kFirst, 1, {kRunning});
   EXPECT_EQ(result(kFirst, 1).outcome, kRunning);
-  store->disconnect(kFirst, false, now);
+  store->disconnect(kFirst, kDied, now);
   EXPECT_EQ(result(kFirst, 1).outcome, kNoApply);
 }
 
@@ -137,7 +138,7 @@ TEST_F(Store, AnOrderWaitsForADeadApplierUntilThatIsForgotten) {
   connect(kFirst);
   connect(kSecond);
   EXPECT_FALSE(store->forget("/second"));
-  store->disconnect(kSecond, false, now);
+  store->disconnect(kSecond, kDied, now);
   report(kFirst, 1, {kSucceeded});
   EXPECT_EQ(result(kFirst, 1).outcome, kNoApply);
   save();
@@ -152,7 +153,7 @@ TEST_F(Store, NoOrderWaitsForAnApplierThatHasLeftOrCameLater) {
   report(kFirst, 1, {kSucceeded});
   connect(kSecond, 1);
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
-  store->disconnect(kFirst, true, now);
+  store->disconnect(kFirst, kLeftForGood, now);
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
   report(kSecond, 2, {kSucceeded});
   EXPECT_EQ(result(kFirst, 2).outcome, kSucceeded);
@@ -327,7 +328,7 @@ TEST_F(Store, ALongJobsResultIsAmongTheNewestAlsoAfterARestart) {
 TEST_F(Store, ManyJobsHideNeitherAFailingKeyNorAStuckRun) {
   connect(kFirst);
   connect(kRoutes);
-  for (uint64_t seq = 1; seq <= ResultStore::kMaxTracked; ++seq)
+  for (uint64_t seq = 1; seq <= ResultStore::kMaxRunning; ++seq)
     store->report(kFirst, {.seq = Seq(seq), .result = {kRunning}, .holds_up_others = false}, now);
   report(kRoutes, 2000, kFailure);
   EXPECT_EQ(store->status(now).at(1).state, State::kFailing);
@@ -347,7 +348,7 @@ TEST_F(Store, AUserWithAGrantCannotTakeEveryPlace) {
 TEST_F(Store, AppliersThatHaveLeftMakeRoomAndDeadOnesDoNot) {
   for (size_t each = 0; each < ResultStore::kMaxAppliers; ++each) {
     connect({"launch", std::to_string(each)});
-    store->disconnect({"launch", std::to_string(each)}, each == 9, now);
+    store->disconnect({"launch", std::to_string(each)}, each == 9 ? kLeftForGood : kDied, now);
   }
   connect(kFirst);
   EXPECT_THAT(store->connect(kSecond, {}, now).error(), HasSubstr("forget-apply"));
@@ -425,7 +426,7 @@ TEST_F(Store, RotNeverTurnsAFailureIntoAnotherResult) {
 
 // A change to any bound belongs in docs/guide/results.md too.
 TEST_F(Store, TakesTheMemoryThatTheDocumentSays) {
-  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 2.6, 0.05);
+  EXPECT_NEAR(double(ResultStore::most_bytes(40)) / MiB, 3.9, 0.05);
 }
 
 }  // namespace

@@ -1,0 +1,151 @@
+"""`publish --after` and results, across later orders, restarts, reboots and seeding."""
+
+import shutil
+import signal
+import unittest
+
+from faults import copy_folder, start, stop
+from harness import PATIENCE_S, wait_until
+from test_orders import job, toruscast, until_there_is
+from test_waiting_orders import WaitingTest
+
+
+class RestartsTest(WaitingTest):
+    def outcome(self, seq):
+        [group] = toruscast.applied(seq, self.nodes[0].socket, until="answered", timeout=PATIENCE_S, nodes="8").groups
+        return group.outcome
+
+    def status_of(self, seq):
+        return toruscast.prerequisites([(0, seq)], self.node.socket)[0].status
+
+    def start_other(self, name, topic, program):
+        return self.spawn("apply", "--socket", self.node.socket, "--topic", topic, "--cursor", self.dir / name,
+                          "--", program)
+
+    def wait_for_appliers(self, count):
+        wait_until(lambda: [each["state"] for each in self.node.status()["appliers"]] == ["well"] * count,
+                   "the programs have connected")
+
+    def end(self, *applies):
+        for apply in applies:
+            apply.terminate()
+            apply.wait(PATIENCE_S)
+
+
+class PendingOrders(RestartsTest):
+    def test_an_order_that_waits_is_not_forgotten_for_later_ones(self):
+        self.start_installer()
+        self.start_apply()
+        self.nodes[0].publish(b'echo installed >>"$1"', "--to", 8, "--after", self.table(until_there_is(self.go)))
+        self.launch("job", "0:2")
+        # A failure with a long error takes three times the room of a success.
+        self.send(*(job("", b"printf %200s >&2; exit 1") for _ in range(1800)))
+        wait_until(lambda: self.outcome(3) == "forgotten", "results have been dropped")
+        wait_until(lambda: self.outcome(2) == "not-begun", "`apply` has said what it holds")
+        self.assert_released("job")
+
+    def test_a_trimmed_job_is_awaited_while_its_apply_has_not_spoken(self):
+        self.begin_with_a_short_log()
+        apply = self.start_apply()
+        self.send(job("stage", until_there_is(self.go) + b'; echo installed >>"$1"'))
+        self.wait_for("stage")
+        self.trim(1)
+        self.launch("job", "0:1")
+        apply.send_signal(signal.SIGSTOP)
+        stop([self.node], signal.SIGTERM)
+        start([self.node])
+        wait_until(lambda: self.node.status()["appliers"][0]["state"] == "dead", "its time to reconnect is over")
+        self.assertEqual(self.status_of(1), "waiting")
+        apply.send_signal(signal.SIGCONT)
+        self.assert_released("job")
+
+    def test_a_program_that_cannot_start_uses_up_no_job(self):
+        self.send(job("stage", until_there_is(self.go) + b'; echo installed >>"$1"'))
+        self.launch("job", "0:1")
+        self.assertEqual(self.start_other("cursor", "launch", self.dir / "missing").wait(PATIENCE_S), 1)
+        self.assertEqual(self.status_of(1), "waiting")
+        self.start_apply()
+        self.assert_released("job")
+
+    def test_a_failure_that_stops_its_apply_fails_the_job(self):
+        self.send(job("stage", b"exit 3"))
+        self.assertEqual(self.start_apply("--stop-on-failure").wait(PATIENCE_S), 1)
+        self.assertEqual(self.status_of(1), "failed")
+
+    def test_a_failure_stands_when_its_apply_is_stopped(self):
+        self.start_apply()
+        failing = self.start_other("other", "launch", "false")
+        self.wait_for_appliers(2)
+        self.send(job("stage"))
+        wait_until(lambda: self.outcome(1) == "failed", "one of the two has failed")
+        self.end(failing)
+        self.assert_unmet(self.launch("job", "0:1"), "job", "exit code 1")
+
+
+class Reboots(RestartsTest):
+    def test_after_a_clean_reboot_the_installer_is_missed_and_awaited(self):
+        applies = self.start_installer(), self.start_other("watcher", "routes", "true"), self.start_apply()
+        self.wait_for_appliers(3)
+        self.go.touch()
+        table = self.slow_table()
+        wait_until(lambda: self.status_of(1) == "applied", "the table is installed")
+        self.end(*applies)
+        stop([self.node], signal.SIGTERM)
+        self.go.unlink()
+        self.notes.write_text("")
+        start([self.node])
+        self.start_other("watcher", "routes", "true")
+        self.start_apply()
+        self.launch("job", table)
+        wait_until(lambda: b"has been gone" in self.node.try_command("check").stdout, "`check` misses the installer")
+        self.assert_held("job")
+        self.start_installer()
+        self.assert_released("job")
+
+    def test_an_apply_that_has_done_its_count_is_not_missed(self):
+        self.send(job("once"))
+        self.assertEqual(self.apply("--count", 1).returncode, 0)
+        stop([self.node], signal.SIGTERM)
+        start([self.node])
+        self.assertEqual(self.node.status()["appliers"], [])
+
+
+class Seeding(RestartsTest):
+    def seed(self, *kept):
+        giver, aside = self.nodes[7], self.dir / "aside"
+        stop([self.node, giver], signal.SIGTERM)
+        self.node.data.rename(aside)
+        copy_folder(giver.data, self.node.data)
+        for name in kept:
+            shutil.copy(aside / name, self.node.data)
+        start([self.node, giver])
+        self.node.wait_ready()
+
+    def run_one_job(self):
+        self.send(job("first"))
+        self.nodes[7].wait_delivered(0, 1)
+        wait_until(lambda: self.outcome(1) == "succeeded", "the job has run")
+
+    def test_a_node_that_keeps_its_results_knows_its_runs_and_its_dead_apply(self):
+        self.start_apply()
+        other = self.start_other("other", "launch", "true")
+        self.wait_for_appliers(2)
+        self.run_one_job()
+        self.end(other)  # It waits until its result is saved, and is expected back after the restart.
+        self.seed("results")
+        self.assertEqual(self.outcome(1), "succeeded")
+        self.send(job("second"))
+        self.wait_for("second")
+        self.assertEqual(self.outcome(2), "no-apply")
+
+    def test_one_that_has_lost_them_does_not_deny_a_run(self):
+        apply = self.start_apply()
+        self.run_one_job()
+        self.end(apply)
+        self.seed()
+        self.start_apply()
+        wait_until(lambda: self.outcome(1) == "forgotten", "`apply` has said that it is past the job")
+
+
+if __name__ == "__main__":
+    unittest.main()
