@@ -527,3 +527,9 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - In the flood `rows-wanted`, the rogue's own stream stays mute, as it had been by chance whenever that episode passed.
 - **Looser:** `forgers_raise_an_alarm` allows new messages if the stream stops at an entry for which the liars have voted truly.
 - **Looser, and shown by checks that are expected to fail:** `take_overs_lose_nothing` and `the_rest_goes_on` leave out a cut in which the nodes outside end on different entries of its controller. That is known issue 102.
+
+## When an order is pending
+
+- `AFailureOfAStoppedProgramCountsOnlyUntilAnotherTakesItsPlace` demanded that a job run although a stopped program had failed on its message. Its replacement demands that it does not.
+- `TakesTheMemoryThatTheDocumentSays` follows the new bound of 3.9 MiB.
+- The apply storm's audit is stricter on the code 69, and a third of its hosts keep few results. The seeds' random draws are the same.
