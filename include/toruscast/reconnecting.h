@@ -15,8 +15,8 @@ namespace toruscast::client {
 // tries, so that the next orders do not wait. With Wait::kSettled it is tried again, as state is.
 //
 // With the sockets of several controllers it stays with one until that fails, and then sends what
-// is unanswered through the next. An order may so be in two streams, and `apply` runs it once. See
-// docs/guide/failing-over.md.
+// is unanswered through the next. An order may so be in two streams, and `apply` runs it once. A
+// message whose topic belongs to another controller goes there. See docs/guide/failing-over.md.
 class ReconnectingPublisher {
  public:
   explicit ReconnectingPublisher(const std::string& socket = default_socket(),

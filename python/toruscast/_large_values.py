@@ -25,7 +25,7 @@ _VERIFY_TIMEOUT = 300  # the node reads all of a value before it hands it over
 
 
 class FileChanged(Refused):
-    """The daemon has part of the value, so the connection cannot be used again."""
+    """The daemon may have part of the value, so the connection cannot be used again."""
 
 
 class Upload(NamedTuple):
@@ -79,7 +79,7 @@ def open_upload(value: Value) -> Iterator[Upload]:
             while copy.tell() <= MAX_VALUE_BYTES and (piece := file.read(_PIECE_BYTES)) != b"":
                 copy.write(piece)
             if _size_and_time(file) != before or (copy.tell() and _has_true_size(file) and file.tell() != before[0]):
-                raise Refused(_FILE_CHANGED)
+                raise FileChanged(_FILE_CHANGED)
             copy.seek(0)
             file = copy
         yield _upload_of_file(file)

@@ -11,7 +11,7 @@ import struct
 import threading
 import time
 import warnings
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Literal, Optional, Union
 
 from ._approvals import Approvals, approvals_text
@@ -100,6 +100,17 @@ def _transaction_request(topic: str, put: Mapping[str, Data] | None, delete: str
 def _too_long(request: PublishRequest) -> Refused:
     return Refused(f"the message has {request.data_bytes} bytes; shorten it to at most {MAX_DATA_BYTES}, "
                    "or use publish_large()")
+
+
+@contextlib.contextmanager
+def _unknown_if_retried(id: str) -> Iterator[None]:
+    """An earlier try with this id may have read the file before it changed."""
+    try:
+        yield
+    except FileChanged as refusal:
+        if id:
+            raise Unknown(str(refusal)) from None
+        raise
 
 
 def _read_outcome(answer: Fields) -> tuple[Outcome, int]:
@@ -212,7 +223,7 @@ class Publisher(Closeable):
         While a value of over 64 KiB spreads, `on_progress` is called with the bytes sent and its size.
         """
         deadline = deadline_after(timeout)
-        with open_upload(value) as upload:
+        with _unknown_if_retried(id), open_upload(value) as upload:
             if upload.size <= MAX_DATA_BYTES:
                 request = _request(topic, key, b"".join(upload.pieces()), id, expires_unix_ms, to, only_if, after=after,
                                    approvals=approvals)

@@ -11,21 +11,19 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal
 
-from ._connection import Connection, SocketPath, TimedOut, socket_path, status
+from ._connection import Connection, SocketPath, TimedOut, socket_path
 from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
+from ._failover import HUNG_AFTER, ControllerStatus, QuorumProbe, UncertainTries, WatchedConnection
 from ._large_values import FileChanged
 from ._publisher import Outcome, Publisher, PublishRequest
 from ._subscriber import Gap, Subscriber
-from ._wire import U64, Reply, Request, extension, to_bytes
+from ._wire import U64, Fields, Reply, Request, extension, to_bytes
 
 _RETRY_EVERY = 0.1
 _MAX_KEPT_BYTES = 16 << 20
 # An id names a recent seq, and the controller cannot judge it once 65,536 other ids have followed that seq.
 _SEQ_IS_RECENT_FOR = 0.1
-# A controller that has been silent for the first time is asked for its status, and is left for the next if that
-# takes the second. One that only pushes back answers at once.
-_SUSPECT_AFTER, _HUNG_AFTER = 1, 2
 _FIRST_TRIED_AFTER_TAG = 7  # of a publish
 _NOT_ADMITTED, _ID_TOO_OLD, _UNSETTLED, _ORDER = 1, 2, 4, 8  # the flags of an Unknown
 
@@ -34,34 +32,15 @@ def _pause(until: float) -> None:
     time.sleep(max(0, min(_RETRY_EVERY, until - time.monotonic())))
 
 
-class _WatchedConnection(Connection):
-    """Its waits raise Error if the controller hangs, or says that its stream has stalled."""
-
-    def __init__(self, path: str) -> None:
-        super().__init__(path, _HUNG_AFTER)
-        self._watched = path
-
-    def _wait(self, events: int, deadline: float) -> None:
-        while (suspect_at := time.monotonic() + _SUSPECT_AFTER) < deadline:
-            with contextlib.suppress(TimedOut):
-                return super()._wait(events, suspect_at)
-            node = status(self._watched, min(_HUNG_AFTER, deadline - time.monotonic()))
-            if node["log"]["disk_hangs"]:
-                raise Error("the controller's disk hangs")
-            for source in node["sources"]:
-                if source["node"] == node["node"] and source["stall"]:
-                    raise Error(source["stall"])
-        return super()._wait(events, deadline)
-
-
 @dataclasses.dataclass
 class _Kept:
     """A message, from send() until its answer and those of all earlier messages are final.
 
     `tried_after` is a seq that the stream had reached before any try that may have been admitted. Until there
-    has been such a try, each try takes a fresh seq, and a fresh id unless the request has the caller's.
+    has been such a try, each try takes a fresh seq, and a fresh id unless the request has one.
     """
     request: PublishRequest
+    has_callers_id: bool  # so there may have been tries that this publisher knows nothing of
     id: str = ""
     tried_after: int = 0
     may_be_admitted: bool = False
@@ -69,6 +48,15 @@ class _Kept:
     outcome: Outcome | None = None
     # The `tried_after` of each other controller that may have admitted it, by its socket.
     tried_elsewhere: dict[str, int] = dataclasses.field(default_factory=dict)
+    # Once a controller has refused it for its topic, each of the others gets one try.
+    refusal: str = ""
+    refusals: int = 0
+    controllers_left: int = 0
+
+    @property
+    def name(self) -> tuple[bytes, bytes]:
+        """Its topic and its id."""
+        return Fields(self.request.head, Request.PUBLISH).data(), to_bytes(self.request.id)
 
 
 class ReconnectingPublisher(Publisher):
@@ -81,7 +69,8 @@ class ReconnectingPublisher(Publisher):
     so that the next orders do not wait. With `wait="settled"` it is tried again, as state is.
 
     `path` may be a list of several controllers' sockets. It then stays with one until that fails, and sends what is
-    unanswered through the next. An order may so be in two streams, and `apply` runs it once.
+    unanswered through the next. An order may so be in two streams, and `apply` runs it once. A message whose topic
+    belongs to another controller goes there.
     """
 
     def __init__(self, path: SocketPath | Sequence[SocketPath] = None, *, give_up_after: float = 60,
@@ -91,7 +80,11 @@ class ReconnectingPublisher(Publisher):
         self._paths = list(dict.fromkeys(map(socket_path, paths)))
         if not self._paths:
             raise ValueError("the list of sockets is empty")
+        self._topics_of_others: set[bytes] = set()  # as the present controller has last said
+        self._uncertain = UncertainTries()
+        self._failed_before = math.inf  # the deadline of the call in which a try has last failed
         for each in self._paths:
+            self._probe = QuorumProbe(self._paths, each)
             try:
                 self._learn_seq(each, math.inf)
                 super().__init__(each, wait=wait)
@@ -111,19 +104,40 @@ class ReconnectingPublisher(Publisher):
         self._has_unsettled_orders = False  # since the last acknowledgement
 
     def _open(self) -> Connection:
-        return _WatchedConnection(self._path) if self._paths[1:] else super()._open()
+        return WatchedConnection(self._path, self._probe) if self._paths[1:] else super()._open()
 
-    def _turn_to_next(self) -> None:
+    def _turn_to_next(self, deadline: float) -> None:
         """Call it while there is no connection."""
-        if not self._paths[1:]:
+        # A controller that has had only what was left of a call's time is not to blame for the timeout.
+        is_blameless = self._failed_before == deadline <= time.monotonic()
+        self._failed_before = deadline
+        if is_blameless or not self._paths[1:]:
             return
         before, self._path = self._path, self._paths[(self._paths.index(self._path) + 1) % len(self._paths)]
-        self._recent_at = -math.inf
+        self._recent_at, self._probe = -math.inf, QuorumProbe(self._paths, self._path)
         for kept in self._unwritten:
             if kept.may_be_admitted:
                 kept.tried_elsewhere[before] = kept.tried_after
             kept.may_be_admitted = self._path in kept.tried_elsewhere
             kept.tried_after = kept.tried_elsewhere.pop(self._path, 0)
+        if self._unwritten and (oldest := self._unwritten[0]).refusals:
+            oldest.controllers_left -= 1
+            if not oldest.controllers_left:
+                # A controller that has not answered may have had a try from an earlier run of the caller.
+                self._refuse(self._unwritten.popleft(), oldest.refusal,
+                             oldest.has_callers_id and oldest.refusals < len(self._paths))
+
+    def _refuse(self, kept: _Kept, reason: str, may_have_other_tries: bool = False) -> None:
+        """The one place where a message is given up for a reason that is final for this try."""
+        if may_have_other_tries or kept.may_be_admitted or kept.tried_elsewhere or self._uncertain.has_any(kept.name):
+            kept.outcome = Unknown(f"another try may have been sent, but this one is refused: {reason}")
+        else:
+            kept.outcome = Refused(reason)
+
+    def _note_uncertain(self, kept: _Kept) -> None:
+        kept.may_be_admitted = True
+        if self._paths[1:]:
+            self._uncertain.add(kept.name, self._path)
 
     def _connect(self, timeout: float = 30) -> Connection:
         connection = super()._connect(timeout)
@@ -131,19 +145,20 @@ class ReconnectingPublisher(Publisher):
         return connection
 
     def _learn_seq(self, path: SocketPath, deadline: float) -> Error | None:
-        """A recovering controller may have lost its log, so its seq is of no use. This then returns the obstacle."""
-        node = status(path, min(_HUNG_AFTER if self._paths[1:] else 5, deadline - time.monotonic()))
-        own = [source["delivered"] for source in node["sources"] if source["node"] == node["node"]]
-        if not own:
-            raise Refused(f"node {node['node']} is not a controller")
-        if node["state"] == "recovering":
-            return Error(node["reason"])
-        self._recent_seq, self._recent_at = own[0], time.monotonic()
+        """Returns why the controller is of no use, if it is not. A recovering one may have lost its log."""
+        controller = ControllerStatus(path, min(HUNG_AFTER if self._paths[1:] else 5, deadline - time.monotonic()))
+        if controller.recovery is not None:
+            return Error(controller.recovery)
+        if obstacle := self._probe.obstacle(controller, deadline):
+            return obstacle
+        self._recent_seq, self._recent_at = controller.last_seq, time.monotonic()
+        self._topics_of_others = set(map(to_bytes, controller.topics_of_others))
         return None
 
     def _forget_unanswered(self) -> None:
         self._kept.clear()
-        self._written.clear()
+        while self._written:
+            self._note_uncertain(self._written.pop())
         self._kept_bytes = 0
         self._disconnect()
 
@@ -153,17 +168,17 @@ class ReconnectingPublisher(Publisher):
     def _write(self, request: PublishRequest, deadline: float) -> None:
         if self._is_closed:
             raise Error("the publisher has been closed")
+        self._kept.append(_Kept(request, has_callers_id=bool(request.id)))
         # An id that names a seq would hold only for one controller.
         if self._paths[1:] and not request.id:
             request.id = os.urandom(16).hex()
-        self._kept.append(_Kept(request))
         self._unwritten.append(self._kept[-1])
         self._kept_bytes += len(request.head) + len(request.tail)
         try:
             self._write_unwritten(deadline)
         except Error:
             self._disconnect()
-            self._turn_to_next()
+            self._turn_to_next(deadline)
         while self._must_wait():
             self._try_oldest(deadline, only_to_send=True)
             if self._kept[0].outcome is not None:
@@ -188,10 +203,10 @@ class ReconnectingPublisher(Publisher):
 
     def _next_try(self, kept: _Kept, deadline: float) -> PublishRequest:
         request, tail = kept.request, kept.request.tail
+        if (not kept.may_be_admitted or self._paths[1:]) and time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
+            if obstacle := self._learn_seq(self._path, deadline):
+                raise obstacle
         if not kept.may_be_admitted:
-            if time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
-                if obstacle := self._learn_seq(self._path, deadline):
-                    raise obstacle
             kept.tried_after = self._recent_seq
             kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
         if request.id:
@@ -222,7 +237,7 @@ class ReconnectingPublisher(Publisher):
                 if isinstance(error, Unknown) and oldest.is_unsettled:
                     self._take_all_replies(deadline)
                 self._disconnect()
-                self._turn_to_next()
+                self._turn_to_next(deadline)
                 if oldest.outcome is not None:
                     break
                 deadline = min(deadline, time.monotonic() + self._give_up_after)
@@ -234,7 +249,7 @@ class ReconnectingPublisher(Publisher):
                     _pause(deadline)
 
     def _take_reply(self, deadline: float) -> None:
-        """Reads the answer to the oldest try on this connection, and raises it if it is Unknown."""
+        """Reads the answer to the oldest try on this connection, and raises Unknown if that try has failed."""
         outcome, flags = self._read_reply(deadline)
         if outcome is None:
             # While nothing settles, one message is enough to find out when that changes.
@@ -242,25 +257,34 @@ class ReconnectingPublisher(Publisher):
                 self._state = "open"
             return
         kept = self._written.popleft()
-        if isinstance(outcome, Refused) and kept.tried_elsewhere:
-            kept.outcome = Unknown(f"another controller may have sent it, and this one refuses it: {outcome}")
-            return
+        if isinstance(outcome, Refused):
+            return self._take_refusal(kept, str(outcome))
         if not isinstance(outcome, Unknown):
-            kept.outcome = outcome
-            if not isinstance(outcome, Refused):
-                self._state, self._has_unsettled_orders = "open", False
-            return
-        kept.is_unsettled = bool(flags & _UNSETTLED)
-        if kept.is_unsettled and self._accepts_unsettled(bool(flags & _ORDER)):
-            kept.outcome = outcome
+            kept.outcome, self._state, self._has_unsettled_orders = outcome, "open", False
             return
         if flags & _NOT_ADMITTED:
             self._written.clear()
         else:
-            kept.may_be_admitted = True
+            self._note_uncertain(kept)
+        kept.is_unsettled = bool(flags & _UNSETTLED)
+        if kept.is_unsettled and self._accepts_unsettled(bool(flags & _ORDER)):
+            kept.outcome = outcome
+            return
         if flags & _ID_TOO_OLD and (kept.may_be_admitted or to_bytes(kept.request.id).startswith(b"after:")):
             kept.outcome = outcome
         raise outcome
+
+    def _take_refusal(self, kept: _Kept, reason: str) -> None:
+        """Only one for the topic is not final, since a condition or an id that fails here could pass elsewhere."""
+        kept.may_be_admitted = kept.is_unsettled = False
+        self._uncertain.remove(kept.name, self._path)
+        if not self._paths[1:] or kept.name[0] not in self._topics_of_others:
+            return self._refuse(kept, reason)
+        if kept is self._kept[0]:  # A later message is sent again once it is the oldest.
+            if not kept.refusals:
+                kept.refusal, kept.controllers_left = reason, len(self._paths)
+            kept.refusals += 1
+        raise Unknown(reason)
 
     def _accepts_unsettled(self, is_order: bool) -> bool:
         """The caller's next order would wait for as long as this one was sent again, though it is being delivered.
@@ -282,7 +306,7 @@ class ReconnectingPublisher(Publisher):
         self._take_all_replies(deadline=0)
         self._connection.close()
         while self._written:
-            self._written.pop().may_be_admitted = True
+            self._note_uncertain(self._written.pop())
         self._unwritten = collections.deque(kept for kept in self._kept if kept.outcome is None)
         self._state = "lost"
 

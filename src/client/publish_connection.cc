@@ -130,7 +130,9 @@ void PublishConnection::write_file(const ValueFile& file) {
   } catch (const Error& error) {
     if (is_writing) throw;
     const std::lock_guard lock(failing_);
+    if (cut_short_ != 0) return;  // Nothing has been sent since then.
     failure_ = std::string(error.what()) + ": ";
+    cut_short_ = sent_;
     end_writing();
   }
 }
@@ -161,6 +163,7 @@ TryAnswer PublishConnection::next_answer() {
   if (answer.outcome == Answer::kAcknowledged) return next;
   const std::lock_guard failure_lock(failing_);
   answer.error.insert(0, failure_);
+  next.has_file_changed = answered_ == cut_short_;
   if (too_large_.erase(answered_) > 0)
     answer.error += ". A larger value goes in Message::file, as from ValueFile::from_bytes()";
   return next;

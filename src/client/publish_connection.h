@@ -12,8 +12,9 @@ namespace toruscast::client {
 // The answer to one try, with what a publisher needs to know before it tries again.
 struct TryAnswer {
   Answer answer;
-  uint8_t flags = 0;        // those of reply::Unknown
-  bool is_interim = false;  // it is a reply::Sent, and the answer is yet to come
+  uint8_t flags = 0;              // those of reply::Unknown
+  bool is_interim = false;        // it is a reply::Sent, and the answer is yet to come
+  bool has_file_changed = false;  // This try was cut short for that, and so would any other be.
 };
 
 // The same message with its file's bytes as its data. Nothing unless it has a file that is small
@@ -69,6 +70,7 @@ class PublishConnection {
   // Why a value was cut short. It has its own lock, since a reader holds the other while it waits.
   std::mutex failing_;
   std::string failure_;
+  uint64_t cut_short_ = 0;        // the number of that message
   std::set<uint64_t> too_large_;  // the numbers of unanswered messages, under the same lock
 };
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
+#include "client/failover.h"
 #include "client/publish_connection.h"
 #include "client/sharing.h"
 #include "client/while_waiting.h"
@@ -28,6 +28,8 @@ constexpr Duration kSeqIsRecentFor = 100ms;
 constexpr Duration kSuspectAfter = 1s;
 constexpr milliseconds kHungAfter = 2s;
 
+constexpr const char* kCutOff = "the controller hears no quorum, and another one does";
+
 std::string random_name() {
   std::random_device random;
   return std::to_string(uint64_t{random()} << 32 | random());
@@ -45,9 +47,10 @@ size_t bytes_of(const Message& message) {
 // A message, from send() until its answer and those of all earlier messages are final.
 struct Kept {
   Message message;
-  bool has_callers_id = false;
+  bool has_callers_id = false;  // so there may have been tries that this publisher knows nothing of
+  bool has_fixed_id = false;
   // A seq that the stream had reached before any try that may have been admitted. Until there has
-  // been such a try, each try takes a fresh seq, and a fresh id unless the caller has given one.
+  // been such a try, each try takes a fresh seq, and a fresh id unless that is fixed.
   Seq tried_after{};
   bool may_be_admitted = false;
   bool is_unsettled = false;  // the last answer has said that it is sent, and lacks only that
@@ -55,6 +58,10 @@ struct Kept {
   // The `tried_after` of each other controller that may have admitted it, by its place in
   // `sockets`.
   std::map<size_t, Seq> tried_elsewhere{};
+  // Once a controller has refused it for its topic, each of the others gets one try.
+  std::string refusal{};
+  size_t refusals = 0;
+  size_t controllers_left = 0;
 };
 
 }  // namespace
@@ -68,40 +75,56 @@ struct ReconnectingPublisher::Parts {
     if (!has_others()) return;
     const size_t before = std::exchange(current, (current + 1) % sockets.size());
     seq_learned_at = Time();
+    probe = {};
     for (Kept* kept : unsent) {
       if (kept->may_be_admitted) kept->tried_elsewhere[before] = kept->tried_after;
       const auto earlier = kept->tried_elsewhere.extract(current);
       kept->may_be_admitted = !earlier.empty();
       if (earlier) kept->tried_after = earlier.mapped();
     }
+    if (unsent.empty()) return;
+    Kept& oldest = *unsent.front();
+    if (oldest.refusals == 0 || --oldest.controllers_left > 0) return;
+    // A controller that has not answered may have had a try from an earlier run of the caller.
+    refuse(oldest, oldest.refusal, oldest.has_callers_id && oldest.refusals < sockets.size());
+    unsent.pop_front();
   }
 
-  // The chore of every wait. It throws if the controller hangs, or its stream has stalled.
+  // The one place where a message is given up for a reason that is final for this try.
+  void refuse(Kept& kept, const std::string& reason, bool may_have_other_tries = false) const {
+    if (may_have_other_tries || kept.may_be_admitted || !kept.tried_elsewhere.empty() ||
+        uncertain.has_any(kept.message)) {
+      kept.answer = {.error = "another try may have been sent, but this one is refused: " + reason};
+    } else {
+      kept.answer = {.outcome = Answer::kRefused, .error = reason};
+    }
+  }
+
+  // The chore of every wait. It throws if the controller hangs, has stalled, or is cut off.
   void watch_controller() {
     if (steady_clock::now() < heard_at + kSuspectAfter) return;
-    const auto node = nlohmann::json::parse(status(socket(), kHungAfter));
-    if (node.at("log").at("disk_hangs") == true) throw Error("the controller's disk hangs");
-    for (const auto& source : node.at("sources")) {
-      if (source.at("node") == node.at("node") && source.at("stall") != "")
-        throw Error(source.at("stall").get<std::string>());
-    }
+    const auto controller = ControllerStatus::fetch(socket(), kHungAfter);
+    if (controller.stall) throw Error(*controller.stall);
+    if (is_cut_off(controller)) throw Error(kCutOff);
     heard_at = steady_clock::now();
   }
 
-  // A recovering controller may have lost its log, so its seq is of no use. This then returns why
-  // it is recovering.
+  bool is_cut_off(const ControllerStatus& controller) {
+    return !controller.has_quorum && probe.finds_another(sockets, current);
+  }
+
+  // Returns why the controller is of no use, if it is not. A recovering one may have lost its log,
+  // so its seq means nothing.
   std::optional<std::string> learn_seq() {
-    const auto node = nlohmann::json::parse(status(socket(), has_others() ? kHungAfter : 5s));
-    for (const auto& source : node.at("sources")) {
-      if (source.at("node") != node.at("node")) continue;
-      if (node.at("state") == "recovering") return node.at("reason").get<std::string>();
-      recent_seq = Seq(source.at("delivered").get<uint64_t>());
-      id_prefix = "after:" + std::to_string(recent_seq.value) + ":" + random_name() + "-";
-      ids_given = 0;
-      seq_learned_at = steady_clock::now();
-      return std::nullopt;
-    }
-    throw Error("node " + node.at("node").dump() + " is not a controller");
+    auto controller = ControllerStatus::fetch(socket(), has_others() ? kHungAfter : 5s);
+    if (controller.recovery) return controller.recovery;
+    if (is_cut_off(controller)) return kCutOff;
+    recent_seq = Seq(controller.last_seq);
+    id_prefix = "after:" + std::to_string(recent_seq.value) + ":" + random_name() + "-";
+    ids_given = 0;
+    topics_of_others = std::move(controller.topics_of_others);
+    seq_learned_at = steady_clock::now();
+    return std::nullopt;
   }
 
   void connect() {
@@ -110,18 +133,19 @@ struct ReconnectingPublisher::Parts {
   }
 
   void send(Kept& kept) {
+    if ((!kept.may_be_admitted || has_others()) &&
+        steady_clock::now() > seq_learned_at + kSeqIsRecentFor) {
+      if (const auto obstacle = learn_seq()) throw Error(*obstacle);
+    }
     if (!kept.may_be_admitted) {
-      if (steady_clock::now() > seq_learned_at + kSeqIsRecentFor) {
-        if (const auto obstacle = learn_seq()) throw Error(*obstacle);
-      }
       kept.tried_after = recent_seq;
-      if (!kept.has_callers_id) kept.message.id = id_prefix + std::to_string(ids_given++);
+      if (!kept.has_fixed_id) kept.message.id = id_prefix + std::to_string(ids_given++);
     }
     // A write to a daemon that has already gone would count as a try that may have been admitted.
     if (!connection->is_connected()) throw Error("the connection to " + socket() + " was lost");
     connection->read_ahead();
     connection->append(kept.message,
-                       kept.has_callers_id ? std::optional(kept.tried_after) : std::nullopt);
+                       kept.has_fixed_id ? std::optional(kept.tried_after) : std::nullopt);
     connection->write();
   }
 
@@ -150,9 +174,26 @@ struct ReconnectingPublisher::Parts {
     return (is_order && wait != Wait::kSettled) || (has_unsettled_orders && is_full());
   }
 
-  // Reads the answer to the oldest try on this connection. If that is kUnknown, returns its reason.
+  // Returns false if another controller may take the message. Any other refusal is final, since a
+  // condition or an id that fails here could pass elsewhere.
+  bool accept_refusal(Kept& kept, const std::string& reason) {
+    kept.may_be_admitted = kept.is_unsettled = false;
+    uncertain.remove(kept.message, current);
+    if (!has_others() || !topics_of_others.contains(kept.message.topic)) {
+      refuse(kept, reason);
+      return true;
+    }
+    // A later message is sent again once it is the oldest.
+    if (&kept == &unanswered.front() && kept.refusals++ == 0) {
+      kept.refusal = reason;
+      kept.controllers_left = sockets.size();
+    }
+    return false;
+  }
+
+  // Reads the answer to the oldest try on this connection. If that try has failed, returns why.
   std::optional<std::string> read_answer() {
-    auto [answer, flags, is_interim] = connection->next_answer();
+    auto [answer, flags, is_interim, has_file_changed] = connection->next_answer();
     heard_at = steady_clock::now();
     if (is_interim) {
       // While nothing settles, one message is enough to find out when that changes.
@@ -161,17 +202,20 @@ struct ReconnectingPublisher::Parts {
     }
     Kept& kept = *sent.front();
     sent.pop_front();
-    if (answer.outcome == Answer::kRefused && !kept.tried_elsewhere.empty()) {
-      kept.answer = {.error = "another controller may have sent it, and this one refuses it: " +
-                              answer.error};
-      return std::nullopt;
-    }
-    if (answer.outcome != Answer::kUnknown) {
-      pipelines |= answer.outcome == Answer::kAcknowledged;
-      has_unsettled_orders &= answer.outcome != Answer::kAcknowledged;
+    if (answer.outcome == Answer::kAcknowledged) {
+      pipelines = true;
+      has_unsettled_orders = false;
       kept.answer = std::move(answer);
       return std::nullopt;
     }
+    if (has_file_changed) {
+      refuse(kept, answer.error, kept.has_callers_id);
+      return answer.error;
+    }
+    if (answer.outcome == Answer::kRefused)
+      return accept_refusal(kept, answer.error) ? std::nullopt : std::optional(answer.error);
+    if (has_others() && !(flags & reply::Unknown::kNotAdmitted))
+      uncertain.add(kept.message, current);
     kept.is_unsettled = (flags & reply::Unknown::kUnsettled) != 0;
     if (kept.is_unsettled && accepts_unsettled(flags)) {
       kept.answer = std::move(answer);
@@ -237,12 +281,13 @@ struct ReconnectingPublisher::Parts {
   }
 
   void submit(Message message) {
+    if (auto inlined = inline_small_file(message)) message = std::move(*inlined);
     unanswered_bytes += bytes_of(message);
+    const bool has_callers_id = !message.id.empty();
     // An id that names a seq would hold only for one controller.
     if (has_others() && message.id.empty())
       message.id = shared_id_prefix + std::to_string(shared_ids_given++);
-    const bool has_id = !message.id.empty();
-    unanswered.push_back({std::move(message), has_id});
+    unanswered.push_back({std::move(message), has_callers_id, has_callers_id || has_others()});
     unsent.push_back(&unanswered.back());
     try {
       send_unsent();
@@ -283,6 +328,9 @@ struct ReconnectingPublisher::Parts {
   uint32_t ids_given = 0;
   size_t current = 0;  // among the sockets
   Time heard_at{};
+  std::set<std::string> topics_of_others{};  // as the present controller has last said
+  QuorumProbe probe{};
+  UncertainTries uncertain{};
   std::string shared_id_prefix = random_name() + random_name() + "-";
   uint64_t shared_ids_given = 0;
   OwningProcess process{};

@@ -161,8 +161,8 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     if (const auto* begin = std::get_if<request::BeginApplying>(&*request))
       applier().note_refusal(*begin);
     // The right may have been taken away since an earlier try.
-    answer_unadmitted(allowed.error(),
-                      publish && core_.replica().publish_gate().may_be_retry(*publish));
+    answer_unadmitted(allowed.error(), publish && core_.replica().publish_gate().may_be_delivered(
+                                                      *publish, Refusal::kInvalid));
   } else {
     constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
     const Turn turn{.now = publish ? now : core_.time_for_answer(),
@@ -210,26 +210,23 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const auto [obstacle, needs_step, awaits_prerequisite] =
       gate.screen(request, message, publish_asked_at_, wall_time);
   needs_step_ |= is_first_look && needs_step;
-  if (!message.after.empty()) {
-    waits_for_entry_ = awaits_prerequisite && !is_out_of_patience(turn.now) &&
-                       turn.now < publish_asked_at_ + kPrerequisitePatience;
-    if (waits_for_entry_) return Progress::kWaiting;
-  }
-  if (obstacle && obstacle->kind == Refusal::kInvalid) return turn_down(request, obstacle->reason);
+  if (awaits_prerequisite) return await_prerequisite(request, *obstacle, turn.now);
+  if (!message.after.empty()) waits_for_entry_ = false;
+  if (obstacle && obstacle->kind == Refusal::kInvalid) return turn_down(request, *obstacle);
   if (request.value_bytes.is_set() && !obstacle) {
-    const Result<ByteSpan> blob = spread_value(request, turn);
+    const auto blob = spread_value(request, turn);
     if (!blob) return turn_down(request, blob.error());
     if (blob->empty()) return Progress::kWaiting;
     message.blob = *blob;
   }
   if (request.only_checks_approvals.value) {
     const Result<> approved = obstacle ? Result<>() : gate.check_approvals(message);
-    if (!approved) return turn_down(request, approved.error());
+    if (!approved) return turn_down(request, {Refusal::kInvalid, approved.error()});
     return can_answer() ? answer(reply::Acknowledged{}) : Progress::kWaiting;
   }
   if (request.to.is_set()) {
     const Result<ByteSpan> targets = core_.targets().resolve(request.to.value.second);
-    if (!targets) return turn_down(request, targets.error());
+    if (!targets) return turn_down(request, {Refusal::kInvalid, targets.error()});
     message.targets = *targets;
   }
   const Time now = turn.now;
@@ -290,10 +287,22 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   return Progress::kTaken;
 }
 
-// An earlier try may have got further, as before a host left the config or a disk filled up.
-Session::Progress Session::turn_down(const request::Publish& request, std::string_view reason) {
+// A publish with an id can be refused only by a node that is up to date, so it waits longer for
+// that.
+Session::Progress Session::await_prerequisite(const request::Publish& request, Refusal obstacle,
+                                              Time now) {
+  if (now < publish_asked_at_ + kPrerequisitePatience) obstacle.kind = Refusal::kNotReady;
+  const bool is_open = obstacle.kind == Refusal::kNotReady && !request.message.publish_id.empty();
+  waits_for_entry_ =
+      !is_out_of_patience(now) &&
+      now < publish_asked_at_ + (is_open ? kRecoveryPatience : kPrerequisitePatience);
+  return waits_for_entry_ ? Progress::kWaiting : turn_down(request, obstacle);
+}
+
+Session::Progress Session::turn_down(const request::Publish& request, const Refusal& obstacle) {
   if (!can_answer()) return Progress::kWaiting;
-  answer_unadmitted(reason, core_.replica().publish_gate().may_be_retry(request));
+  answer_unadmitted(obstacle.reason,
+                    core_.replica().publish_gate().may_be_delivered(request, obstacle.kind));
   return Progress::kTaken;
 }
 

@@ -157,9 +157,10 @@ class Session {
   Progress subscribe(const request::Subscribe& request, bool follows);
   Progress ask_state(const Request& request, Turn turn);
   Result<> check_large_publish(const request::Publish& request) const;
-  Result<ByteSpan> spread_value(const request::Publish& request, Turn turn);
+  tl::expected<ByteSpan, Refusal> spread_value(const request::Publish& request, Turn turn);
   void end_large_publish(const request::Publish& request);
-  Progress turn_down(const request::Publish& request, std::string_view reason);
+  Progress turn_down(const request::Publish& request, const Refusal& obstacle);
+  Progress await_prerequisite(const request::Publish& request, Refusal obstacle, Time now);
   Progress force_recovery(std::optional<Source> source);
   // Answers an operator's command, and logs it with who asked if it has had an effect.
   Progress answer_operation(std::string_view command, const Result<>& outcome);

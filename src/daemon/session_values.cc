@@ -31,22 +31,35 @@ Result<> Session::check_large_publish(const request::Publish& request) const {
 }
 
 // The attribute that names the value, once its message may be proposed, and no bytes until then.
-Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn turn) {
+tl::expected<ByteSpan, Refusal> Session::spread_value(const request::Publish& request, Turn turn) {
+  const auto refuse = [](Refusal::Kind kind, std::string reason) {
+    return tl::unexpected(Refusal{kind, std::move(reason)});
+  };
   MessageView message = request.message;
   message.approvals = request.approvals.value;
   if (!value_) {
-    TRY(check_large_publish(request));
+    if (const Result<> checked = check_large_publish(request); !checked)
+      return refuse(Refusal::kInvalid, checked.error());
     const publish::Parts& parts = core_.replica().publishes()->parts();
-    TRY(check_approvals_of_unread(message, request.value_bytes.value, parts));
+    const Result<> approved = check_approvals_of_unread(message, request.value_bytes.value, parts);
+    if (!approved) return refuse(Refusal::kInvalid, approved.error());
     value_ = std::make_unique<ValueRequest>();
     value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()), parts, turn.now);
   }
   ValueUpload& upload = *value_->upload;
-  Result<ByteSpan> attribute = upload.advance(message, core_.blob_workers(), socket_, turn.now);
+  const Result<ByteSpan> attribute =
+      upload.advance(message, core_.blob_workers(), socket_, turn.now);
   if (can_answer()) upload.report_progress(socket_, turn.now);
-  if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
-    return fail("the value has not reached enough nodes within the publisher's limit on its wait");
-  return attribute;
+  if (!attribute) {
+    return refuse(upload.publish().lacks_approvals() ? Refusal::kInvalid : Refusal::kNotReady,
+                  attribute.error());
+  }
+  if (attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading()) {
+    return refuse(
+        Refusal::kBusy,
+        "the value has not reached enough nodes within the publisher's limit on its wait");
+  }
+  return *attribute;
 }
 
 // If the upload has begun and failed, the rest of its frame is passed over.

@@ -40,10 +40,20 @@ PublishGate::Screening PublishGate::screen(const request::Publish& request,
   obstacle = named.error();
   // A controller that is recovering may lack any message, and holds the publish like any other.
   if (obstacle->kind == Refusal::kNotReady && !node_.is_recovering()) {
-    obstacle->kind = Refusal::kInvalid;
+    if (has_all_that_was_settled(message.after, asked_at)) obstacle->kind = Refusal::kInvalid;
     screening.awaits_prerequisite = true;
   }
   return screening;
+}
+
+// Otherwise this controller may be cut off or behind, and another one may have the messages.
+bool PublishGate::has_all_that_was_settled(ByteSpan prerequisites, Time time) const {
+  return tracker_ &&
+         std::ranges::all_of(*decode_prerequisites(prerequisites), [&](const auto& name) {
+           const auto& [source, seq] = name;
+           return seq <= log_.delivered(source) || !settings_.controller(source) ||
+                  tracker_->parts().quorum.fresh_as_of(source) >= time;
+         });
 }
 
 // An order that named a message which has not been sent would be held on every node for good, and
@@ -98,7 +108,8 @@ tl::expected<void, Refusal> PublishGate::check_age_of_id(const request::Publish&
   return check_ids_reach_back(after, id->complete_after);
 }
 
-bool PublishGate::may_be_retry(const request::Publish& request) const {
+bool PublishGate::may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const {
+  if (obstacle != Refusal::kInvalid) return !request.message.publish_id.empty();
   return node_.may_be_retry(request.message) || !check_age_of_id(request);
 }
 

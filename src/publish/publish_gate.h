@@ -15,8 +15,8 @@ class PublishGate {
     // Unless it is kInvalid, this may pass, and the message is to be held. It goes to admit().
     std::optional<Refusal> obstacle;
     bool needs_step = false;  // Only a step sends the challenge that a condition waits for.
-    // A message that the order is to wait for may yet come. If the client cannot wait for that, the
-    // obstacle is final.
+    // A message that the order is to wait for may yet come. The obstacle is kInvalid if this node
+    // has all that had settled at `asked_at`, and is final if the client has waited long enough.
     bool awaits_prerequisite = false;
   };
 
@@ -38,13 +38,16 @@ class PublishGate {
   tl::expected<Seq, Refusal> admit(const request::Publish& request, const MessageView& message,
                                    const std::optional<Refusal>& obstacle, Time now) const;
 
-  // False only if no earlier try of this request can have been sent.
-  bool may_be_retry(const request::Publish& request) const;
+  // For a try that is given up before admit(): whether it is to be answered "unknown" and not
+  // "refused". An earlier try with its id may have been sent. And unless the obstacle is kInvalid,
+  // one that waits in another connection may yet pass.
+  bool may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const;
   // Whether a message that screen() has held waits only for statements about its own conditions.
   bool awaits_conditions(const MessageView& message) const;
 
  private:
   tl::expected<void, Refusal> check_prerequisites(ByteSpan encoded) const;
+  bool has_all_that_was_settled(ByteSpan prerequisites, Time time) const;
   tl::expected<void, Refusal> check_age_of_id(const request::Publish& request) const;
 
   const Settings& settings_;

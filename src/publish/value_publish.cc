@@ -55,7 +55,9 @@ Result<> ValuePublish::finish_upload(const MessageView& message, const BlobRef& 
   MessageView hashed = message;
   hashed.blob = attribute;
   // No other node is offered a value that lacks its approvals.
-  TRY(check_approvals_ahead(hashed, parts_));
+  const Result<> approved = check_approvals_ahead(hashed, parts_);
+  lacks_approvals_ = !approved;
+  TRY(approved);
   attribute_ = std::move(attribute);
   if (outgoing_) parts_.outbox->finish_upload(outgoing_, ref);
   return {};

@@ -31,6 +31,9 @@ class ValuePublish {
   // Fails if the controller would refuse the message for its approvals.
   Result<> finish_upload(const MessageView& message, const BlobRef& ref);
 
+  // Whether finish_upload() has failed. Any other failure may pass, so another try may succeed.
+  bool lacks_approvals() const { return lacks_approvals_; }
+
   // The attribute that names the value, once its message may be admitted, and no bytes until then.
   Result<ByteSpan> attribute(const MessageView& message) const;
   // The message has been admitted under `seq`, which for a retry is the first try's.
@@ -52,6 +55,7 @@ class ValuePublish {
   std::shared_ptr<const PinnedId> id_;         // Many other ids may pass it during the upload.
   std::shared_ptr<blobs::Outgoing> outgoing_;  // null for a retry, and until that is known
   bool is_retry_ = false;                      // Its bytes are only hashed.
+  bool lacks_approvals_ = false;
   Bytes attribute_;
 };
 

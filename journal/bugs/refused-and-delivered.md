@@ -1,0 +1,26 @@
+# A publish was *refused*, and was delivered
+
+**How it showed.** In three ways, each with an id.
+
+- A large order waited in one connection, and its retry with `max_wait` in another was refused. Every node then delivered it.
+- A controller that was cut off refused every job that named another controller's table. A publisher that could fail over took that as final, and stayed.
+- A caller retried a job that had timed out on the first controller. The second refused it, although the job had run.
+
+**Found by** two models that had not written the code, one of them in a record of clients under faults.
+
+**Cause.** Each place chose between *refused* and *unknown* by itself. The failures of a large value were plain strings, and all counted as final. A missing prerequisite was final even on a controller that knew itself to be behind.
+The libraries remembered their tries on other controllers for only one call.
+
+**Fix.** `PublishGate::may_be_delivered` decides for every try that is given up before admission, from the kind of its obstacle. With an id, only an obstacle of the message itself gives *refused*.
+
+- A large value's lack of time, room or receipts, and an upload that ends early, are *unknown*. So is the limit on state bytes, because the retry's own first try counts against that.
+- A missing prerequisite is refused only once the controller has waited its 2 s, and a quorum has confirmed that it has all that was settled when the request came. It waits up to 5 s for that.
+- Both libraries remember which controllers may have sent each of 65,536 ids, across calls.
+- Python's `publish_large` raised `Refused` for a changed file even with an id, and now raises `Unknown`.
+
+**Cost.** A large publish with an id that finds no room is *unknown*, so a `ReconnectingPublisher` tries it until `give_up_after`. Without an id it is still refused at once.
+
+**What remains.** A refusal for a condition, an owner or a prerequisite is true of its own try, and of any that the controller has read. A try with the same id that lies unread deep in another connection is judged when its turn comes, and passes if the obstacle has gone by then.
+The daemon cannot see such a try. A new process also cannot know what an earlier one has sent through another controller.
+
+**Test.** `Daemon` and `test_a_later_call_is_not_refused…` in `tests/cluster/test_refusals.py`. All fail on 0.4.0.
