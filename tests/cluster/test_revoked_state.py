@@ -153,6 +153,24 @@ class RevokedState(KeysTest):
         self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
                           'dropped all keys of the topics ["policy"]')
 
+    def test_also_if_retention_has_taken_the_entry_before_that_stamp(self) -> None:
+        self.carrier.stop(signal.SIGTERM)
+        configure(self.carrier, log={"retain_bytes": 512 * 1024})
+        self.carrier.start()
+        self.carrier.wait_ready()
+        self.drop_the_topic_and_begin_it_again()
+        last = self.carrier.status()["sources"][0]["delivered"]
+
+        def is_trimmed() -> bool:
+            self.controller.publish(os.urandom(60_000), "--wait", "all")
+            return min(line["seq"] for line in self.carrier.dump() if line["source"] == 0) > last
+
+        wait_until(is_trimmed, "retention has taken the attacker's entries")
+        self.switch_the_attacker_off()
+        change = sign(self, options=["--revoke", "cn0", "--good-state-until", 2])
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", self.carrier.socket),
+                          'dropped all keys of the topics ["policy"]')
+
     def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
         unsure = self.nodes[4]
         self.make_believe_the_last_stamp(unsure)
