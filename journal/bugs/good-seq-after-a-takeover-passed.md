@@ -13,8 +13,8 @@ An independent test of that fix found two more cases: a topic that was taken bac
 The change is still put in force, since it may restore the keys of other topics, and later signed changes build on it.
 The owner does not copy the keys afterwards: it may have deleted one since and forgotten that, and no deleted key may come back.
 
-**What is left.** The push also exits 1 for a topic that the revoked controller had lost before its revocation, if that topic has changed hands again since. Its other topics are restored all the same. `KnownIssueOfAFormerOwner` is expected to fail.
+The push used to exit 1 also for a topic that the revoked controller had lost before its revocation, if that topic had changed hands again since. It now passes over a topic for which another member's record shows such a term. If that member has since taken the topic over once more, its record no longer shows it, and the push still names the topic.
 
 **Cost.** A script that set a good seq to no effect now sees exit 1.
 
-**Test.** The last four tests of `tests/cluster/test_revoked_owner.py`, and `test_so_does_that_of_a_good_seq_that_is_set_afterwards` in `tests/cluster/test_revoked_state.py`.
+**Test.** The last five tests of `tests/cluster/test_revoked_owner.py`, and `test_so_does_that_of_a_good_seq_that_is_set_afterwards` in `tests/cluster/test_revoked_state.py`.

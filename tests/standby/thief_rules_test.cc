@@ -106,8 +106,9 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
     if (!gate.check_is_sure()) return std::nullopt;
     const state::Slot slot = state::slot_of(kShared, key);
     Value value;
-    if (const auto stored = keeper.read(a, slot)) {
-      const StoredMessage message = state::decode_value(*stored)->message;
+    const state::Rows& rows = keeper.table(a).rows();
+    if (const auto row = rows.find(slot); row != rows.end()) {
+      const StoredMessage& message = messages.at(row->second.seq);
       if (!gate.check_value(a, message)) return std::nullopt;
       EXPECT_EQ(message.expires_unix_ms, 0);
       Bytes scratch;
@@ -127,6 +128,8 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
   SimDisk disk{1};
   state::Keeper keeper{disk};
   EntryPtr last;
+  std::vector<EntryPtr> valid;
+  std::map<Seq, StoredMessage> messages;  // They point into those entries.
   ManifestVersion since;
   std::vector<Change> approved;
   std::vector<ApprovalTree> earlier_trees{1};
@@ -136,15 +139,17 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
 
 TEST_P(RandomThief, GetsNoUnapprovedOrOlderChangePastTheRules) {
   const Controller& controller = *settings().controller(a);
-  size_t valid = 0;
   for (int attempt = 0; attempt < 1500 && !HasFailure(); ++attempt) {
     state::Table table = keeper.table(a);
     const EntryPtr entry = seal(table);
     if (!has_approvals(*entry, controller, settings()) ||
         !continues_approvals(*entry, last.get(), controller, settings()))
       continue;
-    ++valid;
-    keeper.apply(*(last = entry));
+    valid.push_back(last = entry);
+    keeper.apply(*entry);
+    Seq seq = entry->header().first_seq;
+    for (const StoredMessage& message : entry->messages())
+      messages[std::exchange(seq, seq + 1)] = message;
     earlier_trees.push_back(table.approvals().tree(kShared, since));
     for (const std::string key : kKeys) {
       const std::optional<size_t> place = served(key);
@@ -153,7 +158,7 @@ TEST_P(RandomThief, GetsNoUnapprovedOrOlderChangePastTheRules) {
       has_been_served.insert(key);
     }
   }
-  EXPECT_GT(valid, 100);
+  EXPECT_GT(valid.size(), 100);
   EXPECT_EQ(has_been_served.size(), kKeys.size());
 }
 

@@ -1,0 +1,39 @@
+# Handing over a topic that needs approvals
+
+## The problem
+
+A node withholds a value if another controller has a newer approval for its key. That stops a compromised standby from copying an older table. But an honest old owner can have a newer approval too, from a write that it admitted before it saw the claim and that was decided after the copy. Beside a pipelined publisher, [about half of all planned takeovers](bugs/backlog-outranked-the-new-owner.md) ended so.
+
+## An owner that is running
+
+Only the chosen option was built. The others fail by argument.
+
+| option | verdict |
+|---|---|
+| Let the new owner's term record void the later ranks | A compromised standby would name an early seq, and roll acknowledged values back. |
+| Wait a fixed time before the copy | Every takeover pays it, and a long backlog still outlasts it. |
+| Copy late writes after the term has begun | A reader has by then seen that the write did not take effect, and its conditions are not in the log. |
+| The deposed owner writes its term record again | A first owner has no record, and a full table has no room for one. The record's seq also decides what a revocation leaves in force. |
+| **The deposed owner deletes a reserved key that names its claim** | The deletion follows its last write in the stream. It takes no row, and release 0.4.0 hides it like any reserved key, so it needs no new level. |
+
+The new owner waits for that mark from each member whose claim is at least the term that it copies, since a rival's term may have begun unseen. It gives a member up when that member's stream has stood still for 2 s, or after 10 s in all. Topics without approvals do not wait.
+
+## An owner that is cut off
+
+Its write is decided when it returns, however long the new owner has waited. [That bug is open.](bugs/late-write-of-a-cut-off-owner.md) None of these designs has been built.
+
+| option | verdict |
+|---|---|
+| The owner drops the entry when it returns | A neighbour may have staged it. If its rack was cut off with it, the entry is already committed. |
+| The owner waives the ranks of the writes that it never acknowledged | A reader may have seen such a write become final when the owner did not. A compromised standby could then roll a served value back. A restart also loses that knowledge. |
+| The owner asks the sentinels before each write | That narrows the window for a single publish. A pipelined publisher is always inside it. |
+| Stage each change first, and give it its rank only once it is final | It is sound, but the seq and the conditions of a publish are settled when it is admitted. It would double the time of each write, and change the proposer for all topics. |
+| **The sentinels certify where the term ended** | It is sound, and needs a new level. |
+
+The last design has three parts, and the value survives a take-back only with all of them.
+
+1. The new term record holds signed statements of a quorum. Each shows the claim, and the old owner's stream at or before one entry. No write after that entry can ever have been final, because any two quorums share an honest sentinel.
+2. A leaf that the old owner has written after that entry no longer counts. The leaf that it replaced must count instead, or a compromised standby could replay any older value of that key. So the new owner's tree begins from the root in that entry's stamp, and the rules of validity check that.
+3. A controller that takes the topic back begins a new tree from the donor's root in the same way, since its own tree takes no lower rank.
+
+This changes the statements, the term record, the stamp, the rules of validity and the gate together. Half of it would be a way round the approvals, so it was not begun for this release.
