@@ -34,6 +34,8 @@ Nine of the checks were switched off in turn, and each time the simulated thief 
 
 The random procedures found one bug on their first run. A takeover's copy with the signatures of former approvers was compared with the newest approval of any controller, its own included. So it left the history once its key changed again. It is now compared only with the others.
 
+A later test, `RandomThief` in `tests/standby`, seals 6,000 entries with random forgeries, and gives those that pass the rules to a table. It found no way round them. It failed for each of seven checks that were switched off in turn.
+
 ## Options
 
 None of the rejected options was built. Each fails by argument.

@@ -51,6 +51,7 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
     Header header = last->header();
     header = {a, header.index + 1, header.incarnation, header.next_seq()};
     header.manifest = last->header().manifest;
+    if (cheats()) table.keep_only({{kShared, header.index}});  // It begins again without keys.
     Bytes body;
     const auto append = [&](const MessageView& message) {
       append_stored(body, uncompressed(message));
@@ -86,6 +87,7 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
     }
     append({.topic = "routes"});
     state::Stamp stamp = state::decode_stamp(last->stamp());
+    stamp.topics = table.topics();
     stamp.fingerprint = table.fingerprint();
     stamp.approval_roots[approval_tree_id(kShared, since)] =
         (cheats() ? random.pick(earlier_trees) : tree()).root();
