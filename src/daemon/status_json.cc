@@ -148,15 +148,13 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
 void add_unapproved(Json& kept, const Core& core, const Controller& controller) {
   const state::Table& table = core.keeper().table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
-    const state::ApprovalGate gate(topic, core.settings(), core.keeper());
-    if (!gate.is_closed() || !gate.check_is_sure() ||
-        is_deposed(controller.source, topic, core.reads()))
-      continue;
+    const state::ApprovalGate gate = gate_for(topic, core.reads());
+    if (!gate.is_closed() || is_deposed(controller.source, topic, core.reads())) continue;
     for (const auto& [seq, slot] : table.changed_after(topic, Seq(), kDefaultStateKeys)) {
       const std::optional<std::string>& key = table.rows().at(slot).key;
       if (!key || is_reserved_key(*key)) continue;
-      const Result<> approved = gate.check_row(controller.source, slot);
-      if (approved) continue;
+      const state::ApprovalVerdict approved = gate.check_row(controller.source, slot);
+      if (approved.kind != state::ApprovalVerdict::kWithhold) continue;
       kept["unapproved"][topic] = fmt::format("{} `{}`: {}", topic, *key, approved.error());
       break;
     }

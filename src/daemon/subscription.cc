@@ -163,6 +163,9 @@ size_t Subscription::queue_messages(const Entry& entry, const LogFeed& log_feed,
       const Addressee whom =
           addressee(message.targets, log_feed.settings().epoch, log_feed.settings().self);
       const Verdict verdict = judge.judge(seq, message);
+      waits_for_value = verdict.kind == Verdict::kNotYet;
+      awaits_verdict_ |= waits_for_value;
+      if (waits_for_value) break;
       if (verdict.kind != Verdict::kTrusted && !takes_withheld_) {
         waits_for_value = verdict.kind == Verdict::kAwaitsFence;
         if (waits_for_value) break;
@@ -250,17 +253,21 @@ reply::Progress Subscription::progress_of(const Position& position, const LogFee
 }
 
 Time Subscription::report_progress(const LogFeed& log_feed, ClientSocket& socket, Time now) {
-  if (!owes_progress_ || !socket.has_room()) return Time::max();
+  if (!owes_progress() || !socket.has_room()) return Time::max();
   if (now < next_progress_at_) return next_progress_at_;
   // These reports must not take the room that a busy subscriber's deliveries need.
   if (socket.is_backed_up()) return next_progress_at_ = now + kProgressEvery;
   for (Position& position : positions_) {
-    if (std::exchange(position.has_moved, false)) socket.queue(progress_of(position, log_feed));
+    if (std::exchange(position.has_moved, false) && owes_progress_)
+      socket.queue(progress_of(position, log_feed));
   }
   socket.flush(now);
   owes_progress_ = false;
   next_progress_at_ = now + kProgressEvery;
-  return Time::max();
+  if (!std::exchange(awaits_verdict_, false)) return Time::max();
+  // The log's version does not rise for what the node fetches.
+  behind_at_version_ = ended_at_version_ = 0;
+  return now;
 }
 
 void Subscription::pass_gap(Position& position, Seq end, const LogFeed& log_feed, ReplyBatch& batch,

@@ -29,9 +29,11 @@ class Subscription {
   // Sends messages until none are left, the socket is full, or the work has come to `budget`.
   // Returns the work, which is counted in bytes copied, or in bytes that would take as long.
   size_t feed(size_t budget, const LogFeed& log_feed, ClientSocket& socket, Time now);
-  // For a subscriber that has asked for Progress: whether it has passed messages unannounced.
-  bool owes_progress() const { return owes_progress_; }
-  // Announces them, unless it has lately. Returns when to call it again.
+  // Whether it has passed messages unannounced to a subscriber that has asked for Progress, or has
+  // stopped at one that the node cannot judge yet.
+  bool owes_progress() const { return owes_progress_ || awaits_verdict_; }
+  // Announces those, and has feed() try that one again, unless it has done so lately. Returns when
+  // to call it again.
   Time report_progress(const LogFeed& log_feed, ClientSocket& socket, Time now);
 
   // When there is too much to send, the lowest rank goes first: the live subscribers, and among
@@ -83,6 +85,7 @@ class Subscription {
   bool takes_zstd_;
   bool takes_withheld_;
   bool owes_progress_ = false;
+  bool awaits_verdict_ = false;
   bool waits_for_disk_ = false;
   Time next_progress_at_;
   uint64_t ended_at_version_ = 0;

@@ -2,7 +2,6 @@
 
 #include "read/filtered_keys.h"
 #include "standby/lineage.h"
-#include "state/approval_gate.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::read {
@@ -204,10 +203,12 @@ bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& re
   if (get && parts.settings.controller(get->source) &&
       is_reserved_slot(parts.keeper.table(get->source), get->slot))
     return finish(replies, reply::Done{.is_reserved = {true}});
-  if (!get || !get->wants_deletion.is_set() ||
-      !state::ApprovalGate(get->topic, parts.settings, parts.keeper)
-           .is_deletion_approved(get->slot))
-    return finish(replies, reply::Done{});
+  if (!get || !get->wants_deletion.is_set()) return finish(replies, reply::Done{});
+  const state::ApprovalVerdict approved =
+      state::ApprovalGate(get->topic, parts.settings, parts.keeper, question.tenure)
+          .check_deletion(get->source, get->slot);
+  if (approved.kind == state::ApprovalVerdict::kNotYet)
+    return finish(replies, reply::Refused{approved.reason});
   const Controller& controller = *parts.settings.controller(get->source);
   const HeldValue held = get->wants_deletion.value.second;
   const auto find_deletion = [&](Index outlasted) {
@@ -223,9 +224,11 @@ bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& re
     withheld.flags.value |= reply::Delivery::kWithheld;
     return finish(replies, withheld);
   };
-  if (const auto doubted = find_deletion(controller.fence()); doubted && !deletion && takes_doubt)
+  // Whoever holds no value of the key has no use for a deletion that lacks approvals.
+  const bool is_in_doubt = approved ? !deletion : held.kept_from > Index();
+  if (const auto doubted = find_deletion(controller.fence()); doubted && is_in_doubt && takes_doubt)
     return doubt(*doubted);
-  if (!deletion) return finish(replies, reply::Done{});
+  if (!deletion || !approved) return finish(replies, reply::Done{});
   if (wait_->owner) {
     const standby::Lineage lineage =
         standby::lineage_of(*wait_->owner, get->topic, parts.settings, parts.owners);

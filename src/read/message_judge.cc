@@ -1,7 +1,7 @@
 #include "read/message_judge.h"
 
 #include "read/disguised_state.h"
-#include "state/approval_gate.h"
+#include "read/topic_owner.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
@@ -17,6 +17,17 @@ bool MessageJudge::needs_approvals(std::string_view topic) const {
   return parts_.settings.approved_topics.find(topic, parts_.settings.manifest) != nullptr;
 }
 
+// Whether it has yet to hear where the topic's other streams stand, or who owns the topic.
+bool MessageJudge::is_behind_on(std::string_view topic) const {
+  const auto is_unheard = [&](const Controller& each) {
+    return &each != controller_ && state::may_have_ranks(each, topic, parts_.settings) &&
+           !parts_.quorum.fresh_as_of(each.source);
+  };
+  return std::ranges::any_of(parts_.settings.controllers, is_unheard) ||
+         (parts_.owners.has_group(topic) && !parts_.owners.ownership(topic) &&
+          !parts_.keeper.is_fetching_in_vain());
+}
+
 bool MessageJudge::is_state(Seq seq, std::string_view topic) {
   if (!kept_) kept_ = state::decode_stamp(entry_.stamp()).topics;
   return kept_->contains(topic) || is_disguised_state(entry_, seq, topic, parts_) ||
@@ -27,9 +38,10 @@ MessageJudge::Verdict MessageJudge::judge(Seq seq, const StoredMessage& message)
   const std::string_view topic = message.topic;
   // A rollout's record is only a prompt, and no other reserved key reaches a subscriber.
   if (needs_approvals(topic) && !is_reserved_key(message.key)) {
-    const state::ApprovalGate gate(topic, parts_.settings, parts_.keeper);
-    if (const Result<> approved = gate.check_logged(entry_, seq, message); !approved)
-      return {Verdict::kUnapproved, approved.error()};
+    const state::ApprovalVerdict approved =
+        gate_for(topic, parts_).check_logged(entry_, seq, message, is_behind_on(topic));
+    if (approved.kind == state::ApprovalVerdict::kNotYet) return {Verdict::kNotYet};
+    if (!approved) return {Verdict::kUnapproved, approved.reason};
   }
   if (!is_in_doubt(seq)) return {};
   if (!is_state(seq, topic) &&

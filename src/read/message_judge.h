@@ -17,6 +17,7 @@ class MessageJudge {
       kRevoked,
       kAwaitsFence,  // Its controller is being revoked, and only the fence tells whether it is
                      // good.
+      kNotYet,       // This node is still fetching the approvals that decide it.
     };
     Kind kind = kTrusted;
     std::string reason{};  // for kUnapproved and kRevoked
@@ -34,6 +35,7 @@ class MessageJudge {
 
  private:
   bool is_in_doubt(Seq seq) const;
+  bool is_behind_on(std::string_view topic) const;
   bool needs_approvals(std::string_view topic) const;
 
   const Entry& entry_;

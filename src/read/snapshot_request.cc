@@ -1,7 +1,7 @@
 #include "read/snapshot_request.h"
 
 #include "read/get_request.h"
-#include "state/approval_gate.h"
+#include "read/topic_owner.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -128,21 +128,19 @@ Result<bool> SnapshotRequest::send(const request::ReadKeys& request, const Parts
 // A thief on a standby can take a topic over and leave approved keys out.
 Result<> SnapshotRequest::check_none_is_missing(const request::ReadKeys& request,
                                                 const Parts& parts) {
-  const state::ApprovalGate gate(request.topic, parts.settings, parts.keeper);
+  const state::ApprovalGate gate = gate_for(request.topic, parts);
   if (!gate.is_closed() || (request.names_source && !owner_)) return {};
-  TRY(gate.check_is_sure());
+  TRY(gate.check_knows_all_keys());
   std::vector<Source> sources;
   for (const Scan& scan : scans_) sources.push_back(scan.source);
-  for (const auto& [source, slot] : gate.missing_from(sources)) {
-    const auto is_it = [&](std::string_view key) {
-      return state::slot_of(request.topic, key) == slot;
-    };
+  std::vector<state::Slot> named;
+  for (const std::string_view key : request.keys)
+    named.push_back(state::slot_of(request.topic, key));
+  for (const auto& [source, slot] : gate.missing_from(sources, named)) {
     const state::Rows& rows = parts.keeper.table(source).rows();
     const auto row = rows.find(slot);
     const std::optional<std::string> key = row == rows.end() ? std::nullopt : row->second.key;
-    if (request.keys.empty() ? key && !is_wanted(request, *key)
-                             : std::ranges::none_of(request.keys, is_it))
-      continue;
+    if (named.empty() && key && !is_wanted(request, *key)) continue;
     warning_ = fmt::format("the key `{}` is left out: {}", key.value_or("..."),
                            gate.check_absence(slot).error());
     return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
@@ -205,11 +203,12 @@ Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source sour
     // Without it, the other values might be half of a transaction.
     return request.with_data ? Result<>(fail("{}", warning_)) : Result<>();
   }
-  const state::ApprovalGate gate(request.topic, parts.settings, parts.keeper);
-  TRY(gate.check_is_sure());
-  if (const Result<> approved =
-          request.with_data ? gate.check_value(source, message) : gate.check_row(source, slot);
-      !approved) {
+  const state::ApprovalGate gate = gate_for(request.topic, parts);
+  const state::ApprovalVerdict approved =
+      request.with_data ? gate.check_value(source, {row.index, row.seq, message})
+                        : gate.check_row(source, slot);
+  if (approved.kind == state::ApprovalVerdict::kNotYet) return tl::unexpected(approved.reason);
+  if (!approved) {
     const auto has_it = [&](const Scan& scan) {
       return scan.source != source && gate.check_row(scan.source, slot);
     };

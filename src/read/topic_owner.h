@@ -15,6 +15,16 @@ inline bool is_deposed(Source source, std::string_view topic, const Parts& parts
   return owner && owner->source() != source;
 }
 
+// For the term whose keys are the newest, even while they are being taken over.
+inline state::ApprovalGate gate_for(std::string_view topic, const Parts& parts) {
+  std::optional<state::Tenure> tenure;
+  if (parts.owners.has_group(topic)) {
+    const Result<standby::Ownership> ownership = parts.owners.ownership(topic);
+    if (ownership && ownership->holder) tenure = ownership->holder->tenure();
+  }
+  return {topic, parts.settings, parts.keeper, std::move(tenure)};
+}
+
 inline TopicOwner describe_owner(std::string_view topic, const Parts& parts) {
   const Result<standby::LoggedRecord> owner = parts.owners.owner(topic);
   if (!owner) return {std::string(topic), owner.error()};

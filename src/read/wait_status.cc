@@ -163,8 +163,11 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
   const Controller* keeper = parts.settings.controller(value.keeper);
   const state::Table& table = parts.keeper.table(value.keeper);
   if (!keeper || !table.is_proven() || keeper->is_being_revoked()) return;
-  const state::ApprovalGate gate(value.topic, parts.settings, parts.keeper);
-  if (!gate.check_is_sure()) return;
+  const state::ApprovalGate gate = gate_for(value.topic, parts);
+  const state::Slot slot = message.slot.value_or(state::Slot());
+  const state::ApprovalVerdict approved =
+      table.rows().contains(slot) ? gate.check_row(value.keeper, slot) : gate.check_absence(slot);
+  if (approved.kind == state::ApprovalVerdict::kNotYet) return;
   value.newest = Seq();
   value.term_first = term.copied_after + 1;
   if (!message.slot) {
@@ -176,7 +179,7 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
     value.newest = row->second.seq;
     if (state::is_withheld(*keeper, row->second)) {
       value.withheld = "a value that a revocation withholds has replaced it";
-    } else if (!gate.check_row(value.keeper, *message.slot)) {
+    } else if (!approved) {
       value.withheld = "its key's value is withheld, since it lacks the newest approval";
     }
     return;
@@ -184,8 +187,7 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
   const state::Tombstone* deletion = table.tombstones().find(*message.slot);
   value.newest = deletion ? deletion->seq : table.tombstones().forgotten_seq();
   value.is_gone = true;
-  if (!gate.check_absence(*message.slot))
-    value.withheld = "its key has gone, and no deletion has been approved";
+  if (!approved) value.withheld = "its key has gone, and no deletion has been approved";
   standby::Owners& owners = parts.owners;
   if (!owners.has_group(value.topic)) return;
   const Result<standby::LoggedRecord> owner = owners.owner(value.topic);

@@ -80,6 +80,22 @@ std::optional<Refusal> check_earlier_owners(const ControllerParts& parts,
   return std::nullopt;
 }
 
+std::optional<Refusal> check_names_no_leftover(const ControllerParts& parts,
+                                               const MessageView& message, Seq copied_after) {
+  const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);
+  if (!transaction) return std::nullopt;
+  const state::Rows& rows = parts.keeper.table(parts.own).rows();
+  for (const auto& [key, seq] : transaction->conditions) {
+    const auto row = rows.find(state::slot_of(message.topic, key));
+    if (row == rows.end() || row->second.seq != seq || seq > copied_after) continue;
+    return Refusal{Refusal::kInvalid,
+                   fmt::format("a condition does not hold: seq {} of the key `{}` is from before "
+                               "this controller took the topic over. Publish the key again",
+                               seq, key)};
+  }
+  return std::nullopt;
+}
+
 std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const MessageView& message,
                                            Time asked_at) {
   const std::optional<Transaction> transaction = transaction_of(message).value_or(std::nullopt);

@@ -11,6 +11,10 @@ namespace toruscast::standby {
 std::optional<Refusal> check_earlier_owners(const ControllerParts& parts,
                                             const MessageView& message);
 
+// A row that is left from before the owner's term holds no value that a condition could mean.
+std::optional<Refusal> check_names_no_leftover(const ControllerParts& parts,
+                                               const MessageView& message, Seq copied_after);
+
 // For a topic without standbys, which other controllers may keep too.
 std::optional<Refusal> check_other_keepers(const ControllerParts& parts, const MessageView& message,
                                            Time asked_at);

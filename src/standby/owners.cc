@@ -169,6 +169,27 @@ bool Owners::may_have_renewed(std::string_view topic, Source member, const Owner
   });
 }
 
+bool Owners::is_superseded(std::string_view topic, const Controller& member,
+                           const LoggedRecord& holder) const {
+  const StandbyGroup& group = group_of(topic);
+  const Term claimed = highest_claim(topic, member.source);
+  if (member.source != group.first_owner) {
+    // It has then kept the topic beside the first owner, and no take-over has copied those keys.
+    if (member.first_version < group.formed_at &&
+        member.right_under(group.formed_at - 1, topic) == TopicRight::kState)
+      return false;
+    if (claimed.version == ManifestVersion()) return true;
+  }
+  Term fenced;
+  for (const ControllerKey& key : member.keys) {
+    if (key.starts_after) fenced = std::min(claimed, Term{key.first_version, 0, member.source});
+  }
+  // A key that the lineage lists as left out has no value in the term until it is published again.
+  return fenced < holder.held &&
+         (holder.lost_keys_in == Term() ||
+          (!holder.is_presumed && holder.lineage.value.after(member.source) == Seq()));
+}
+
 // Its record is withheld, so it cannot show that its keys are the newest. It can still disown them.
 bool Owners::admits_older_keys(std::string_view topic, Source member, const Term& held) {
   const state::Rows& rows = keeper_.table(member).rows();
@@ -255,6 +276,11 @@ Result<Ownership> Owners::ownership(std::string_view topic) {
       sum.holder = record;
     }
   }
+  for (const Source source : group_of(topic).members | std::views::keys) {
+    const Controller* member = sum.holder ? settings_.controller(source) : nullptr;
+    if (member && member->generation() > Generation() && is_superseded(topic, *member, *sum.holder))
+      sum.holder->superseded.push_back(source);
+  }
   const std::optional<Term> held = sum.holder ? std::optional(sum.holder->held) : std::nullopt;
   sum.is_holder_unrivalled = held && sum.holder->claimed == sum.newest && runner_up <= held;
   // An owner also claims a new term, with the keys that it has, after another's unfinished
@@ -306,6 +332,7 @@ Result<> address_to(const LoggedRecord& owner, state::Question& question) {
   }
   question.is_source_implied = !question.source;
   question.source = owner.source();
+  question.tenure = owner.tenure();
   if (owner.index > Index()) question.copy_may_lack_keys = owner.may_lack_keys;
   return {};
 }

@@ -16,8 +16,10 @@ struct LoggedRecord : TermRecord {
   // It is a revoked member's. It may count only while that member has keys in force, and nodes of
   // release 0.2.0 take it for worthless. So a successor renews its term before it takes a publish.
   bool is_presumed = false;
+  std::vector<Source> superseded{};  // Only the holder's has these. See state::Tenure.
 
   Source source() const { return claimed.source; }
+  state::Tenure tenure() const { return {source(), copied_after, superseded}; }
   bool operator==(const LoggedRecord&) const = default;
 };
 
@@ -95,6 +97,9 @@ class Owners {
   Result<bool> is_last_to_have_begun(std::string_view topic, Source member);
   // The record that a revoked member would have as the holder. Nothing if it has no key in force.
   std::optional<LoggedRecord> presumed_record(std::string_view topic, Source member);
+  // Whether every value that the member has had in force has come down to the holder's term.
+  bool is_superseded(std::string_view topic, const Controller& member,
+                     const LoggedRecord& holder) const;
   bool may_have_renewed(std::string_view topic, Source member, const Ownership& sum) const;
   // Whether a revoked member says that it has begun no term after that one, as during a takeover.
   bool admits_older_keys(std::string_view topic, Source member, const Term& held);

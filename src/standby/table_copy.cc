@@ -15,16 +15,19 @@ constexpr size_t kBytesInStep = 256 * KiB;
 
 }  // namespace
 
-TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
+TableCopy::TableCopy(std::string topic, Source own, Donor donor, state::Keeper& keeper,
                      Publish publish, BlobParts blobs, Origin asker)
     : topic_(std::move(topic)),
       term_slot_(state::slot_of(topic_, kTermKey)),
       own_(own),
-      donor_(donor),
+      donor_(donor.controller),
+      term_after_(donor.copied_after),
+      check_absence_(std::move(donor.check_absence)),
       keeper_(keeper),
       publish_(std::move(publish)),
       blobs_(blobs),
-      asker_(asker) {
+      asker_(asker),
+      read_until_(term_after_) {
   for (const auto& [seq, slot] : keeper.table(own).changed_after(topic_, Seq(), SIZE_MAX)) {
     // planted: a-takeover-keeps-its-old-keys
     if (slot != term_slot_) stale_.insert(slot);
@@ -37,7 +40,7 @@ TableCopy::TableCopy(std::string topic, Source own, const Controller* donor, sta
   }
 }
 
-size_t TableCopy::count_rows(std::string_view topic, Source own, const Controller* donor,
+size_t TableCopy::count_rows(std::string_view topic, Source own, const Donor& donor,
                              const state::Keeper& keeper, bool needs_approvals) {
   const auto approval_of = [&](const state::Slot& slot) {
     return state::slot_of(topic, approval_key(as_text(slot)));
@@ -49,10 +52,13 @@ size_t TableCopy::count_rows(std::string_view topic, Source own, const Controlle
   };
   std::set<state::Slot> rows{state::slot_of(topic, kTermKey)};
   const state::Slot term_slot = *rows.begin();
-  if (donor) {
-    const state::Table& table = keeper.table(donor->source);
-    for (const auto& [seq, slot] : state::changed_in_force(*donor, table, topic, {}, SIZE_MAX)) {
+  std::map<state::Slot, ApprovalRecordPtr> donors_records;
+  if (donor.controller) {
+    const state::Table& table = keeper.table(donor.controller->source);
+    for (const auto& [seq, slot] :
+         state::changed_in_force(*donor.controller, table, topic, donor.copied_after, SIZE_MAX)) {
       rows.insert(slot);
+      donors_records[slot] = table.approvals().record_in(slot);
       if (needs_approvals && slot != term_slot && is_users(table, slot))
         rows.insert(approval_of(slot));
     }
@@ -68,8 +74,7 @@ size_t TableCopy::count_rows(std::string_view topic, Source own, const Controlle
     if (!needs_approvals || slot == term_slot || !is_users(table, slot) || rows.contains(slot))
       continue;
     const ApprovalRecordPtr its = table.approvals().record_in(approval_of(slot));
-    const ApprovalRecordPtr donors =
-        donor ? keeper.table(donor->source).approvals().record_in(approval_of(slot)) : nullptr;
+    const ApprovalRecordPtr donors = donors_records[approval_of(slot)];
     if (its && !its->is_unsigned() && (!donors || donors->rank() <= its->rank())) rows.insert(slot);
     clears_a_value |= !its;
     rows.insert(approval_of(slot));
@@ -82,7 +87,8 @@ const state::Row* TableCopy::donors_row(const state::Slot& slot) const {
   if (!donor_ || slot == term_slot_) return nullptr;
   const state::Rows& rows = keeper_.table(donor_->source).rows();
   const auto row = rows.find(slot);
-  return row == rows.end() || state::is_withheld(*donor_, row->second) ? nullptr : &row->second;
+  if (row == rows.end() || row->second.seq <= term_after_) return nullptr;
+  return state::is_withheld(*donor_, row->second) ? nullptr : &row->second;
 }
 
 Result<TableCopy::Progress> TableCopy::step(Seq settled, Time now) {
@@ -180,8 +186,11 @@ Result<bool> TableCopy::delete_next() {
     key = state::decode_value(*value)->message.key;
   }
   if (key && !is_approval_key(*key)) {
+    const auto absence = check_absence_ ? check_absence_(slot) : state::ApprovalVerdict();
+    if (absence.kind == state::ApprovalVerdict::kNotYet) return tl::unexpected(absence.reason);
     const Bytes deletion = Transaction{{{.is_deletion = true, .key = *key}}}.encode();
-    const auto seq = try_publish({.topic = topic_, .transaction = deletion, .origin = asker_});
+    const auto seq =
+        absence ? try_publish({.topic = topic_, .transaction = deletion, .origin = asker_}) : Seq();
     TRY(seq);
     if (!*seq) return false;
     if (**seq == Seq()) uncounted_bytes_ = stale_blob_bytes_;

@@ -6,7 +6,7 @@
 #include "consensus/refusal.h"
 #include "standby/blob_copy.h"
 #include "standby/rollout_record.h"
-#include "state/keeper.h"
+#include "state/approval_gate.h"
 
 namespace toruscast::standby {
 
@@ -17,10 +17,18 @@ using Publish = std::function<tl::expected<Seq, Refusal>(const MessageView&)>;
 // table as it is at one moment, and so has no part of a transaction without the rest.
 class TableCopy {
  public:
-  // Without a donor it only deletes. The keeper has all that `own` has published on the topic.
+  struct Donor {
+    const Controller* controller = nullptr;  // Without one, the copy only deletes.
+    Seq copied_after{};                      // Its rows up to this seq are of no term.
+    // If set, whether a key may be absent in the donor's term. A deletion would otherwise be
+    // approved by a late write that never took effect.
+    std::function<state::ApprovalVerdict(const state::Slot&)> check_absence{};
+  };
+
+  // The keeper has all that `own` has published on the topic.
   // A value keeps its origin. The deletions and the rollouts' records have that of the `asker`.
-  TableCopy(std::string topic, Source own, const Controller* donor, state::Keeper& keeper,
-            Publish publish, BlobParts blobs, Origin asker = {});
+  TableCopy(std::string topic, Source own, Donor donor, state::Keeper& keeper, Publish publish,
+            BlobParts blobs, Origin asker = {});
 
   enum class Progress { kMoving, kWaiting, kDone };
   // It does about a millisecond's work. An error says what it waits for: it goes on trying.
@@ -31,7 +39,7 @@ class TableCopy {
   Seq last_seq() const { return last_seq_; }
   // The most rows that the own table will have on the topic, with the term record. The rest is as
   // for the constructor.
-  static size_t count_rows(std::string_view topic, Source own, const Controller* donor,
+  static size_t count_rows(std::string_view topic, Source own, const Donor& donor,
                            const state::Keeper& keeper, bool needs_approvals);
   // The donor's keys that it could not copy, because an approved change has replaced their values.
   const std::set<state::Slot>& left_out() const { return left_out_; }
@@ -70,6 +78,8 @@ class TableCopy {
   const state::Slot term_slot_;
   const Source own_;
   const Controller* const donor_;
+  const Seq term_after_;
+  const decltype(Donor::check_absence) check_absence_;
   state::Keeper& keeper_;
   const Publish publish_;
   const BlobParts blobs_;

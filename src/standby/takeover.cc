@@ -164,6 +164,16 @@ bool Takeover::takes_row(Source donor, const state::Row& row) const {
   return donor == parts_.own || !state::is_withheld(*parts_.settings.controller(donor), row);
 }
 
+TableCopy::Donor Takeover::source_of_copy(const std::optional<LoggedRecord>& donor) const {
+  // Without a donor, no deletion is of the term.
+  const state::Tenure tenure = donor ? donor->tenure() : state::Tenure{parts_.own, Seq(UINT64_MAX)};
+  return {donor ? parts_.settings.controller(donor->source()) : nullptr, tenure.copied_after,
+          [this, tenure](const state::Slot& slot) {
+            return state::ApprovalGate(topic_, parts_.settings, parts_.keeper, tenure)
+                .check_absence(slot);
+          }};
+}
+
 Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
   const state::Table& own = parts_.keeper.table(parts_.own);
   const size_t of_other_topics =
@@ -173,9 +183,8 @@ Result<> Takeover::check_room(const std::optional<LoggedRecord>& donor) const {
       of_other_topics +
       (donor && donor->source() == parts_.own
            ? 1 + count_keys(own, topic_)
-           : TableCopy::count_rows(
-                 topic_, parts_.own, donor ? settings.controller(donor->source()) : nullptr,
-                 parts_.keeper, settings.approved_topics.find(topic_, settings.manifest)));
+           : TableCopy::count_rows(topic_, parts_.own, source_of_copy(donor), parts_.keeper,
+                                   settings.approved_topics.find(topic_, settings.manifest)));
   // What the donor keeps past a lowered limit may change hands, with a term record.
   const size_t donors = donor ? parts_.keeper.table(donor->source()).rows().size() : 0;
   const size_t limit = settings.max_state_keys;
@@ -311,7 +320,9 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   }
   // Only now does its own table have all that an earlier try has published.
   if (!copy_) {
-    copy_.emplace(topic_, parts_.own, controller, parts_.keeper,
+    TableCopy::Donor source = source_of_copy(holder);
+    source.controller = controller;
+    copy_.emplace(topic_, parts_.own, std::move(source), parts_.keeper,
                   std::bind_front(&Node::publish_for_takeover, &parts_.node), parts_.blobs, asker_);
   }
   const Result<TableCopy::Progress> progress =

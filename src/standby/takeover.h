@@ -65,6 +65,7 @@ class Takeover {
   std::optional<Source> find_member_with_keys(const std::optional<LoggedRecord>& holder) const;
   Result<> check_fences() const;
   bool takes_row(Source donor, const state::Row& row) const;
+  TableCopy::Donor source_of_copy(const std::optional<LoggedRecord>& donor) const;
   Result<> check_room(const std::optional<LoggedRecord>& donor) const;
   Result<> check_room_for_blobs(Source donor) const;
   bool must_renew(const Ownership& ownership, Time now) const;

@@ -1,23 +1,27 @@
 #include "state/approval_gate.h"
 
-#include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
 namespace {
 
-auto lacks_approvals() {
-  return fail(
-      "the topic needs approvals, and this node withholds a value that was published without "
-      "them. Publish it again with --approval");
+ApprovalVerdict lacks_approvals() {
+  return {ApprovalVerdict::kWithhold,
+          "the topic needs approvals, and this node withholds a value that was published without "
+          "them. Publish it again with --approval"};
 }
 
-// An attacker may have left a table that no node can fetch, or one whose rows belie its root. Once
-// it is revoked, that must not stop the keys of other controllers.
-bool may_never_be_whole(const Controller& controller, const Keeper& keeper) {
-  const Table& table = keeper.table(controller.source);
-  if (!table.is_proven()) return has_unchecked_stamp(controller, table);
-  return table.at() <= controller.fence() && keeper.lacking(controller.source).empty();
+std::string describe_fetch(Source source) {
+  return fmt::format("this node lacks part of source {}'s approvals, and is asking its neighbours",
+                     source);
+}
+
+ApprovalVerdict verdict_of(const Result<>& checked, ApprovalVerdict::Kind otherwise) {
+  return checked ? ApprovalVerdict() : ApprovalVerdict{otherwise, checked.error()};
+}
+
+bool is_value(const ApprovalRecordPtr& record) {
+  return record && !record->is_unsigned() && record->content != kDeletedContent;
 }
 
 // The rules of validity have checked the last such approval before that seq.
@@ -36,47 +40,93 @@ std::optional<ApprovalRecord> record_before(const Entry& entry, Seq seq, std::st
 
 }  // namespace
 
-ApprovalGate::ApprovalGate(std::string_view topic, const Settings& settings, const Keeper& keeper)
+ApprovalGate::ApprovalGate(std::string_view topic, const Settings& settings, const Keeper& keeper,
+                           std::optional<Tenure> tenure)
     : settings_(settings),
       keeper_(keeper),
-      term_(settings.approved_topics.find(topic, settings.manifest)) {
-  if (!term_) return;
-  for (const Controller& controller : settings.controllers) {
-    if (controller.right(topic) == TopicRight::kNone) continue;
-    const Table& table = keeper.table(controller.source);
-    const ManifestVersion since = tree_since(*term_, controller, settings.manifest);
-    const Digest root = table.approval_root(topic, since);
-    if (root == Digest()) continue;
-    const ApprovalTree& tree = table.approvals().tree(topic, since);
-    if (tree.root() == root) {
-      members_.push_back({controller.source, &tree});
-    } else if (!may_never_be_whole(controller, keeper)) {
-      unsure_.push_back(controller.source);
-    }
-  }
-}
+      term_(settings.approved_topics.find(topic, settings.manifest)),
+      tenure_(std::move(tenure)),
+      trees_(term_ ? find_trees(*term_, settings, keeper) : ApprovalTrees()) {}
 
 Result<> ApprovalGate::check_is_sure(std::optional<Source> but_for) const {
-  for (const Source source : unsure_) {
-    if (source == but_for) continue;
-    return fail("this node lacks part of source {}'s approvals, and is asking its neighbours",
-                source);
+  for (const MissingTree& tree : trees_.missing) {
+    if (tree.source != but_for && tree.ended_in == ManifestVersion())
+      return tl::unexpected(describe_fetch(tree.source));
   }
   return {};
 }
 
+Result<> ApprovalGate::check_has_fetched(Source but_for) const {
+  for (const MissingTree& tree : trees_.missing) {
+    if (tree.source != but_for && tree.is_coming)
+      return tl::unexpected(describe_fetch(tree.source));
+  }
+  return check_is_sure(but_for);
+}
+
+bool ApprovalGate::is_superseded(const MissingTree& tree) const {
+  return tree.ended_in > ManifestVersion() && tenure_ &&
+         std::ranges::count(tenure_->superseded, tree.source) > 0;
+}
+
+ApprovalVerdict ApprovalGate::check_missing_ranks(Source source, Seq seq) const {
+  ApprovalVerdict verdict;
+  for (const MissingTree& tree : trees_.missing) {
+    const bool has_ended = tree.ended_in > ManifestVersion();
+    // Only a take-over can bring a controller values that are older than its own earlier ones.
+    if ((tree.source == source && !(has_ended && tenure_)) || is_superseded(tree)) continue;
+    if (has_ended && is_published_since(tree.ended_in, source, seq, *term_, settings_, keeper_))
+      continue;
+    if (tree.is_coming) {
+      verdict = {ApprovalVerdict::kNotYet, describe_fetch(tree.source)};
+    } else if (!has_ended) {
+      return {ApprovalVerdict::kWithhold, describe_fetch(tree.source)};
+    } else if (!keeper_.table(source).is_proven() && is_being_fetched(source, keeper_)) {
+      verdict = {ApprovalVerdict::kNotYet,
+                 describe_fetch(source)};  // Its barrier may be among the rows to come.
+    } else {
+      return {ApprovalVerdict::kWithhold,
+              fmt::format("source {} may have had a newer approval for that key, and its record of "
+                          "approvals has gone with version {} of the manifest. Publish the key "
+                          "again",
+                          tree.source, tree.ended_in)};
+    }
+  }
+  return verdict;
+}
+
+ApprovalVerdict ApprovalGate::check_is_in_term(Source source, Seq seq) const {
+  if (!tenure_ || source != tenure_->owner || seq > tenure_->copied_after) return {};
+  return {ApprovalVerdict::kWithhold,
+          fmt::format("source {} has that value only from before it took the topic over, so it "
+                      "may never have taken effect. Publish the key again",
+                      source)};
+}
+
+ApprovalVerdict ApprovalGate::lacks_origin() const {
+  const auto coming = std::ranges::find(trees_.missing, true, &MissingTree::is_coming);
+  if (coming == trees_.missing.end()) return lacks_approvals();
+  return {ApprovalVerdict::kNotYet, describe_fetch(coming->source)};
+}
+
+Seq ApprovalGate::seq_of_record(Source source, const Slot& slot) const {
+  const Rows& rows = keeper_.table(source).rows();
+  const auto row = rows.find(slot_of(term_->policy.topic, approval_key(as_text(slot))));
+  return row == rows.end() ? Seq() : row->second.seq;
+}
+
 ApprovalRecordPtr ApprovalGate::record_of(Source source, const Slot& slot) const {
-  const auto member = std::ranges::find(members_, source, &Member::source);
-  ApprovalRecordPtr record = member == members_.end() ? nullptr : member->tree->find(slot);
+  const auto held = std::ranges::find(trees_.held, source, &HeldTree::source);
+  ApprovalRecordPtr record = held == trees_.held.end() ? nullptr : held->tree->find(slot);
   if (!record || !record->is_inherited) return record;
   if (record->is_unsigned()) return nullptr;
   // Otherwise the keys of former approvers would be enough for a thief.
-  const auto is_origin = [&](const Member& other) {
+  const auto is_origin = [&](const HeldTree& other) {
     const ApprovalRecordPtr its = other.tree->find(slot);
     return its && !its->is_inherited && its->content == record->content &&
            its->rank() >= record->rank();
   };
-  return std::ranges::any_of(members_, is_origin) ? record : nullptr;
+  return std::ranges::any_of(trees_.held, is_origin) ? record : nullptr;
 }
 
 ApprovalRecordPtr ApprovalGate::record_of_copy(Source source, const Slot& slot) const {
@@ -87,7 +137,7 @@ ApprovalRecordPtr ApprovalGate::record_of_copy(Source source, const Slot& slot) 
 std::pair<ApprovalRecordPtr, Source> ApprovalGate::newest(const Slot& slot,
                                                           std::optional<Source> but_for) const {
   std::pair<ApprovalRecordPtr, Source> best;
-  for (const auto& [source, tree] : members_) {
+  for (const auto& [source, tree, is_dropped] : trees_.held) {
     const ApprovalRecordPtr record = tree->find(slot);
     if (source == but_for || !record || record->is_inherited) continue;
     if (!best.first || record->rank() > best.first->rank()) best = {record, source};
@@ -105,26 +155,42 @@ Result<> ApprovalGate::check_is_newest(Source source, const Slot& slot,
       its_source);
 }
 
-Result<> ApprovalGate::check_row(Source source, const Slot& slot) const {
-  if (!term_) return {};
+ApprovalVerdict ApprovalGate::check_row(Source source, const Slot& slot) const {
+  const Rows& rows = keeper_.table(source).rows();
+  const auto row = rows.find(slot);
+  if (row == rows.end()) return lacks_approvals();
+  if (!term_) return check_is_in_term(source, row->second.seq);
+  if (auto verdict = verdict_of(check_is_sure(), ApprovalVerdict::kNotYet); !verdict)
+    return verdict;
   const ApprovalRecordPtr record = record_of(source, slot);
-  if (!record || record->content == kDeletedContent) return lacks_approvals();
-  return check_is_newest(source, slot, *record);
+  if (!record) return lacks_origin();
+  if (record->content == kDeletedContent) return lacks_approvals();
+  if (auto verdict = verdict_of(check_is_newest(source, slot, *record), ApprovalVerdict::kWithhold);
+      !verdict)
+    return verdict;
+  if (auto verdict = check_is_in_term(source, row->second.seq); !verdict) return verdict;
+  return check_missing_ranks(source, row->second.seq);
 }
 
-Result<> ApprovalGate::check_value(Source source, const StoredMessage& message,
-                                   bool as_history) const {
-  if (!term_ || is_record_key(message.key)) return {};
+ApprovalVerdict ApprovalGate::check_value(Source source, const Value& value,
+                                          bool as_history) const {
+  const StoredMessage& message = value.message;
+  if (!term_ || is_record_key(message.key)) return check_is_in_term(source, value.seq);
   if (!is_for_all_and_for_good(message)) return lacks_approvals();
-  if (is_reserved_key(message.key)) return check_copy(source, message, as_history);
+  if (is_reserved_key(message.key)) {
+    if (auto verdict = check_copy(source, message, as_history); !verdict || as_history)
+      return verdict;
+    return check_missing_ranks(source, value.seq);
+  }
   const Slot slot = slot_of(message.topic, message.key);
-  TRY(check_row(source, slot));
-  return record_of(source, slot)->content == content_of(message) ? Result<>() : lacks_approvals();
+  if (auto verdict = check_row(source, slot); !verdict) return verdict;
+  if (record_of(source, slot)->content != content_of(message)) return lacks_approvals();
+  return {};
 }
 
 // Otherwise a thief could put an older table on trial, on every node and for as long as it likes.
-Result<> ApprovalGate::check_copy(Source source, const StoredMessage& message,
-                                  bool as_history) const {
+ApprovalVerdict ApprovalGate::check_copy(Source source, const StoredMessage& message,
+                                         bool as_history) const {
   const Slot slot = slot_of(message.topic, users_key(message.key));
   const Digest content = content_of(message);
   const ApprovalRecordPtr current = newest(slot).first;
@@ -134,50 +200,82 @@ Result<> ApprovalGate::check_copy(Source source, const StoredMessage& message,
   const bool counts = as_history ? settings_.approved_topics.ever_met(*term_, record->signatures)
                                  : meets(term_->policy, record->signatures) &&
                                        (!current || record->rank() > current->rank());
-  return counts && record->has_good_signatures(settings_.cluster, slot) ? Result<>()
+  return counts && record->has_good_signatures(settings_.cluster, slot) ? ApprovalVerdict()
                                                                         : lacks_approvals();
 }
 
-Result<> ApprovalGate::check_logged(const Entry& entry, Seq seq,
-                                    const StoredMessage& message) const {
+ApprovalVerdict ApprovalGate::check_logged(const Entry& entry, Seq seq,
+                                           const StoredMessage& message, bool is_behind) const {
   if (!term_) return {};
   if (entry.header().manifest < term_->required_since) return lacks_approvals();
+  const Source source = entry.source();
   const Slot slot = slot_of(message.topic, message.key);
   const std::optional<ApprovalRecord> record = record_before(entry, seq, message.topic, slot);
   if (!record || record->is_unsigned()) return lacks_approvals();
-  TRY(check_is_sure(/*but_for=*/entry.source()));
-  if (record->is_inherited) {
-    const ApprovalRecordPtr origin = newest(slot, entry.source()).first;
-    if (!origin || origin->content != record->content) return lacks_approvals();
+  if (auto verdict = verdict_of(check_is_newest(source, slot, *record), ApprovalVerdict::kWithhold);
+      !verdict)
+    return verdict;
+  const ApprovalRecordPtr origin = record->is_inherited ? newest(slot, source).first : nullptr;
+  const bool has_origin = !record->is_inherited || (origin && origin->content == record->content);
+  ApprovalVerdict verdict = has_origin ? check_missing_ranks(source, seq) : lacks_origin();
+  if (!verdict && is_behind) verdict.kind = ApprovalVerdict::kNotYet;
+  return verdict;
+}
+
+ApprovalVerdict ApprovalGate::check_knows_all_keys() const {
+  for (const MissingTree& tree : trees_.missing) {
+    if (tree.ended_in == ManifestVersion() || (tree.is_coming && !is_superseded(tree)))
+      return {ApprovalVerdict::kNotYet, describe_fetch(tree.source)};
   }
-  return check_is_newest(entry.source(), slot, *record);
+  return {};
 }
 
-Result<> ApprovalGate::check_absence(const Slot& slot) const {
-  const auto [record, source] = newest(slot);
-  if (!record || record->content == kDeletedContent) return {};
-  return fail(
-      "source {} has had an approved value for that key, and no deletion has been approved since. "
-      "Publish it here too",
-      source);
+// A former owner's deletion may have come too late to take effect, so the owner must have it too.
+// The rank of an inherited value may be forged, and must not keep its key from being deleted.
+ApprovalVerdict ApprovalGate::check_absence(const Slot& slot) const {
+  if (auto verdict = check_knows_all_keys(); !verdict) return verdict;
+  const auto is_deleted_since = [&](const ApprovalRecord& value) {
+    return std::ranges::any_of(trees_.held, [&](const HeldTree& each) {
+      const ApprovalRecordPtr record = record_of(each.source, slot);
+      if (!record || record->content != kDeletedContent) return false;
+      if (!value.is_inherited && record->rank() <= value.rank()) return false;
+      return !tenure_ || (each.source == tenure_->owner &&
+                          seq_of_record(each.source, slot) > tenure_->copied_after);
+    });
+  };
+  for (const auto& [source, tree, is_dropped] : trees_.held) {
+    const ApprovalRecordPtr record = tree->find(slot);
+    if (is_dropped || !is_value(record) || is_deleted_since(*record)) continue;
+    return {ApprovalVerdict::kWithhold,
+            fmt::format("source {} has had an approved value for that key, and no "
+                        "deletion has been approved since. Publish it here too",
+                        source)};
+  }
+  return {};
 }
 
-bool ApprovalGate::is_deletion_approved(const Slot& slot) const {
-  const ApprovalRecordPtr record = newest(slot).first;
-  return !term_ || (record && record->content == kDeletedContent);
+ApprovalVerdict ApprovalGate::check_deletion(Source source, const Slot& slot) const {
+  if (!term_) return {};
+  if (auto verdict = check_absence(slot); !verdict) return verdict;
+  const auto [record, its_source] = newest(slot);
+  if (!record || record->content != kDeletedContent) return lacks_origin();
+  const ApprovalRecordPtr own = record_of(source, slot);
+  const Source deleter = own && own->content == kDeletedContent ? source : its_source;
+  return check_missing_ranks(deleter, seq_of_record(deleter, slot));
 }
 
-std::vector<std::pair<Source, Slot>> ApprovalGate::missing_from(
-    std::span<const Source> sources) const {
+std::vector<std::pair<Source, Slot>> ApprovalGate::missing_from(std::span<const Source> sources,
+                                                                std::span<const Slot> named) const {
   std::vector<std::pair<Source, Slot>> missing;
-  for (const auto& [source, tree] : members_) {
-    for (const Slot& slot : tree->records() | std::views::keys) {
-      const auto has_it = [&](Source each) {
-        return keeper_.table(each).rows().contains(slot) && check_row(each, slot);
-      };
-      if (std::ranges::none_of(sources, has_it) && !check_absence(slot))
-        missing.emplace_back(source, slot);
-    }
+  for (const HeldTree& held : trees_.held) {
+    const auto look_at = [&](const Slot& slot) {
+      const auto has_it = [&](Source each) { return bool(check_row(each, slot)); };
+      if (is_value(held.tree->find(slot)) && std::ranges::none_of(sources, has_it) &&
+          !check_absence(slot))
+        missing.emplace_back(held.source, slot);
+    };
+    if (named.empty()) std::ranges::for_each(held.tree->records() | std::views::keys, look_at);
+    std::ranges::for_each(named, look_at);
   }
   return missing;
 }

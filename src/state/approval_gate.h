@@ -2,39 +2,73 @@
 //
 // The rules of validity hold one stream at a time, and only from the version that requires
 // approvals. This covers the rest: older entries, rollouts' copies, and other controllers' tables.
+// A value is given only if it belongs to the present term, and no rank that might replace it is
+// missing.
 #pragma once
 
-#include "state/keeper.h"
+#include "state/approval_trees.h"
 
 namespace toruscast::state {
+
+// The term whose keys are read, on a topic that has standbys.
+struct Tenure {
+  Source owner;
+  // The owner's rows up to this seq are left from before the term. No take-over may delete those
+  // that have approvals.
+  Seq copied_after;
+  // The revoked members that never had a value in force which has not come down to this term.
+  std::vector<Source> superseded{};
+};
+
+struct ApprovalVerdict {
+  enum Kind {
+    kGive,
+    kWithhold,
+    kNotYet,  // This node is still fetching what decides it. No reader may take that for an answer.
+  };
+  Kind kind = kGive;
+  std::string reason{};
+
+  explicit operator bool() const { return kind == kGive; }
+  const std::string& error() const { return reason; }
+};
 
 // It points into the keeper's tables, so make one for each question.
 class ApprovalGate {
  public:
-  ApprovalGate(std::string_view topic, const Settings& settings, const Keeper& keeper);
+  ApprovalGate(std::string_view topic, const Settings& settings, const Keeper& keeper,
+               std::optional<Tenure> tenure = {});
 
-  // The other methods let everything pass if the topic needs no approvals.
+  // If the topic needs no approvals, only the rows from before the term are withheld.
   bool is_closed() const { return term_ != nullptr; }
 
-  // It fails while the node lacks part of any controller's approvals. Ask this before the rest.
+  // It fails while the node lacks part of a tree that may still change. No row is given then.
   Result<> check_is_sure(std::optional<Source> but_for = {}) const;
-
-  // Each of these says why the node withholds it.
+  // It also fails while any other tree is on its way.
+  Result<> check_has_fetched(Source but_for) const;
+  // Whether a tree that this node lacks may outrank that message.
+  ApprovalVerdict check_missing_ranks(Source source, Seq seq) const;
 
   // For a row of that source's table. A rollout's copy must hold the key's value or a newer one,
   // unless it is read `as_history`.
-  Result<> check_value(Source source, const StoredMessage& message, bool as_history = false) const;
+  ApprovalVerdict check_value(Source source, const Value& value, bool as_history = false) const;
   // The same for a row of a user's key, without reading its value.
-  Result<> check_row(Source source, const Slot& slot) const;
-  // For a message of a user's key in the log.
-  Result<> check_logged(const Entry& entry, Seq seq, const StoredMessage& message) const;
+  ApprovalVerdict check_row(Source source, const Slot& slot) const;
+  // For a message of a user's key in the log. `is_behind` says that this node has yet to catch up
+  // with the topic's other controllers.
+  ApprovalVerdict check_logged(const Entry& entry, Seq seq, const StoredMessage& message,
+                               bool is_behind = false) const;
   // For the answer that a key has no value.
-  Result<> check_absence(const Slot& slot) const;
+  ApprovalVerdict check_absence(const Slot& slot) const;
+  // For the answer that the topic has no other keys than those in the trees at hand.
+  ApprovalVerdict check_knows_all_keys() const;
+  // For telling a program that the source has deleted a key.
+  ApprovalVerdict check_deletion(Source source, const Slot& slot) const;
 
-  bool is_deletion_approved(const Slot& slot) const;
   // The keys that have an approved value, which none of these sources has. Each comes with a source
-  // that does.
-  std::vector<std::pair<Source, Slot>> missing_from(std::span<const Source> sources) const;
+  // that does. If any slots are `named`, it looks only at those.
+  std::vector<std::pair<Source, Slot>> missing_from(std::span<const Source> sources,
+                                                    std::span<const Slot> named) const;
 
   // Null if that source has no approval of the key that counts.
   ApprovalRecordPtr record_of(Source source, const Slot& slot) const;
@@ -44,12 +78,13 @@ class ApprovalGate {
   Result<> check_is_newest(Source source, const Slot& slot, const ApprovalRecord& record) const;
 
  private:
-  struct Member {
-    Source source;
-    const ApprovalTree* tree;
-  };
-
-  Result<> check_copy(Source source, const StoredMessage& message, bool as_history) const;
+  ApprovalVerdict check_copy(Source source, const StoredMessage& message, bool as_history) const;
+  ApprovalVerdict check_is_in_term(Source source, Seq seq) const;
+  // For an inherited record that none of the trees at hand vouches for.
+  ApprovalVerdict lacks_origin() const;
+  bool is_superseded(const MissingTree& tree) const;
+  // The seq of the row that holds the source's record of that key, or 0.
+  Seq seq_of_record(Source source, const Slot& slot) const;
   // The newest approval of the key that counts, or null, and who has it.
   std::pair<ApprovalRecordPtr, Source> newest(const Slot& slot,
                                               std::optional<Source> but_for = {}) const;
@@ -57,8 +92,8 @@ class ApprovalGate {
   const Settings& settings_;
   const Keeper& keeper_;
   const ApprovedTopics::Term* term_;
-  std::vector<Member> members_;  // the controllers whose trees have the roots in their stamps
-  std::vector<Source> unsure_;
+  const std::optional<Tenure> tenure_;
+  const ApprovalTrees trees_;
 };
 
 }  // namespace toruscast::state

@@ -76,15 +76,16 @@ Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approva
   return good;
 }
 
-ApprovalWriter::ApprovalWriter(const ApprovedTopics::Term& term, Source own, ApprovalTree& tree,
+ApprovalWriter::ApprovalWriter(const ApprovedTopics::Term& term, Source own, Table& draft,
                                const Settings& settings, const Keeper& keeper, bool is_takeover)
     : term_(term),
       own_(own),
-      tree_(tree),
+      rows_(draft.rows()),
       settings_(settings),
       gate_(term.policy.topic, settings, keeper),
       is_takeover_(is_takeover),
-      since_(tree_since(term, *settings.controller(own), settings.manifest)) {}
+      since_(tree_since(term, *settings.controller(own), settings.manifest)),
+      tree_(draft.approvals().tree_to_change(term.policy.topic, since_)) {}
 
 tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     std::span<const MessageView> changes, ByteSpan approvals_text) {
@@ -108,7 +109,7 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     if (!is_takeover_ && !is_for_all_and_for_good(change))
       return unapproved(
           "the topic needs approvals, so its values can have no expiry, targets or --after");
-    if (const Result<> sure = gate_.check_is_sure(/*but_for=*/own_); !sure)
+    if (const Result<> sure = gate_.check_has_fetched(/*but_for=*/own_); !sure)
       return tl::unexpected(Refusal{Refusal::kNotReady, sure.error()});
     Result<ApprovalRecord> record = is_copy ? record_for_copy(change) : record_for(change);
     // A rollout's copy is judged only when it is read, so a takeover may bring one without a
@@ -141,6 +142,15 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     if (counted_size(change) + counted_size(approval) > Entry::kMaxBodyBytes)
       return unapproved("it has no approvals, and no room for a record that says so");
   }
+  // A take-over copies the barriers among the values, so that each value keeps its side of them.
+  // A full table goes without one for as long as the change will be in force all the same.
+  const bool has_room = rows_.size() + written.size() + changes.size() < settings_.max_state_keys;
+  if (written.empty() || is_takeover_ ||
+      (!has_room && gate_.check_missing_ranks(own_, Seq(UINT64_MAX))))
+    return written;
+  const std::optional<std::string> barrier = due_barrier(term_, own_, settings_);
+  if (barrier && !rows_.contains(slot_of(term_.policy.topic, *barrier)))
+    written.insert(written.begin(), {*barrier, {}});
   return written;
 }
 

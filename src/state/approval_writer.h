@@ -24,9 +24,9 @@ Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approva
 // For one publish.
 class ApprovalWriter {
  public:
-  // `tree` has all that the controller has admitted, and is left as it was. In a takeover each
+  // `draft` has all that the controller has admitted, and is left as it was. In a takeover each
   // change takes the approvals that its earlier owner has for it.
-  ApprovalWriter(const ApprovedTopics::Term& term, Source own, ApprovalTree& tree,
+  ApprovalWriter(const ApprovedTopics::Term& term, Source own, Table& draft,
                  const Settings& settings, const Keeper& keeper, bool is_takeover);
 
   tl::expected<std::vector<WrittenApproval>, Refusal> write(std::span<const MessageView> changes,
@@ -41,11 +41,12 @@ class ApprovalWriter {
 
   const ApprovedTopics::Term& term_;
   const Source own_;
-  ApprovalTree& tree_;
+  const Rows& rows_;
   const Settings& settings_;
   const ApprovalGate gate_;
   const bool is_takeover_;
   const ManifestVersion since_;
+  ApprovalTree& tree_;
   std::vector<Approval> approvals_;
 };
 

@@ -17,6 +17,9 @@ constexpr Duration kFreeValueInterval = Duration(1s) * kMaxEntryBytes / kReplayB
 // that its file takes at least.
 constexpr size_t kBatchBytes = 128 * KiB;
 constexpr size_t kMaxBatchValues = kBatchBytes / kBlockBytes;
+// A healthy neighbour answers within a second, but a table under a false stamp never comes.
+constexpr Duration kFetchPatience = 15s;
+constexpr Duration kWatchEvery = 1s;
 
 }  // namespace
 
@@ -69,12 +72,30 @@ Time Courier::step(Time now) {
   witnesses_.forget_proven();
   if (std::exchange(gaps_seen_, keeper_.gaps()) != keeper_.gaps()) {
     for (Inquiry& inquiry : inquiries_) inquiry.look_again();
+    least_lacking_.reset();
+    watch_at_ = now;
   }
+  if (now >= watch_at_) watch_progress(now);
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
     wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_values(port, now)});
   }
   return questioned_ ? std::min(wake, now + kPause) : wake;
+}
+
+void Courier::watch_progress(Time now) {
+  watch_at_ = now + kWatchEvery;
+  std::pair<size_t, size_t> lacking;
+  for (const auto& [source, table] : keeper_.tables()) {
+    lacking.first += !table.is_proven();
+    lacking.second += keeper_.lacking(source).size();
+  }
+  const bool asks = lacking != decltype(lacking)() && std::ranges::any_of(peers_, &Peer::up);
+  if (!asks || !least_lacking_ || lacking < *least_lacking_) {
+    least_lacking_ = asks ? std::optional(lacking) : std::nullopt;
+    progress_at_ = now;
+  }
+  keeper_.set_fetching_in_vain(now >= progress_at_ + kFetchPatience);
 }
 
 // The question is small, and one at a time, so it need not wait for room: a busy link may seldom

@@ -42,6 +42,7 @@ class Courier final : public Service {
   void take(Port port, const ValueWanted& wanted);
   void take(Port port, const RowsSent& page);
   void take(Port port, const ValueSent& sent);
+  void watch_progress(Time now);
   Time answer(Port port, Time now);
   bool is_next_value_at_hand(Peer& peer);
   bool take_free_value(Peer& peer, Time now) const;
@@ -59,6 +60,10 @@ class Courier final : public Service {
   std::map<Source, Slot> last_asked_;
   Time look_at_ = Time::min();  // for values that are lacking
   uint64_t gaps_seen_ = 0;
+  // The fewest unproven tables, and then lacking values, since the last gap; and since when.
+  std::optional<std::pair<size_t, size_t>> least_lacking_;
+  Time progress_at_;
+  Time watch_at_ = Time::min();
   bool questioned_ = false;
 };
 

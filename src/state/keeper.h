@@ -60,6 +60,9 @@ class Keeper {
   bool lacks_value(Source source, const Row& row) const;
   // The slots of all such rows.
   const std::set<Slot>& lacking(Source source) const;
+  // The Courier says so once the neighbours have long given it none of what it lacks.
+  bool is_fetching_in_vain() const { return is_fetching_in_vain_; }
+  void set_fetching_in_vain(bool is_in_vain) { is_fetching_in_vain_ = is_in_vain; }
   // Whether all that it has fetched in place of missed entries is on disk, and would count after a
   // crash.
   bool is_fetched_state_durable(Source source) const { return !fetched_.contains(source); }
@@ -148,6 +151,7 @@ class Keeper {
   std::map<Source, Lsn> fetched_;
   uint64_t gaps_ = 0;
   bool expects_trimming_ = false;
+  bool is_fetching_in_vain_ = false;
   bool has_recorded_limit_;
 
   std::optional<std::multimap<Slot, File>> found_;  // on the shelf, until the log is open

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "state/approval_gate.h"
 #include "state/revocation.h"
 
 namespace toruscast::state {
@@ -123,20 +122,25 @@ Result<Authorities> authorities(const Question& question, const Status& status,
   return found;
 }
 
-// Leaves out the sources whose values lack approvals. Whoever asks by a key's name is told why the
-// key has none, and the others are answered as for a value that a revocation withholds.
-Result<> keep_approved(std::vector<Source>& sources, const Question& question,
-                       const Settings& settings, Keeper& keeper) {
-  const ApprovalGate gate(question.topic, settings, keeper);
-  if (!gate.is_closed()) return {};
-  Result<> verdict = gate.check_absence(question.slot);
+// Leaves out the sources whose values the gate does not give. If none is left, the verdict says
+// whether the key may be denied.
+Result<ApprovalVerdict> keep_approved(std::vector<Source>& sources, const Question& question,
+                                      const Settings& settings, Keeper& keeper) {
+  const ApprovalGate gate(question.topic, settings, keeper, question.tenure);
+  ApprovalVerdict verdict = sources.empty() ? gate.check_absence(question.slot) : ApprovalVerdict();
   for (const Source source : std::exchange(sources, {})) {
-    const Result<Bytes> value = read_value(source, question.topic, question.slot, keeper);
-    TRY(value);
-    verdict = gate.check_value(source, decode_value(*value)->message, question.is_for_history);
+    if (gate.is_closed()) {
+      const Result<Bytes> value = read_value(source, question.topic, question.slot, keeper);
+      TRY(value);
+      verdict = gate.check_value(source, *decode_value(*value), question.is_for_history);
+    } else {
+      verdict = gate.check_row(source, question.slot);
+    }
+    if (verdict.kind == ApprovalVerdict::kNotYet) break;
     if (verdict) sources.push_back(source);
   }
-  return sources.empty() && question.wants_certain_absence ? verdict : Result<>();
+  if (verdict.kind == ApprovalVerdict::kNotYet) return tl::unexpected(verdict.reason);
+  return verdict;
 }
 
 // Those that have published the key.
@@ -155,16 +159,18 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
   std::vector<Source> found;
   std::ranges::copy_if(sources.ready, std::back_inserter(found), has_key);
   const bool has_value = !found.empty();
-  const Result<> approved = keep_approved(found, question, settings, keeper);
-  if (has_value) TRY(approved);
+  const Result<ApprovalVerdict> approved = keep_approved(found, question, settings, keeper);
+  TRY(approved);
+  // Whoever asks by a key's name is told why it has no value, and the others get no row.
   if (!found.empty() || !question.wants_certain_absence) return found;
+  if (has_value) TRY(*approved);
   if (const auto holder = std::ranges::find_if(sources.ready, row_of);
       holder != sources.ready.end()) {
     const std::string what = fmt::format("its value for that key, seq {}", row_of(*holder)->seq);
     return fail("{}", explain_withholding(controller_of(settings, *holder), what));
   }
   if (sources.revoked) return refuse_unusable(*sources.revoked);
-  TRY(approved);
+  TRY(*approved);
   if (question.copy_may_lack_keys == true)
     return fail("this node has no such key, but {}. Publish it again", kIncompleteCopy);
   for (const Source source : sources.ready) {
@@ -261,7 +267,8 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
 Duration age_of_answer(const Question& question, const Status& status, const Settings& settings) {
   Duration age = status.manifest_age;
   for (const Controller& controller : settings.controllers) {
-    if (is_concerned(controller, question)) age = std::max(age, status.of(controller.source).age);
+    if (is_concerned(controller, question) || may_have_ranks(controller, question.topic, settings))
+      age = std::max(age, status.of(controller.source).age);
   }
   return age;
 }

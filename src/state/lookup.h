@@ -2,7 +2,7 @@
 #pragma once
 
 #include "broadcast/status.h"
-#include "state/keeper.h"
+#include "state/approval_gate.h"
 
 namespace toruscast::state {
 
@@ -21,6 +21,7 @@ struct Question {
   bool is_source_implied = false;
   // A rollout's copy may be older than the key's value, since it is not going to be tried.
   bool is_for_history = false;
+  std::optional<Tenure> tenure{};  // if the topic has standbys
 };
 
 struct Found {

@@ -88,8 +88,8 @@ tl::expected<std::vector<MessageView>, Refusal> StateDigester::approvals_for(
                   "this controller lacks part of its approvals, and is asking its neighbours");
   }
 
-  ApprovalWriter writer(*term, controller_.source, draft_->approvals().tree_to_change(topic, since),
-                        settings_, keeper_, by == PublishedBy::kTakeover);
+  ApprovalWriter writer(*term, controller_.source, *draft_, settings_, keeper_,
+                        by == PublishedBy::kTakeover);
   auto written = writer.write(changes, request.approvals);
   if (!written) return tl::unexpected(std::move(written.error()));
   written_ = *std::move(written);

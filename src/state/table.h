@@ -79,6 +79,7 @@ class Table {
   // The newest entry applied.
   Index at() const { return at_; }
   Seq last_seq() const { return last_seq_; }
+  ManifestVersion version() const { return version_at_; }
   // Whether the row names a message up to that entry.
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }

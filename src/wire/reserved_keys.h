@@ -18,6 +18,8 @@ constexpr char kApprovalTag = '!';
 constexpr char kCopyApprovalTag = '"';
 // After this one comes a term. Such a key is only ever deleted: see standby/hand_over.h.
 constexpr char kHandOverTag = '^';
+// After this comes a version of the manifest, in decimal. See state/approval_trees.h.
+constexpr char kBarrierTag = '$';
 // It holds a controller's standby::TermRecord, and no client is ever given it.
 constexpr std::string_view kTermKey{"\0rollout\0@", 10};
 
@@ -45,6 +47,10 @@ inline std::string approval_key(std::string_view slot) {
 
 inline std::string copy_approval_key(std::string_view slot) {
   return std::string(kReservedKeyPrefix) + kCopyApprovalTag + std::string(slot);
+}
+
+inline std::string barrier_key(uint32_t version) {
+  return std::string(kReservedKeyPrefix) + kBarrierTag + std::to_string(version);
 }
 
 // It holds the key's trial and its history.

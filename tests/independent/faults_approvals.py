@@ -5,6 +5,7 @@ Through all of them one client changes its keys, rightly and wrongly in turn, wh
 
 import base64
 import collections
+import contextlib
 import hashlib
 import itertools
 import json
@@ -45,6 +46,7 @@ class ApprovalFaults(NetworkFaults):
         self._owner, self._standby = self._villain, cluster.nodes[cluster.controllers[0]]
         self._folder, self._numbers = cluster.folder / "approvers", itertools.count(1)
         self._in_force: dict[str, list[tuple[int, list[str]]]] = collections.defaultdict(list)
+        self._unanswered: set[str] = set()  # the keys whose last approved change may or may not have been sent
         self._last_change, self._flaws = 0.0, itertools.cycle(FLAWS)
         self._writing = threading.Lock()  # A change with a higher number must have the newer approvals.
         self._readers = rng.sample(self.relays, 5)
@@ -92,10 +94,14 @@ class ApprovalFaults(NetworkFaults):
 
     def hand_over_and_back(self, kind: str) -> None:
         """The record of used approvals must go with the topic, so each new owner is offered every replay."""
-        with self._held({self._owner.id: kind}):
-            self._take_over()
+        with contextlib.ExitStack() as no_changes:
+            with self._held({self._owner.id: kind}):
+                self._take_over(no_changes)
+            self._read_what_was_taken_over(is_planned=False)
         self.go_on()
-        self._take_over()
+        with contextlib.ExitStack() as no_changes:
+            self._take_over(no_changes)
+            self._read_what_was_taken_over(is_planned=True)
         self.go_on()
 
     def thief(self) -> None:
@@ -120,12 +126,21 @@ class ApprovalFaults(NetworkFaults):
         villain.start()
         self.go_on()
 
-    def _take_over(self) -> None:
+    def _take_over(self, no_changes: contextlib.ExitStack) -> None:
+        """The client writes throughout, but nothing reaches the new owner until `no_changes` is closed."""
         queries.ask(self._standby, "take-over", TOPIC, wait_s=BOUND_S + 5)
+        no_changes.enter_context(self._writing)
         self._owner, self._standby = self._standby, self._owner
-        with self._writing:
-            for key in KEYS:
-                self._change(self.rng, key, "replay")
+        for key in KEYS:
+            self._change(self.rng, key, "replay")
+
+    def _read_what_was_taken_over(self, is_planned: bool) -> None:
+        """A change that a failed owner has left unanswered may take its key out of force, which is a known issue."""
+        self.cluster.settle()
+        since, due = time.time(), [key for key in KEYS if is_planned or key not in self._unanswered]
+        in_parallel(lambda pair: wait_until(lambda: self._read(*pair)),
+                    itertools.product(self.cluster.nodes.values(), due))
+        self._note("approvals_handed_over", since=since, keys=due)
 
     def _write_any(self, rng: random.Random) -> None:
         with self._writing:
@@ -167,6 +182,9 @@ class ApprovalFaults(NetworkFaults):
         if outcome == "acknowledged" and not flaw:
             self._in_force[key].append((number, approvals))
             self._last_change = since
+            self._unanswered.discard(key)
+        elif outcome != "refused" and not flaw:
+            self._unanswered.add(key)
 
     def _read_any(self, rng: random.Random) -> None:
         self._read(self.cluster.nodes[rng.choice(rng.choice([self._readers, list(self.cluster.nodes)]))],

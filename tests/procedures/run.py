@@ -19,6 +19,7 @@ import steps_approvals  # noqa: E402
 import steps_clients  # noqa: E402
 import steps_hosts  # noqa: E402
 import steps_manifest  # noqa: E402
+import steps_overlap  # noqa: E402
 import steps_revocation  # noqa: E402
 from comparisons import compare_all  # noqa: E402
 from world import World  # noqa: E402
@@ -45,7 +46,8 @@ WEIGHTS = {
     steps_revocation.withdraw_good_seq: 1,
 }
 APPROVAL_WEIGHTS = {steps_approvals.replace_approvers: 3, steps_approvals.try_unapproved_changes: 2}
-STEPS = {step.__name__: step for step in WEIGHTS | APPROVAL_WEIGHTS}
+# No seed draws the last of these, so that each keeps its steps. Name it with --only.
+STEPS = {step.__name__: step for step in [*WEIGHTS, *APPROVAL_WEIGHTS, steps_overlap.take_over_under_load]}
 
 
 def choose_steps(seed, count, weights):

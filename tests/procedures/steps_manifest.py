@@ -30,7 +30,7 @@ def add_standby(world):
     stand_by(world, choose_topic(world))
 
 
-def run_take_over(world, topic, taker, *options):
+def run_take_over(world, topic, taker, *options, then=lambda: None):
     print(f"  source {taker.source} takes {topic.name} over from source {topic.owner.source}", *options)
     node, first_seq = world.node_of(taker), taker.last_seq + 1
     done = node.try_command("take-over", topic.name, "--timeout", PATIENCE_S - 1, *options)
@@ -38,6 +38,7 @@ def run_take_over(world, topic, taker, *options):
         assert any(limit in done.stderr.decode() for limit in world.model.limits), complaint(done)
         print("  a limit forbids that")
         return
+    then()
 
     def list_copies():
         listed = node.try_command("list", topic.name, "--jsonl")

@@ -355,6 +355,64 @@ TEST_F(Approvals, TheFallBackAfterARevocationServesNoOlderTable) {
   EXPECT_EQ(get("key"), "new");
 }
 
+// The first owner is cut off while it changes these keys, and another takes the topic over.
+class LateChanges : public Approvals {
+ protected:
+  void SetUp() override {
+    Approvals::SetUp();
+    for (const char* key : {"replaced", "deleted"}) put(a, key, "acknowledged");
+    world.set_cut_off(world.host(a), true);
+    put(a, "replaced", "late");
+    put(a, "deleted", std::nullopt);
+    put(a, "new", "late");
+    ASSERT_EQ(world.take_over(b), "");
+    ASSERT_EQ(get("replaced"), "acknowledged");
+    world.set_cut_off(world.host(a), false);
+    ASSERT_TRUE(world.run_until([this] { return has_row(a, "new"); }, 30s));
+    world.run_for(2s);
+  }
+};
+
+TEST_F(LateChanges, TakeEffectUnderNoLaterOwner) {
+  for (const Source owner : {a, b, c, a}) {
+    ASSERT_EQ(world.take_over(owner), "");
+    for (const char* key : {"replaced", "deleted"})
+      EXPECT_THAT(get(key), testing::AnyOf("acknowledged", StartsWith("refused")));
+    EXPECT_NE(get("new"), "late");
+  }
+  for (const char* key : {"replaced", "deleted", "new"}) {
+    put(a, key, "again");
+    EXPECT_EQ(get(key), "again");
+  }
+}
+
+TEST_F(LateChanges, MeetNoCondition) {
+  ASSERT_EQ(world.take_over(a), "");
+  const Seq late = at(a).keeper().table(a).rows().at(state::slot_of(kShared, "new")).seq;
+  const Bytes transaction = Transaction{{{true, "other"}}, {{"new", late}}}.encode();
+  EXPECT_TRUE(at(a).standby()->check_publish({.topic = kShared, .transaction = transaction}, a));
+}
+
+TEST_F(Approvals, ARevokedOwnersRanksCountWhileANodeFetchesThemAndOnceTheyAreLost) {
+  put(a, "key", "old");
+  ASSERT_EQ(world.take_over(b), "");
+  const Signed newest = put(b, "key", "new");
+  steal(b).falsify = [](state::Stamp& stamp) { stamp.fingerprint = {}; };
+  trim_the_claim();
+  revoke(b);
+  ASSERT_EQ(world.take_over(a, /*accepts_risk=*/true), "");
+  world.kill(kReader);
+  world.machine(kReader).wipe_disk();
+  world.machine(kReader).start();
+  const auto gives_old = [this] {
+    return world.machine(kReader).replica().owners().has_group(kShared) && get("key") == "old";
+  };
+  EXPECT_FALSE(world.run_until(gives_old, 20s));
+  EXPECT_THAT(get("key"), HasSubstr("Publish the key again"));
+  ASSERT_EQ(send(a, "key", "new", newest), "");
+  EXPECT_EQ(get("key"), "new");
+}
+
 TEST_F(Approvals, ASuccessorThatKeepsTheTableKeepsItsApprovals) {
   const Signed old = put(a, "key", "old");
   put(a, "key", "new");

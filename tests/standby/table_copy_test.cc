@@ -55,7 +55,7 @@ class LargeValueCopy : public testing::Test {
   Seq published;
   TableCopy copy{"routes",
                  Source(0),
-                 &author.controller,
+                 {&author.controller},
                  *holder.keeper,
                  [this](const MessageView&) { return ++published; },
                  {&*torus[0].store, &*torus[0].outbox, &torus[0].disk}};

@@ -111,7 +111,7 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
     const state::Rows& rows = keeper.table(a).rows();
     if (const auto row = rows.find(slot); row != rows.end()) {
       const StoredMessage& message = messages.at(row->second.seq);
-      if (!gate.check_value(a, message)) return std::nullopt;
+      if (!gate.check_value(a, {row->second.index, row->second.seq, message})) return std::nullopt;
       EXPECT_EQ(message.expires_unix_ms, 0);
       Bytes scratch;
       value = as_text(decompress(message, scratch).data);
