@@ -49,7 +49,7 @@ class Applier {
         ran_(ran),
         restore_check_(options, cursor),
         plan_(options, cursor),
-        queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure),
+        queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure, cursor),
         reporter_(options.socket, cursor.name().text, options.topics,
                   std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s),
                   options.only.keys, options.only.prefixes),
@@ -76,6 +76,7 @@ class Applier {
       if (is_over() && trials_.is_at_rest()) break;
       wait();
     }
+    queue_.save_waiting_orders(/*is_last=*/true);
     std::ignore = ran_.save();  // A failure is the obstacle, or loses only results of copies.
     TRY(cursor_.save());
     report_last_version();
@@ -508,6 +509,7 @@ class Applier {
   void save_if_due() {
     if (client::env().now() < save_at_) return;
     save_at_ = client::env().now() + kRefreshEvery;
+    queue_.save_waiting_orders(/*is_last=*/false);
     save();
   }
 

@@ -257,7 +257,7 @@ Result<> CursorFile::save() {
     if (place.last_finished > place.after()) {
       std::vector<uint64_t> unfinished;
       for (const auto& [seq, topic] : place.unfinished) {
-        if (seq < place.last_finished) unfinished.push_back(seq.value);
+        if (seq <= place.last_finished) unfinished.push_back(seq.value);
       }
       add("ahead", {{"seq", place.last_finished.value}, {"unfinished", unfinished}});
     }

@@ -49,7 +49,8 @@ struct Place {
   std::set<Seq> failed;
   // The results of orders that have been passed, until the daemon has them on its own disk.
   std::map<Seq, OrderResult> unsaved_results;
-  Seq last_finished;  // the highest seq of an order that has run
+  // The file lists the unfinished orders up to here. It is no lower than any order that has run.
+  Seq last_finished;
   // The orders up to here may have run after this file was copied, and nobody can tell any more.
   Seq in_doubt_until;
   // An entry that is no older than the message at `passed`. Its digest covers all before it, and so

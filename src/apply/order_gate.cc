@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "state/value.h"
+#include "wire/held_orders.h"
 
 namespace toruscast::cli {
 namespace {
@@ -23,9 +24,12 @@ std::optional<Run> OrderGate::admit(Run order, size_t cost, Time now) {
   const MessageName name = order.name();
   bool must_wait = false;
   if (!message.after.empty()) {
-    const Wait& wait =
+    Wait& wait =
         waits_.try_emplace(name, Wait{{message.after.begin(), message.after.end()}, "", now})
             .first->second;
+    if (const auto known = successes_.find(name); known != successes_.end()) {
+      for (const MessageName& each : known->second) std::erase(wait.pending, each);
+    }
     for (const MessageName& each : wait.pending)
       questions_.try_emplace(each, Question{now, now}).first->second.ask_at = now;
     order.unmet = wait.unmet;
@@ -98,6 +102,9 @@ void OrderGate::take_answers() {
         wait.unmet = fmt::format("it was to run after {}:{}, but {}", each.first, each.second,
                                  answer->second.reason);
       }
+      if (answer->second.status == client::Prerequisite::kApplied &&
+          answer->second.reason == kSucceededForGood)
+        successes_[name].push_back(each);
       return true;
     });
     if (!wait.unmet.empty()) wait.pending.clear();
@@ -143,11 +150,23 @@ std::vector<Run> OrderGate::release(uint64_t unix_ms) {
   return released;
 }
 
-void OrderGate::shed(size_t most_cost) {
+void OrderGate::shed(size_t most_cost, const Visit& before_dropping) {
   for (auto each = held_.rbegin(); cost_ > most_cost; ++each) {
+    if (each->second.order) before_dropping(*each->second.order);
     cost_ -= std::exchange(each->second.cost, 0);
     each->second.order.reset();
   }
+}
+
+void OrderGate::visit_orders(const Visit& visit) const {
+  for (const auto& [name, held] : held_) {
+    if (held.order) visit(*held.order);
+  }
+}
+
+void OrderGate::forget(MessageName order) {
+  waits_.erase(order);
+  successes_.erase(order);
 }
 
 std::vector<Run> OrderGate::set_aside() {

@@ -2,6 +2,7 @@
 // It does no I/O. See docs/guide/waiting-for-a-table.md.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -15,8 +16,13 @@ namespace toruscast::cli {
 // not, since one of those may be what it waits for.
 class OrderGate {
  public:
+  using Visit = std::function<void(const Run&)>;
+  // For each order that has not ended, the orders in its `after` that have succeeded.
+  using Successes = std::map<MessageName, std::vector<MessageName>>;
+
   // With `keeps_order`, all of a source's later orders stay behind one that is held.
-  explicit OrderGate(bool keeps_order) : keeps_order_(keeps_order) {}
+  explicit OrderGate(bool keeps_order, Successes successes = {})
+      : keeps_order_(keeps_order), successes_(std::move(successes)) {}
 
   // Gives the order back if it need not be held. `cost` is what keeping its data takes.
   std::optional<Run> admit(Run order, size_t cost, Time now);
@@ -30,14 +36,17 @@ class OrderGate {
 
   // Drops the data of the latest orders until the rest cost at most this much. Otherwise the held
   // orders would fill the queue, and keep `apply` from reading what they wait for.
-  void shed(size_t most_cost);
+  void shed(size_t most_cost, const Visit& before_dropping);
+  // Those whose data it has.
+  void visit_orders(const Visit& visit) const;
   // An order without its data is free to go, so the log must be read again.
   bool needs_data() const { return needs_data_; }
   // Gives up all orders. Each resumes its wait when it is admitted again.
   std::vector<Run> set_aside();
   // The order has ended.
-  void forget(MessageName order) { waits_.erase(order); }
+  void forget(MessageName order);
 
+  const Successes& successes() const { return successes_; }
   size_t size() const { return held_.size(); }
   size_t cost() const { return cost_; }
   // For each topic, a phrase on the order that has waited longest, if it began before `limit`.
@@ -65,6 +74,7 @@ class OrderGate {
   void take_answers();
 
   const bool keeps_order_;
+  Successes successes_;
   std::map<MessageName, Held> held_;
   std::map<MessageName, Wait> waits_;  // of each order with prerequisites, until it has ended
   std::set<std::pair<Source, Digest>> held_keys_;

@@ -235,7 +235,7 @@ Result<> OrderReader::read_batch(bool may_renew_plan) {
       place.passed = std::max(place.passed, progress->seq);
       if (progress->newest.index > place.anchor.index) place.anchor = progress->newest;
     } else if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
-      if (!may_renew_plan) {
+      if (!may_renew_plan || (followed_.contains(gap->source) && !recover_waiting_orders(*gap))) {
         postponed_ = reply;
         break;
       }
@@ -277,15 +277,15 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
         client::open_value(options_.socket, source, frame.blob.value, 0ms).file_or_throw();
   }
   place.passed = std::max(place.passed, seq);
-  queue_.take_set_aside(order.source, order.seq, order.seq);
+  queue_.drop_set_aside(order.source, order.seq, order.seq);
   if (!is_wanted) return {};
   place.unfinished[seq] = order.message.topic;
   if (postpones(source, seq)) return {};
-  const bool is_job = options_.parallel || (order.message.to && !options_.serial);
+  const bool is_serial = !is_job(order.message);
   const std::optional<OrderPrint> print =
       print_of(order, frame.blob.is_set() ? std::optional(frame.blob.value.sha256) : std::nullopt);
   queue_.add({.delivery = std::move(order),
-              .is_serial = !is_job,
+              .is_serial = is_serial,
               .check = {frame.blob.value.sha256, client::env().now()},
               .print = print});
   return {};
@@ -295,19 +295,33 @@ bool OrderReader::postpones(Source source, Seq seq) const {
   return takes_only_failed_orders_ && !cursor_.places.at(source).failed.contains(seq);
 }
 
-// An order may wait in the queue for longer than the log keeps it.
-void OrderReader::recover_set_aside(const reply::Gap& gap) {
-  for (RunQueue::Run& run :
-       queue_.take_set_aside(gap.source.value, gap.first.value, gap.last.value)) {
-    const client::Delivery& order = run.delivery;
-    const Seq seq(order.seq);
-    const bool has_old_ids = order.message.to && seq <= plan_.stream(gap.source).earlier_epoch_end;
-    if (!proven_.contains(gap.source) || gap.is_of_earlier_epoch.value || has_old_ids ||
-        !cursor_.places.at(gap.source).unfinished.contains(seq))
+bool OrderReader::is_job(const client::Message& order) const {
+  return options_.parallel || (order.to && !options_.serial);
+}
+
+// An order may wait for longer than the log keeps it. False if the queue is full before the last.
+bool OrderReader::recover_waiting_orders(const reply::Gap& gap) {
+  const Source source = gap.source;
+  Place& place = cursor_.places.at(source);
+  const bool is_same_stream = proven_.contains(source) && !gap.is_of_earlier_epoch.value;
+  for (auto seq = first_to_run_again(source, gap.first); is_same_stream && seq && *seq <= gap.last;
+       seq = first_to_run_again(source, *seq + 1)) {
+    if (queue_.is_full()) return false;
+    std::optional<Run> run = queue_.take_back({source, *seq});
+    if (!run || *seq <= place.in_doubt_until) continue;
+    const client::Message& order = run->delivery.message;
+    if (order.to && *seq <= plan_.stream(source).earlier_epoch_end) continue;
+    if (!options_.only.takes(order.key)) {
+      place.unfinished.erase(*seq);
       continue;
-    recovered_.emplace(gap.source, seq);
-    queue_.add(std::move(run));
+    }
+    recovered_.emplace(source, *seq);
+    place.unfinished[*seq] = order.topic;
+    run->is_serial = !is_job(order);
+    if (!postpones(source, *seq)) queue_.add(std::move(*run));
   }
+  queue_.drop_set_aside(source.value, gap.first.value, gap.last.value);
+  return true;
 }
 
 // The count also takes in the messages between them that are for other nodes or topics.
@@ -332,7 +346,6 @@ std::string OrderReader::describe_doubt(Source source, Seq first) const {
 Result<> OrderReader::take_gap(const reply::Gap& gap) {
   const Source source = gap.source;
   Place& place = cursor_.places.at(source);
-  recover_set_aside(gap);
   const bool takes_unfinished = first_to_run_again(source, gap.first).value_or(kNever) <= gap.last;
   if (!takes_unfinished && gap.last <= place.passed) return {};
   for (auto& [topic, reconciler] : reconcilers_) reconciler.note_gap(source);

@@ -63,7 +63,8 @@ class OrderReader {
   std::optional<Seq> first_to_run_again(Source source, Seq from) const;
   Result<> take_order(const reply::Delivery& frame);
   bool postpones(Source source, Seq seq) const;
-  void recover_set_aside(const reply::Gap& gap);
+  bool is_job(const client::Message& order) const;
+  bool recover_waiting_orders(const reply::Gap& gap);
   Result<> take_gap(const reply::Gap& gap);
   void report_skipped(Source source, Seq first, Seq last);
   std::string describe_doubt(Source source, Seq first) const;

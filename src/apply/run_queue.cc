@@ -51,11 +51,12 @@ class HeldOrders {
 
 }  // namespace
 
-RunQueue::RunQueue(size_t job_slots, bool keeps_order)
+RunQueue::RunQueue(size_t job_slots, bool keeps_order, CursorFile& cursor)
     : job_slots_(job_slots),
       most_files_(raise_file_limit(job_slots + kMostWaitingFiles + kOwnFiles) ? kMostWaitingFiles
                                                                               : kFewWaitingFiles),
-      gate_(keeps_order) {}
+      files_(cursor),
+      gate_(keeps_order, files_.load_successes()) {}
 
 // A large value takes no memory, but it holds a descriptor, and this bounds their number.
 size_t RunQueue::cost_of(const client::Message& message) const {
@@ -77,7 +78,7 @@ void RunQueue::pass_gate(uint64_t unix_ms) {
   for (Run& run : gate_.release(unix_ms)) enqueue(std::move(run));
   // An order keeps its data at least until the node has been asked about it.
   if (gate_.next_question_at() > client::env().now() || is_full())
-    gate_.shed(kMostWaitingBytes / 2);
+    gate_.shed(kMostWaitingBytes / 2, [this](const Run& order) { files_.save(order); });
 }
 
 void RunQueue::enqueue(Run run) {
@@ -157,14 +158,27 @@ void RunQueue::set_waiting_aside() {
   for (const RunPtr& run : running_) link(run);
 }
 
-std::vector<RunQueue::Run> RunQueue::take_set_aside(uint32_t source, uint64_t first,
-                                                    uint64_t last) {
-  std::vector<Run> orders;
-  const auto end = set_aside_.upper_bound({source, last});
-  for (auto each = set_aside_.lower_bound({source, first}); each != end;
-       each = set_aside_.erase(each))
-    orders.push_back(std::move(each->second));
-  return orders;
+void RunQueue::drop_set_aside(uint32_t source, uint64_t first, uint64_t last) {
+  set_aside_.erase(set_aside_.lower_bound({source, first}), set_aside_.upper_bound({source, last}));
+}
+
+std::optional<RunQueue::Run> RunQueue::take_back(MessageName order) {
+  auto kept = set_aside_.extract({order.first.value, order.second.value});
+  return kept ? std::move(kept.mapped()) : files_.load(order);
+}
+
+void RunQueue::save_waiting_orders(bool is_last) {
+  const std::set<MessageName> before = std::exchange(waiting_at_last_save_, {});
+  const auto save = [&](const Run& run) {
+    if (!run.is_order()) return;
+    waiting_at_last_save_.insert(run.name());
+    if (is_last || before.contains(run.name())) files_.save(run);
+  };
+  for (const RunPtr& run : waiting_) save(*run);
+  for (const auto& [id, run] : set_aside_) save(run);
+  gate_.visit_orders(save);
+  for (const auto& [order, succeeded] : gate_.successes()) files_.save_successes(order, succeeded);
+  files_.match_cursor();
 }
 
 std::set<const RunQueue::Run*> RunQueue::awaited_jobs() const {

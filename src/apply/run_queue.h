@@ -6,6 +6,7 @@
 #include <set>
 
 #include "apply/order_gate.h"
+#include "apply/waiting_order_files.h"
 
 namespace toruscast::cli {
 
@@ -26,7 +27,7 @@ class RunQueue {
   using HeldAfter = std::function<uint64_t(uint32_t source)>;
 
   // See OrderGate for `keeps_order`.
-  RunQueue(size_t job_slots, bool keeps_order);
+  RunQueue(size_t job_slots, bool keeps_order, CursorFile& cursor);
 
   // The caller should add no more orders.
   bool is_full() const;
@@ -46,8 +47,13 @@ class RunQueue {
   // Nothing that waits starts until it is added again. The orders are kept meanwhile, since the log
   // may no longer have them.
   void set_waiting_aside();
-  // Takes out the orders of this range that were set aside.
-  std::vector<Run> take_set_aside(uint32_t source, uint64_t first, uint64_t last);
+  // Drops the orders of this range that were set aside.
+  void drop_set_aside(uint32_t source, uint64_t first, uint64_t last);
+  // Takes out an order that was set aside, or else reads it from its file.
+  std::optional<Run> take_back(MessageName order);
+  // Call it before the cursor is saved. It copies to files the orders that were waiting at the last
+  // call too, or with `is_last` all that wait.
+  void save_waiting_orders(bool is_last);
 
   const std::list<RunPtr>& running() const { return running_; }
   bool has_waiting() const { return !waiting_.empty(); }
@@ -67,6 +73,8 @@ class RunQueue {
 
   const size_t job_slots_;
   const size_t most_files_;  // of orders that wait
+  WaitingOrderFiles files_;
+  std::set<MessageName> waiting_at_last_save_;
   OrderGate gate_;
   std::list<RunPtr> waiting_;
   std::list<RunPtr> running_;

@@ -214,18 +214,55 @@ std::optional<std::string> why_void(MessageName name, const KnownMessage& messag
   return std::nullopt;
 }
 
+bool is_dropped(MessageName name, const std::string& topic, const Parts& parts) {
+  std::vector<DroppedValues> dropped;
+  describe_dropped_values(topic, parts, dropped);
+  return std::ranges::any_of(dropped, [&](const DroppedValues& each) {
+    return each.source == name.first && name.second <= each.last_seq;
+  });
+}
+
 // Whether the owner's keys descend from those that this message has changed.
 bool is_inherited(MessageName name, const TopicOwner& owner, const Parts& parts) {
-  std::vector<DroppedValues> dropped;
-  describe_dropped_values(owner.topic, parts, dropped);
-  const auto drops_it = [&](const DroppedValues& each) {
-    return each.source == name.first && name.second <= each.last_seq;
-  };
   const auto covers_it = [&](const MessageName& after) {
     return after.first == name.first && after.second < name.second;
   };
   return std::ranges::any_of(owner.inherits_after, covers_it) &&
-         std::ranges::none_of(dropped, drops_it);
+         !is_dropped(name, owner.topic, parts);
+}
+
+// For a message of an earlier term that the lineage does not vouch for, as after --accept-risk: the
+// seq of the owner's value of that key, if that is known to be no older. It is 0 if it may be
+// older, and empty while a value is being read.
+std::optional<Seq> find_successor(MessageName name, const state::Slot& slot,
+                                  const TopicOwner& owner, const Parts& parts) {
+  const Result<standby::LoggedRecord> record = parts.owners.owner(owner.topic);
+  const state::Rows& owners_rows = parts.keeper.table(owner.source).rows();
+  const auto present = owners_rows.find(slot);
+  if (!record || record->is_presumed || present == owners_rows.end() ||
+      is_dropped(name, owner.topic, parts))
+    return Seq();
+  const Seq seq = present->second.seq;
+  if (seq > record->seq) return seq;  // It was written in the present term.
+
+  // Otherwise it is a copy, perhaps of the named value or of a later one of the same source.
+  const state::Rows& rows = parts.keeper.table(name.first).rows();
+  const auto original = rows.find(slot);
+  if (name.first == owner.source || original == rows.end() || original->second.seq < name.second ||
+      state::is_withheld(*parts.settings.controller(name.first), original->second))
+    return Seq();
+  std::array<Digest, 2> contents{};
+  for (size_t i = 0; i < contents.size(); ++i) {
+    const Source source = i == 0 ? name.first : owner.source;
+    const auto bytes =
+        parts.keeper.is_at_hand(source, slot) ? parts.keeper.read(source, slot) : std::nullopt;
+    const auto value = bytes ? state::decode_value(*bytes) : std::nullopt;
+    if (!value) return std::nullopt;
+    Bytes scratch;
+    const MessageView message = decompress(value->message, scratch);
+    contents.at(i) = sha256(FixedBuffer<64>(sha256(message.data), sha256(message.blob)).bytes());
+  }
+  return contents[0] == contents[1] ? seq : Seq();
 }
 
 WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, const Parts& parts) {
@@ -254,8 +291,16 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, c
   if (const auto reason = why_void(name, message, parts); reason && !is_copied)
     return {WaitStatus::kFailed, *reason};
   // The owner's value of that key may then be the older of the two.
-  if (is_of_earlier_term && !has_come_down)
-    return {WaitStatus::kFailed, "a take-over may have left it out"};
+  if (is_of_earlier_term && !has_come_down) {
+    const std::optional<Seq> successor =
+        message.slot ? find_successor(name, *message.slot, owner, parts) : Seq();
+    if (!successor) return {WaitStatus::kWaiting, "this node is fetching it"};
+    if (*successor == Seq()) return {WaitStatus::kFailed, "a take-over may have left it out"};
+    // The program may hold an older copy in between, so no earlier success counts.
+    value.source = value.keeper;
+    value.seq = value.keepers_first = *successor;
+    value.replaced_at = Seq();
+  }
   return parts.results.wait_status_of(value);
 }
 

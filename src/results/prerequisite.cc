@@ -79,7 +79,7 @@ WaitStatus ResultStore::wait_status_of(const Order& order) const {
     return wait_status_of_untaken(status ? status->stopped : nullptr, /*is_left_out=*/!status);
   switch (status->result.outcome) {
     case Outcome::kSucceeded:
-      return {WaitStatus::kApplied};
+      return {WaitStatus::kApplied, std::string(kSucceededForGood)};
     case Outcome::kFailed:
     case Outcome::kExpired: {
       WaitStatus failure = wait_status_of_failure("it", status->result);

@@ -11,6 +11,9 @@ namespace toruscast {
 // The program is about to leave because its work is done, and not because it was told to stop.
 constexpr std::string_view kDoneNote = "done";
 
+// The node's reason for an applied prerequisite that is an order. A value's success does not last.
+constexpr std::string_view kSucceededForGood = "it is an order, and has succeeded";
+
 // The program is done with the source's orders up to `last`, but for `seqs`, and has reported on
 // those that it ran. It replaces PassedOrders, in which one long job hides the end of all later
 // ones.

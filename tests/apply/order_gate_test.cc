@@ -97,7 +97,7 @@ TEST_F(Gate, AnOrderThatHasExpiredWaitsNoLonger) {
 TEST_F(Gate, AnOrderWithoutItsDataKeepsItsPlaceAndItsVerdict) {
   admit(1, "a", {kTable});
   admit(2, "b", {kTable});
-  gate->shed(kCost);
+  gate->shed(kCost, [](const cli::Run& dropped) { EXPECT_EQ(dropped.delivery.seq, 2); });
   admit(3, "b");
   EXPECT_FALSE(gate->needs_data());
   EXPECT_THAT(answer(kTable, kApplied), ElementsAre(1));

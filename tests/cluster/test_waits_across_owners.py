@@ -119,5 +119,30 @@ class OtherOwners(WaitingTest):
         self.assert_unmet(self.launch("job", table), "job", "left it out")
 
 
+class RiskyTakeover(WaitingTest):
+    TABLES = "tables"
+    CONTROLLERS = (0, 2, 4)
+
+    def test_a_table_that_a_risky_takeover_has_copied_counts_and_so_does_a_later_one(self):
+        change_manifest(self, controller_setting(0, **KEEPS_TABLES), controller_setting(4, **STANDS_BY),
+                        controller_setting(2, **STANDS_BY))
+        table = self.slow_table()
+        self.nodes[2].command("take-over", "tables")
+        lost = self.table(key="other", through=2)
+        self.node.wait_delivered(2, int(lost[2:]))
+        stop([self.nodes[2]])
+        push(self.nodes[4], sign(self, options=["--revoke", 2]))
+        self.assert_fails(self.nodes[4].try_command("take-over", "tables"), "--accept-risk")
+        self.nodes[4].command("take-over", "tables", "--accept-risk")
+        self.start_installer()
+        self.start_apply()
+        self.launch("job", table)
+        self.assert_released("job")
+        self.table(b'echo later >>"$1"', through=4)
+        self.wait_for("later")
+        self.assertEqual(self.result(self.launch("next", table)).outcome, "succeeded")
+        self.assert_unmet(self.launch("void", lost), "void", "revoked")
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -1,11 +1,12 @@
 """`publish --after` and results, across later orders, restarts, reboots and seeding."""
 
+import os
 import shutil
 import signal
 import unittest
 
 from faults import copy_folder, start, stop
-from harness import PATIENCE_S, wait_until
+from harness import PATIENCE_S, message_line, wait_until
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
 
@@ -26,6 +27,11 @@ class RestartsTest(WaitingTest):
         wait_until(lambda: [each["state"] for each in self.node.status()["appliers"]] == ["well"] * count,
                    "the programs have connected")
 
+    def flood_until_forgotten(self, seq):
+        # A failure with a long error takes three times the room of a success.
+        self.send(*(job("", b"printf %200s >&2; exit 1") for _ in range(1800)))
+        wait_until(lambda: self.outcome(seq) == "forgotten", "results have been dropped")
+
     def end(self, *applies):
         for apply in applies:
             apply.terminate()
@@ -38,9 +44,7 @@ class PendingOrders(RestartsTest):
         self.start_apply()
         self.nodes[0].publish(b'echo installed >>"$1"', "--to", 8, "--after", self.table(until_there_is(self.go)))
         self.launch("job", "0:2")
-        # A failure with a long error takes three times the room of a success.
-        self.send(*(job("", b"printf %200s >&2; exit 1") for _ in range(1800)))
-        wait_until(lambda: self.outcome(3) == "forgotten", "results have been dropped")
+        self.flood_until_forgotten(3)
         wait_until(lambda: self.outcome(2) == "not-begun", "`apply` has said what it holds")
         self.assert_released("job")
 
@@ -80,6 +84,83 @@ class PendingOrders(RestartsTest):
         wait_until(lambda: self.outcome(1) == "failed", "one of the two has failed")
         self.end(failing)
         self.assert_unmet(self.launch("job", "0:1"), "job", "exit code 1")
+
+
+class TrimmedJobs(RestartsTest):
+    def trim_all_sent(self):
+        last = self.nodes[0].publish(b":", key="last")["seq"]
+        self.wait_for("last")
+        self.trim(last)
+
+    def wait_until_read(self):
+        key = f"mark {len(self.handed())}"
+        self.send(job(key))
+        self.wait_for(key)
+
+    def test_more_of_them_wait_than_apply_has_memory_for(self):
+        self.begin_with_a_short_log()
+        self.start_installer()
+        self.start_apply()
+        table, keys = self.slow_table(), [f"job {number}" for number in range(160)]
+        for first in range(0, len(keys), 40):
+            self.send(*(message_line(b": " + os.urandom(30_000).hex().encode(), key=key, to="8", after=[table])
+                        for key in keys[first:first + 40]))
+            self.wait_until_read()
+        self.trim_all_sent()
+        self.go.touch()
+        wait_until(lambda: set(keys) <= set(self.handed()) or b"lacks" in self.said.read_bytes(), "they have run")
+        self.assertEqual(sorted(key for key in self.handed() if key.startswith("job")), sorted(keys))
+        wait_until(lambda: not any((self.dir / "cursor.waiting").iterdir()), "their files have gone")
+
+    def hold_two_jobs_past_a_restart(self, end):
+        self.begin_with_a_short_log()
+        self.start_installer()
+        apply = self.start_apply()
+        table = self.slow_table()
+        self.send(message_line(b'echo small >>"$1"', to="8", after=[table]))
+        self.nodes[0].publish(b'echo large >>"$1" #' + b"x" * 100_000, "--to", 8, "--after", table)
+        self.trim_all_sent()
+        self.wait_until_read()
+        end(apply)
+        apply = self.start_apply()
+        self.go.touch()
+        wait_until(lambda: {"small", "large"} <= set(self.handed()) or apply.poll() is not None, "it has gone on")
+        return apply
+
+    def test_they_outlast_a_stop_of_apply(self):
+        self.hold_two_jobs_past_a_restart(self.end)
+        self.assertLessEqual({"small", "large"}, set(self.handed()[self.handed().index("installed"):]))
+
+    def test_they_outlast_a_crash_of_apply(self):
+        def kill(apply):
+            wait_until(lambda: (self.dir / "cursor.waiting" / "0-3").exists() or apply.poll() is not None, "it is saved")
+            self.wait_until_read()  # An order starts only after the cursor has been saved.
+            apply.kill()
+            apply.wait()
+
+        self.assertIsNone(self.hold_two_jobs_past_a_restart(kill).poll())
+
+    def test_a_damaged_copy_is_a_gap(self):
+        def end_and_damage(apply):
+            self.end(apply)
+            with open(self.dir / "cursor.waiting" / "0-3.value", "r+b") as value:
+                value.write(b"echo wrong")
+
+        self.assertEqual(self.hold_two_jobs_past_a_restart(end_and_damage).wait(PATIENCE_S), 1)
+        self.assertIn(b"--accept-gaps", self.said.read_bytes())
+        self.assertNotIn("wrong", self.handed())
+
+    def test_a_success_that_the_node_forgets_during_the_wait_still_counts_after_a_restart(self):
+        self.start_installer()
+        apply = self.start_apply()
+        self.send(job("stage"))
+        self.wait_for("stage")
+        self.launch("job", "0:1", self.slow_table())
+        self.assert_held("job")
+        self.flood_until_forgotten(1)
+        self.end(apply)
+        self.start_apply()
+        self.assert_released("job")
 
 
 class Reboots(RestartsTest):
