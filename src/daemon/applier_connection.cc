@@ -1,5 +1,7 @@
 #include "daemon/applier_connection.h"
 
+#include <spdlog/spdlog.h>
+
 #include "wire/report_notes.h"
 #include "wire/reserved_keys.h"
 
@@ -14,6 +16,7 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
   if (!names_.empty()) return fail("this connection has begun to apply already");
   if (request.only.value.bytes() > KeyFilter::kMostBytes) return fail("{}", KeyFilter::kTooLarge);
   permission_ = {};
+  unheard_topics_.clear();
   ResultStore::Greeting greeting{.run = request.run,
                                  .stuck_after = request.stuck_after_s * 1s,
                                  .may_take_reserved_place = rights.applies_any_topic,
@@ -23,6 +26,10 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
   }
   for (const std::string_view topic : std::set(request.topics.begin(), request.topics.end())) {
     results::ApplierName name{std::string(topic), std::string(request.name)};
+    if (!rights.applies(topic)) {
+      unheard_topics_.push_back(name.topic);
+      continue;
+    }
     if (request.has_failed.value) {
       store().note_failed_start(name, now);
       continue;
@@ -32,6 +39,11 @@ Result<> ApplierConnection::begin(const request::BeginApplying& request, const C
       return connected;
     }
     names_.push_back(std::move(name));
+  }
+  if (!unheard_topics_.empty() && !names_.empty()) {
+    note_refusal(request);
+    spdlog::warn("no [[grant]] lets {:?} report on the topic {:?}; its other topics are heard",
+                 request.name, unheard_topics_.front().substr(0, kMaxTopicBytes));
   }
   last_version_ = store().version();
   return {};
@@ -46,12 +58,27 @@ void ApplierConnection::note_new_rights(const ClientRights& rights) {
   request::BeginApplying again;
   for (const results::ApplierName& name : names_) again.topics.emplace_back(name.topic);
   permission_ = rights.check(again);
-  if (!permission_) end(kLeftForGood);
+  if (!permission_) return end(kLeftForGood);
+  // The program says again what it has been doing only on a new connection.
+  const bool has_gained = std::ranges::any_of(
+      unheard_topics_, [&](const std::string& topic) { return rights.applies(topic); });
+  std::erase_if(names_, [&](const results::ApplierName& name) {
+    if (rights.applies(name.topic)) return false;
+    store().disconnect(name, kLeftForGood, clock_());
+    std::erase_if(early_marks_, [&](const auto& each) { return each.first.first == name; });
+    unheard_topics_.push_back(name.topic);
+    return true;
+  });
+  if (!has_gained) return;
+  permission_ = fail("this program has been granted another of its topics, and must connect again");
+  end(kDied);
 }
 
 Result<> ApplierConnection::report(const request::ReportResult& request, Time now) {
   const auto name = std::ranges::find(names_, request.topic, &results::ApplierName::topic);
-  if (name == names_.end()) return fail("this connection has not begun to apply that topic");
+  const bool is_heard = name != names_.end();
+  if (!is_heard && std::ranges::count(unheard_topics_, request.topic) == 0)
+    return fail("this connection has not begun to apply that topic");
   const auto outcome = static_cast<Outcome>(request.outcome);
   if (outcome > Outcome::kExpired && outcome != Outcome::kRunning) {
     return fail("a program can report only that it is running, succeeded, failed or expired");
@@ -62,6 +89,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   using enum request::ReportResult::Scope;
   if (request.scope.value > kOtherDeletions) return fail("a report has no such scope");
   reports_ += outcome != Outcome::kRunning;
+  is_done_ |= request.seq == Seq() && request.error == kDoneNote;
+  if (!is_heard) return {};
   if (request.seq == Seq() && outcome == Outcome::kExpired) {
     const std::optional<SkippedSeqs> seqs = SkippedSeqs::from_note(request.error);
     if (seqs && seqs->last <= replica_.log().delivered(request.source)) {
@@ -73,8 +102,7 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
     const std::optional<PassedValues> passed = PassedValues::from_note(request.error);
     if (passed && replica_.settings().controller(request.source))
       store().note_passed(*name, request.source, *passed);
-    take_order_mark(name - names_.begin(), request.source, request.error);
-    is_done_ |= request.error == kDoneNote;
+    take_order_mark(*name, request.source, request.error);
     if (request.error.starts_with(kOverdueNote))
       store().note_overdue(*name, request.error.substr(kOverdueNote.size()));
   }
@@ -103,29 +131,30 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   return {};
 }
 
-void ApplierConnection::take_order_mark(size_t place, Source source, std::string_view note) {
+void ApplierConnection::take_order_mark(const results::ApplierName& name, Source source,
+                                        std::string_view note) {
   std::optional<HeldOrdersNote> mark = HeldOrdersNote::from_note(note);
   // `apply` sends both kinds, since an older daemon knows only the second.
   lists_held_orders_ |= mark.has_value();
   if (const auto passed = PassedOrders::from_note(note); passed && !lists_held_orders_)
     mark = {passed->last};
   if (!mark) return;
-  store().expect_order_marks(names_.at(place));
+  store().expect_order_marks(name);
   const Seq delivered = replica_.log().delivered(source);
   if (!replica_.settings().controller(source) && delivered == Seq()) return;
-  early_marks_.erase({place, source});
-  if (mark->last <= delivered) return store().note_passed_orders(names_.at(place), source, *mark);
+  early_marks_.erase({name, source});
+  if (mark->last <= delivered) return store().note_passed_orders(name, source, *mark);
   mark->shorten(0);  // The store bounds the room for lists, and this is outside it.
-  early_marks_[{place, source}] = *mark;
+  early_marks_[{name, source}] = *mark;
   take_early_marks();
 }
 
 // A program says each mark only once, which may be before the log has delivered that far.
 void ApplierConnection::take_early_marks() {
   std::erase_if(early_marks_, [this](const auto& each) {
-    const auto& [place, source] = each.first;
+    const auto& [name, source] = each.first;
     if (each.second.last > replica_.log().delivered(source)) return false;
-    store().note_passed_orders(names_.at(place), source, each.second);
+    store().note_passed_orders(name, source, each.second);
     return true;
   });
 }

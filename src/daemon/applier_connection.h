@@ -17,7 +17,8 @@ class ApplierConnection {
   ~ApplierConnection() { end(results::ResultStore::Departure::kDied); }
 
   Result<> begin(const request::BeginApplying& request, const ClientRights& rights, Time now);
-  // A program that has lost its grant is not dead, so these two count it as having left.
+  // A program that has lost its grant is not dead, so these two count it as having left
+  // the topics that it has lost.
   void note_refusal(const request::BeginApplying& request);
   void note_new_rights(const ClientRights& rights);
   // Why this connection's appliers were dismissed, until it begins again.
@@ -33,15 +34,16 @@ class ApplierConnection {
  private:
   results::ResultStore& store() const { return replica_.result_store(); }
   uint64_t saved_version() const { return replica_.result_file().saved_version(); }
-  void take_order_mark(size_t place, Source source, std::string_view note);
+  void take_order_mark(const results::ApplierName& name, Source source, std::string_view note);
   void take_early_marks();
   void end(results::ResultStore::Departure departure);
 
   Replica& replica_;
   const std::function<Time()> clock_;
   std::vector<results::ApplierName> names_;
-  // By the place in `names_` and the source: how far it has come, while the log is short of that.
-  std::map<std::pair<size_t, Source>, HeldOrdersNote> early_marks_;
+  std::vector<std::string> unheard_topics_;  // It takes these too, but may not report on them.
+  // By the applier and the source: how far it has come, while the log is short of that.
+  std::map<std::pair<results::ApplierName, Source>, HeldOrdersNote> early_marks_;
   bool lists_held_orders_ = false;
   bool is_done_ = false;  // See kDoneNote.
   Result<> permission_;

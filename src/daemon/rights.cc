@@ -54,11 +54,6 @@ Right needed_for(const request::FollowResults&) { return Right::kRead; }
 Right needed_for(const request::AskResults&) { return Right::kRead; }
 Right needed_for(const request::AskPrerequisite&) { return Right::kRead; }
 
-std::vector<std::string_view> topics_to_apply(const Request& request) {
-  if (const auto* begin = std::get_if<request::BeginApplying>(&request)) return begin->topics;
-  return {std::get<request::ReportResult>(request).topic};
-}
-
 std::string list_of(std::string_view topic) {
   return fmt::format("[{:?}]", topic.substr(0, kMaxTopicBytes));
 }
@@ -115,6 +110,10 @@ std::vector<gid_t> supplementary_groups(int socket) {
 
 }  // namespace
 
+bool ClientRights::applies(std::string_view topic) const {
+  return applies_any_topic || std::ranges::count(applied_topics, topic) > 0;
+}
+
 Result<> ClientRights::check(const Request& request) const {
   const Right needed = std::visit([](const auto& kind) { return needed_for(kind); }, request);
   if (needed == Right::kRead) return {};
@@ -122,11 +121,15 @@ Result<> ClientRights::check(const Request& request) const {
     return operates ? Result<>() : refuse(user, "change this node", "operate = true");
   }
   if (needed == Right::kApply) {
-    for (const std::string_view topic : topics_to_apply(request)) {
-      if (applies_any_topic || std::ranges::count(applied_topics, topic) > 0) continue;
-      return refuse(user, "report results on this topic", "apply = " + list_of(topic));
-    }
-    return {};
+    // A program is heard on those of its topics that it is granted. ApplierConnection sees to that.
+    const auto* begin = std::get_if<request::BeginApplying>(&request);
+    if (!begin && !applied_topics.empty()) return {};
+    const std::vector<std::string_view> wanted =
+        begin ? begin->topics : std::vector{std::get<request::ReportResult>(request).topic};
+    if (wanted.empty() ||
+        std::ranges::any_of(wanted, std::bind_front(&ClientRights::applies, this)))
+      return {};
+    return refuse(user, "report results on this topic", "apply = " + list_of(wanted.front()));
   }
   const auto* takeover = std::get_if<request::TakeOver>(&request);
   if (takeover && operates) return {};

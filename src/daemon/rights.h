@@ -21,6 +21,7 @@ struct ClientRights {
   std::vector<std::string_view> topics;          // points into the config
   std::vector<std::string_view> applied_topics;  // those whose results it may report
 
+  bool applies(std::string_view topic) const;
   // The error says which grant would allow the request.
   Result<> check(const Request& request) const;
 };

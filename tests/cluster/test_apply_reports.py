@@ -283,6 +283,31 @@ class LostGrant(OtherUserTest, ReportsTest):
         self.node.start()
         self.wait_states()
 
+    def test_one_that_loses_one_of_its_topics_is_still_heard_on_the_other(self):
+        def set_grant(*topics):
+            configure(self.node, grant=[{"users": [str(USER)], "apply": list(topics)}], socket_mode=0o666)
+
+        def wait_heard_on(*topics):
+            wait_until(lambda: [(each["topic"], each["state"]) for each in self.node.status()["appliers"]]
+                       == [(topic, "well") for topic in topics], f"it is heard on {topics}")
+
+        self.node.stop()
+        set_grant("launch", "routes")
+        self.node.start()
+        self.start_as_user("--topic", "launch", "--topic", "routes", "--cursor", self.home / "cursor", "--", "sh")
+        wait_heard_on("launch", "routes")
+        for topics in (("launch",), ("launch", "routes")):
+            set_grant(*topics)
+            self.node.send_signal(signal.SIGHUP)
+            wait_heard_on(*topics)
+        self.node.stop(signal.SIGTERM)
+        set_grant("launch")
+        self.node.start()
+        wait_heard_on("launch")
+        self.nodes[0].publish(b":", topic="routes")
+        self.wait_result(self.nodes[0].publish(b"exit 3")["seq"], "exit code 3")
+        self.wait_result(1, "no apply")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -2,10 +2,11 @@
 
 import json
 import subprocess
+import time
 import unittest
 
 import test_routes
-from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, message_line, wait_until
 from test_units import ROOT, UNITS
 
 TABLE = {"10.8.0.0/16": "10.1.0.1", "10.9.0.0/16": "10.1.0.2"}
@@ -56,6 +57,21 @@ class KeptRoutes(ClusterTest):
         self.assertEqual(self.machine.log.read_text().count("installing the tables again"), 1)
         self.machine.ip("link", "set", "eth0", "up")
         self.wait_whole()
+
+    def test_a_table_that_has_expired_since_it_was_installed_comes_back_too(self):
+        table = {"10.6.0.0/16": "10.1.0.6"}
+        # An expiry cannot be waited for as an event, so it comes later until the table is in before it.
+        for lifetime_s in (2, 8, 32):
+            expiry = time.time() + lifetime_s
+            self.nodes[0].publish_lines([message_line(b"10.6.0.0/16 via 10.1.0.6", "routes", "table",
+                                                      expires_unix_ms=int(expiry * 1000))])
+            wait_until(lambda: time.time() > expiry + 0.1, "it has expired")
+            if self.machine.routes() == table:
+                break
+        self.assertEqual(self.machine.routes(), table)
+        self.machine.ip("link", "set", "eth0", "down")
+        self.machine.ip("link", "set", "eth0", "up")
+        wait_until(lambda: (self.machine.routes(), self.machine.routes("7")) == (table, TABLE), "they are back")
 
     def test_a_stop_reaches_apply_and_a_smaller_table_is_no_loss(self):
         self.nodes[0].publish(b"none", "--wait", "all", topic="routes", key="table")

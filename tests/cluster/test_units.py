@@ -17,6 +17,10 @@ class Units(unittest.TestCase):
         self.assertNotIn("DynamicUser", UNITS["toruscast-slurm"])
         self.assertNotIn(UNITS["toruscast-slurm"].get("User"), (None, "root"))
 
+    def test_none_starts_a_daemon_that_an_operator_has_stopped(self):
+        pulled_in = [unit.get(key, "") for unit in UNITS.values() for key in ("Wants", "Requires", "BindsTo")]
+        self.assertNotIn("toruscastd", " ".join(pulled_in))
+
     def test_none_runs_old_orders_again_at_each_start(self):
         self.assertEqual([name for name, unit in UNITS.items() if "--from-start" in unit["ExecStart"]], [])
 
