@@ -8,6 +8,7 @@ import os
 import struct
 import threading
 import time
+import warnings
 from collections.abc import Iterable
 
 from ._connection import Connection, SocketPath, TimedOut, deadline_after, socket_path
@@ -16,6 +17,9 @@ from ._errors import Error
 from ._results import OUTCOMES, Outcome
 from ._sharing import CallLock
 from ._wire import Reply, Request, frame_header, listed, sized
+
+# While the daemon is away or reads nothing, the oldest reports are dropped beyond this many.
+_MOST_KEPT = 65536
 
 
 def forget_applier(name: str, path: SocketPath = None, timeout: float = 5) -> None:
@@ -30,7 +34,8 @@ class Reporter:
     `name` tells it from other programs on these topics, and must be the same at each start. A message
     that takes over `stuck_after` seconds shows as stuck, unless that is 0. A thread talks to the daemon,
     and tells a restarted one what it had not saved. Any thread may report. Only the constructor raises
-    Error, and a report in the child of a fork, which lacks that thread.
+    Error, and a report in the child of a fork, which lacks that thread. If 65,536 reports are waiting for
+    the daemon, the oldest are dropped with a RuntimeWarning.
     """
 
     def __init__(self, name: str, topics: str | Iterable[str], path: SocketPath = None, *,
@@ -41,7 +46,8 @@ class Reporter:
                           + listed([sized(topic) for topic in self._topics]))
         self._lock = CallLock()
         self._changed = threading.Condition()
-        self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque(maxlen=4096)
+        self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque()
+        self._has_warned = False
         self._leaves: bool | None = None  # set by close()
         self._close_by = 0.0
         # Only the thread uses the rest.
@@ -83,8 +89,9 @@ class Reporter:
     def __enter__(self) -> Reporter:
         return self
 
-    def __exit__(self, kind: type | None, *exception: object) -> None:
-        self.close(on_purpose=kind is None or not issubclass(kind, Exception))
+    def __exit__(self, kind: type | None, error: BaseException | None, *traceback: object) -> None:
+        has_failed = isinstance(error, Exception) or (isinstance(error, SystemExit) and bool(error.code))
+        self.close(on_purpose=not has_failed)
 
     def _report(self, delivery: Delivery, outcome: Outcome, exit_code: int = 0, error: str = "",
                 will_retry: bool = False, holds_up_others: bool = False) -> None:
@@ -96,7 +103,14 @@ class Reporter:
                  + sized(error[:200]))
         with self._changed:
             self._unsent.append(((delivery.source, delivery.seq), frame, outcome != "running"))
+            is_full = len(self._unsent) > _MOST_KEPT
+            if is_full:
+                self._unsent.popleft()
             self._changed.notify()
+        if is_full and not self._has_warned:
+            self._has_warned = True
+            warnings.warn(f"the daemon has yet to take {_MOST_KEPT} reports, so the oldest are dropped",
+                          RuntimeWarning, stacklevel=3)
 
     def _reconnect(self) -> Connection:
         connection = Connection(self._path)
@@ -134,8 +148,9 @@ class Reporter:
 
     def _send_news(self, connection: Connection, leaves: bool | None) -> None:
         """It waits for no answer, since a slow daemon can read the socket even after the program has exited."""
-        while self._unsent:
-            message, frame, is_final = self._unsent.popleft()
+        with self._changed:
+            news, self._unsent = self._unsent, collections.deque()
+        for message, frame, is_final in news:
             self._running[message] = frame
             if is_final:
                 self._unsaved.append(self._running.pop(message))
@@ -153,6 +168,6 @@ class Reporter:
                 self._unanswered -= 1
 
     def _drop_saved(self, saved: int) -> None:
-        while self._unsaved and (self._dropped < saved or len(self._unsaved) > 4096):
+        while self._unsaved and (self._dropped < saved or len(self._unsaved) > _MOST_KEPT):
             self._unsaved.popleft()
             self._dropped += 1

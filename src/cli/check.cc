@@ -217,8 +217,9 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
 // Whether too few sentinels would be left for any node to be ready.
 bool loses_quorum(const NodeStatus& node, const rollcall::Findings& findings,
                   const std::vector<NodeId>& leaving) {
+  const QuorumStatus quorum(node);
   const size_t left = std::ranges::count_if(sentinels_of(node.shape), [&](NodeId sentinel) {
-    return findings.conditions[sentinel.value] < Condition::kDead &&
+    return quorum.works(sentinel) && findings.conditions[sentinel.value] < Condition::kDead &&
            !std::ranges::binary_search(leaving, sentinel);
   });
   return left < sentinel_quorum(node.shape);

@@ -20,6 +20,11 @@ QuorumStatus::QuorumStatus(const NodeStatus& node) : node_(node) {
   }
 }
 
+bool QuorumStatus::works(NodeId sentinel) const {
+  return std::ranges::none_of(
+      others_, [&](const auto& each) { return std::ranges::count(each.second, sentinel) > 0; });
+}
+
 bool QuorumStatus::is_thin() const {
   return working_ < std::min(count_, needed_ + node_.json.at("fault_budget").get<size_t>());
 }

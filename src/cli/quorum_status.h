@@ -11,6 +11,7 @@ class QuorumStatus {
   explicit QuorumStatus(const NodeStatus& node);
 
   bool is_lost() const { return working_ < needed_; }
+  bool works(NodeId sentinel) const;
   // As many failures as the fault budget allows would lose it.
   bool is_thin() const;
   bool is_forced() const { return forced_; }

@@ -22,20 +22,21 @@ bool NodeStatus::is_controller_of(const Json& source) const {
 }
 
 std::map<std::string, std::vector<NodeId>> NodeStatus::topic_owners() const {
-  std::map<std::string, Json> only_owner;
-  for (const Json& owner : json.value("owners", Json::array()))
-    only_owner[owner.at("topic")] = owner.at("source");
-  std::map<Json, const Json*> sources;
-  for (const Json& source : json.at("sources")) sources[source.at("source")] = &source;
-  std::map<std::string, std::vector<NodeId>> owners;
-  for (const Json& kept : json.at("kept")) {
-    const Json* source = sources[kept.at("source")];
-    if (!source || source->at("removed") == true) continue;
-    for (const std::string topic : kept.at("topics")) {
-      if (!only_owner.contains(topic) || only_owner[topic] == kept.at("source"))
-        owners[topic].emplace_back(source->at("node").get<uint32_t>());
-    }
+  std::map<Json, NodeId> nodes;  // of the sources that may still publish
+  for (const Json& source : json.at("sources")) {
+    if (source.at("removed") == false)
+      nodes[source.at("source")] = NodeId(source.at("node").get<uint32_t>());
   }
+  std::map<std::string, std::vector<NodeId>> owners;
+  const auto add = [&](std::vector<NodeId>& those, const Json& source) {
+    if (nodes.contains(source)) those.push_back(nodes.at(source));
+  };
+  for (const Json& kept : json.at("kept")) {
+    if (!nodes.contains(kept.at("source"))) continue;
+    for (const std::string topic : kept.at("topics")) add(owners[topic], kept.at("source"));
+  }
+  for (const Json& owner : json.value("owners", Json::array()))
+    add(owners[owner.at("topic")] = {}, owner.at("source"));
   return owners;
 }
 

@@ -7,7 +7,7 @@ import unittest
 
 from faults import stop
 from harness import BIN, ClusterTest, FolderTest, Node, wait_until
-from manifests import change_manifest, controller_setting
+from manifests import change_manifest, controller_setting, without_controller
 
 OK, WARNING, CRITICAL = range(3)
 
@@ -64,6 +64,17 @@ class OwnerDown(ClusterTest):
         standby.command("take-over", "tables")
         wait_for(standby, WARNING, "dead: ", "check", "--torus")
         wait_for(neighbour, OK, 'owner_up{topic="tables"} 1', "metrics")
+
+    def test_so_it_is_once_the_owner_has_been_retired(self) -> None:
+        standby = self.nodes[4]
+        change_manifest(self, controller_setting(0, topics=["tables"], state_topics=["tables"]),
+                        controller_setting(4, standby_topics=["tables"]))
+        self.nodes[0].publish(b"", topic="tables")
+        change_manifest(self, without_controller(0), controller=standby)
+        wait_for(standby, CRITICAL, "tables cannot be changed", "check", "--torus")
+        self.assertRegex(standby.command("metrics").decode(), r'torus_owner_down{[^}]*topic="tables"[^}]*} 1')
+        standby.command("take-over", "tables")
+        wait_for(standby, OK, "nodes are well", "check", "--torus")
 
 
 if __name__ == "__main__":

@@ -41,6 +41,29 @@ class Libraries(ResultsTest):
         toruscast.forget_applier("mine", node.socket)
         self.assertEqual(node.status()["appliers"], [])
 
+    def test_so_does_one_that_exits_with_an_error(self):
+        with self.assertRaises(SystemExit), toruscast.Reporter("mine", "launch", self.nodes[3].socket):
+            sys.exit(1)
+        self.wait_for_apply(3, "mine", "dead")
+
+    def test_a_python_program_keeps_its_reports_for_a_daemon_that_is_away_or_says_that_it_cannot(self):
+        node = self.nodes[3]
+        for _ in range(2):
+            node.wait_delivered(0, self.nodes[0].publish(b"", "--to", 3)["seq"])
+        with toruscast.Subscriber(node.socket, from_start=True) as subscriber:
+            first, second = subscriber.next(), subscriber.next()
+        with toruscast.Reporter("mine", "launch", node.socket) as reporter:
+            node.stop()
+            reporter.finished(first, 7)
+            for _ in range(5000):
+                reporter.began(second)
+            node.start()
+            self.wait_for_results(1, {("failed", 7, ""): [3]})
+            node.stop()
+            with self.assertWarnsRegex(RuntimeWarning, "the oldest are dropped"):
+                for _ in range(150_000):
+                    reporter.began(second)
+
 
 if __name__ == "__main__":
     unittest.main()

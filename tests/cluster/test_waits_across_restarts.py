@@ -133,7 +133,7 @@ class TrimmedJobs(RestartsTest):
 
     def test_they_outlast_a_crash_of_apply(self):
         def kill(apply):
-            wait_until(lambda: (self.dir / "cursor.waiting" / "0-3").exists() or apply.poll() is not None, "it is saved")
+            wait_until((self.dir / "cursor.waiting" / "0-3").exists, "the large job is saved")
             self.wait_until_read()  # An order starts only after the cursor has been saved.
             apply.kill()
             apply.wait()
