@@ -27,6 +27,16 @@ std::optional<std::vector<uint64_t>> match_numbers(std::string_view line,
   return numbers;
 }
 
+std::optional<reply::Gap> gap_in(std::string_view line) {
+  if (const auto plain = match_numbers(line, "this node lacks # messages of source # before seq #"))
+    return {{Source(plain->at(1)), Seq(plain->at(2) - plain->at(0)), Seq(plain->at(2) - 1)}};
+  const auto jump = match_numbers(line,
+                                  "source # goes on at seq # after a forced start. This node lacks "
+                                  "any messages that it has sent from seq # on");
+  if (jump) return {{Source(jump->at(0)), Seq(jump->at(2)), Seq(jump->at(1) - 1)}};
+  return std::nullopt;
+}
+
 bool are_copies(const client::Message& one, const client::Message& other) {
   return !one.id.empty() && one.id == other.id;
 }
@@ -145,12 +155,13 @@ void ApplyAudit::check_value(MessageName name, const Fate& value) {
   }
 }
 
-// A cursor knows nothing of the copies that another has run.
+// A cursor knows of the copies that another has run only while the log has them.
 void ApplyAudit::check_once(MessageName name, const Fate& order) {
   if (order.begun_in && !order.may_repeat) violate("repeat", "runs {} again", to_text(name));
+  const bool has_whole_log = world_.machine(node_).log_limits().retain_bytes == 0;
   for (const auto& [other_name, other] : fates_) {
     if (other_name != name && are_copies(other.message, order.message) && !other.may_repeat &&
-        other.begun_in >= first_process_of_cursor_)
+        other.begun_in >= (has_whole_log ? 0 : first_process_of_cursor_))
       violate("repeat", "runs {} after its copy {}", to_text(name), to_text(other_name));
   }
 }
@@ -221,9 +232,9 @@ void ApplyAudit::note_said(const std::string& line) {
     expect(first_process_of_cursor_ > 0 || was_ever_killed_);
     return name_range(Source(numbers[0]), Seq(1), Seq(numbers[1]));
   }
-  if (says("this node lacks # messages of source # before seq #")) {
-    expect(options_.accept_gaps);
-    return name_range(Source(numbers[1]), Seq(numbers[2] - numbers[0]), Seq(numbers[2] - 1));
+  if (const auto gap = gap_in(std::string_view(line).substr(line.find(' ') + 1))) {
+    expect(options_.accept_gaps || !has_messages(gap->source, gap->first, gap->last));
+    return name_range(gap->source, gap->first, gap->last);
   }
   const bool is_expiry = says("#:# has expired");
   const bool is_crash = !is_expiry && says("the order #:# was interrupted");
@@ -251,6 +262,20 @@ bool ApplyAudit::blame(MessageName awaited) {
   // A crash may have hidden the success, and a copy may have expired or lie in a gap.
   const bool is_known_success = fate->succeeded_in && !fate->is_named;
   return !fate->is_running && (may_be_forgotten || !is_known_success);
+}
+
+void ApplyAudit::note_exit_at_gap(const std::string& error) {
+  const auto gap = gap_in(error);
+  if (gap && !has_messages(gap->source, gap->first, gap->last))
+    violate("false gap", "lacks no message, and exits: {}", error);
+}
+
+bool ApplyAudit::has_messages(Source source, Seq first, Seq last) const {
+  for (Index index(1); const EntryPtr entry = world_.ledger().entry(source, index); ++index) {
+    const Header& header = entry->header();
+    if (header.count > 0 && header.first_seq <= last && header.next_seq() > first) return true;
+  }
+  return false;
 }
 
 void ApplyAudit::name_range(Source source, Seq first, Seq last) {

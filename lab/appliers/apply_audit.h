@@ -35,6 +35,8 @@ class ApplyAudit final : public ApplyObserver {
   void note_begun(const client::Delivery& delivery, bool is_on_trial) override;
   void note_ended(const client::Delivery& delivery, int exit_code) override;
   void note_said(const std::string& line) override;
+  // The error with which `apply` has exited at a gap.
+  void note_exit_at_gap(const std::string& error);
   void note_report(const request::ReportResult& report);
 
   // Describes an order that has neither run nor been named, a result that the node has not been
@@ -69,6 +71,7 @@ class ApplyAudit final : public ApplyObserver {
   void check_turn(MessageName name, const Fate& order);
   void check_prerequisites(MessageName name, const Fate& order);
   bool blame(MessageName awaited);
+  bool has_messages(Source source, Seq first, Seq last) const;
   void name_range(Source source, Seq first, Seq last);
   bool has_expired(const Fate& order) const;
   bool has_succeeded(const Fate& order) const;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kApplyingBound = 70s;
 // By then the witnesses have heard of an order that has begun. See docs/design/fault-model.md.
 constexpr Duration kWitnessedAfter = 200ms;
+// By then `apply` has asked how the streams stand, and has saved its cursor.
+constexpr Duration kRefreshedAfter = 2500ms;
 
 WorldOptions pick_applying_world(Random& random, SimOptions run) {
   WorldOptions options{.shape = *Shape::parse("3x3x3"), .seed = random.next()};
@@ -27,6 +29,12 @@ WorldOptions pick_applying_world(Random& random, SimOptions run) {
   return options;
 }
 
+void shorten_log(Machine& machine) {
+  machine.kill();
+  machine.set_log_limits({.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes});
+  machine.start();
+}
+
 class ApplyStorm {
  public:
   ApplyStorm(uint64_t seed, SimOptions run)
@@ -39,12 +47,7 @@ class ApplyStorm {
     for (const NodeId node : nodes) hosts_.emplace_back(world_, node, random_.next());
     // The first host's log then keeps only the last few dozen messages.
     const bool trims = random_.one_in(4);
-    if (trims) {
-      Machine& machine = hosts_.front().machine();
-      machine.kill();
-      machine.set_log_limits({.segment_bytes = 8 * kBlockBytes, .retain_bytes = 32 * kBlockBytes});
-      machine.start();
-    }
+    if (trims) shorten_log(hosts_.front().machine());
     orders_.emplace(world_, nodes, trims ? 8 * KiB : 64, random_.next());
     outcome_.setting = fmt::format("apply on {}{}, and on {}", hosts_.front().describe(),
                                    trims ? " with a short log" : "", hosts_.back().describe());
@@ -59,6 +62,11 @@ class ApplyStorm {
       for (ApplyingHost& each : hosts_) each.let_programs_fail(true);
       const uint64_t kind = random_.below(8);
       kind < 3 ? rage(host) : kind < 6 ? restore(host) : kind < 7 ? erase(host) : revoke(host);
+      calm();
+    }
+    if (world_.violation().empty()) {
+      const uint64_t kind = random_.below(4);
+      kind < 2 ? leave_out_seqs() : kind < 3 ? fail_over_late() : remove_controller();
       calm();
     }
     for (ApplyingHost& host : hosts_) outcome_.orders_run += host.audit().orders_begun();
@@ -132,7 +140,7 @@ class ApplyStorm {
     if (random_.one_in(2)) rage(host);
     calm();
     const uint64_t before = host.audit().orders_begun();
-    orders_->publish_plain_order();
+    orders_->publish_plain_order(std::nullopt);
     calm();
     if (host.audit().orders_begun() == before) return;
     world_.run_for(kWitnessedAfter);
@@ -159,6 +167,102 @@ class ApplyStorm {
     }
   }
 
+  // A quiet controller is forced or revoked when a host's log has lost its last message.
+  void leave_out_seqs() {
+    const std::vector<Source> sources = random_.sample(world_.sources(), 2);
+    ApplyingHost& host = hosts_.back();
+    shorten_log(host.machine());
+    calm();
+    world_.run_for(kRefreshedAfter);
+    for (size_t left = random_.below(3); left > 0; --left) restart_controller(sources[0]);
+    turn_log_over(sources[1]);
+    const bool is_away = random_.one_in(2);
+    if (is_away) host.process().kill();
+    if (random_.one_in(2) && world_.options().level >= kThirdLevel) {
+      force_start(sources[0]);
+    } else {
+      for (ApplyingHost& each : hosts_) each.audit().note_revoking(sources[0]);
+      replace_controller(world_.sign_revocation({.source = sources[0]}), sources[0], sources[1]);
+    }
+    if (is_away) orders_->publish_filler(sources[1]);
+    calm();
+    if (random_.one_in(2)) restart_controller(sources[0]);
+    turn_log_over(sources[1]);
+    orders_->publish_plain_order(sources[0]);
+  }
+
+  void restart_controller(Source source) {
+    world_.controller(source).kill();
+    calm();
+    world_.run_for(kRefreshedAfter);
+  }
+
+  void turn_log_over(Source source) {
+    orders_->publish_filler(source);
+    calm();
+  }
+
+  // It restarts beside two dead neighbours.
+  void force_start(Source source) {
+    Machine& controller = world_.controller(source);
+    std::vector<NodeId> neighbours = world_.neighbours(NodeId(source.value));
+    for (const ApplyingHost& host : hosts_) std::erase(neighbours, host.node());
+    for (const NodeId other : world_.options().controllers) std::erase(neighbours, other);
+    for (const NodeId dead : random_.sample(neighbours, 2)) world_.machine(dead).kill();
+    controller.kill();
+    controller.start();
+    const Seq before = world_.ledger().last_seq(source);
+    expect_within("the forced start", [&] {
+      std::ignore = controller.force_recovery(source);
+      return world_.ledger().last_seq(source) > before ? "" : "no seqs are left out";
+    });
+    world_.repair();
+    expect_within("catching up", [&] { return unsettled(); });
+  }
+
+  // A host loses its cursor between an order and its copy from the other controller.
+  void fail_over_late() {
+    const std::vector<Source> sources = random_.sample(world_.sources(), 2);
+    ApplyingHost& host = hosts_.back();
+    const ApplyingHost::Backup backup = host.back_up();
+    orders_->publish_with_id(sources[0]);
+    calm();
+    world_.run_for(kWitnessedAfter);
+    const bool whole_host = random_.one_in(2);
+    random_.one_in(3) ? host.restore(backup, whole_host) : host.erase(whole_host);
+    host.machine().start();
+    host.keep_running();
+    world_.run_for(random_.spread(1ms, 2s));
+    if (random_.one_in(3)) host.process().kill();
+    orders_->publish_again(sources[1]);
+  }
+
+  // A cursor begins while a controller is removed, which then returns.
+  void remove_controller() {
+    const std::vector<Source> sources = random_.sample(world_.sources(), 2);
+    ChangeDriver operators(world_, random_.next());
+    const auto push = [&](ManifestChange change) {
+      world_.ledger().manifest_audit().note_signed(change);
+      if (!operators.bring_into_force(SimSite::sign(std::move(change)), sources[1], kApplyingBound))
+        world_.ledger().violate("a change of the manifest is stuck");
+    };
+    for (ApplyingHost& each : hosts_) each.audit().note_fenced(sources[0]);
+    const ControllerPolicy policy = operators.newest().controller(sources[0])->policy;
+    ManifestChange removal = change_after(operators.newest());
+    removal.removed = {sources[0]};
+    push(removal);
+    ApplyingHost& host = hosts_.back();
+    host.erase(/*whole_host=*/random_.one_in(2));
+    host.machine().start();
+    host.keep_running();
+    world_.run_for(random_.spread(1ms, 4s));
+    ManifestChange comeback = change_after(operators.newest());
+    comeback.controllers = {policy};
+    push(comeback);
+    calm();
+    orders_->publish_plain_order(sources[0]);
+  }
+
   // The other controller pushes the revocation, while both go on publishing.
   void revoke(ApplyingHost& host) {
     const std::vector<Source> sources = random_.sample(world_.sources(), 2);
@@ -176,14 +280,19 @@ class ApplyStorm {
       if (random_.one_in(4)) host.process().kill();
       if (!has_backlog && random_.one_in(4)) host.keep_running();
     }
-    if (!operators.bring_into_force(change, sources[1], 3 * kCatchUpBound))
+    replace_controller(change, sources[0], sources[1]);
+    if (world_.violation().empty()) rage(host);
+  }
+
+  void replace_controller(const ManifestChange& revocation, Source revoked, Source pusher) {
+    world_.ledger().note_unused_seqs();
+    if (!ChangeDriver(world_, 0).bring_into_force(revocation, pusher, 3 * kCatchUpBound))
       return world_.ledger().violate("a revocation is stuck");
-    for (ApplyingHost& each : hosts_) each.audit().note_fenced(sources[0]);
-    world_.reimage_controller(sources[0]);
-    world_.controller(sources[0]).start();
+    for (ApplyingHost& each : hosts_) each.audit().note_fenced(revoked);
+    world_.reimage_controller(revoked);
+    world_.controller(revoked).start();
     ++outcome_.revocations;
     expect_within("the successor", [&] { return unsettled(); });
-    rage(host);
   }
 
   void calm() {

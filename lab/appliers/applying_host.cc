@@ -53,6 +53,7 @@ void ApplyingHost::follow_advice(const std::string& error) {
   const auto says = [&](std::string_view words) { return error.find(words) != error.npos; };
   const bool is_repeated = options_.repeat_interrupted && says("the next start hands over again");
   if (says("--accept-gaps") && machine().log_limits().retain_bytes != 0) {
+    audit_.note_exit_at_gap(error);
     options_.accept_gaps = true;
   } else if (!is_repeated && !says(options_.socket)) {
     world_.ledger().violate("apply on n{} has given up: {}", node(), error);

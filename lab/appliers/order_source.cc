@@ -18,8 +18,26 @@ void OrderSource::publish_any() {
   publish(source, order);
 }
 
-void OrderSource::publish_plain_order() {
-  publish(random_.pick(world_.sources()), {.topic = kOrderTopic, .data = next_data()});
+void OrderSource::publish_plain_order(std::optional<Source> source) {
+  publish(source ? *source : random_.pick(world_.sources()),
+          {.topic = kOrderTopic, .data = next_data()});
+}
+
+void OrderSource::publish_with_id(Source source) {
+  last_with_id_ = {.topic = kOrderTopic, .data = next_data()};
+  last_with_id_->id = std::to_string(drafts_);
+  publish_again(source);
+}
+
+void OrderSource::publish_filler(Source source) {
+  const std::array nobody{NodeId(source.value)};
+  for (size_t bytes = 0; bytes < 320 * KiB; bytes += 16 * KiB) {
+    Draft order{.topic = kOrderTopic,
+                .targets = Targets::encode(world_.controller(source).settings().epoch, nobody)};
+    while (order.data.size() < 16 * KiB) order.data += static_cast<char>(random_.next());
+    publish(source, order);
+    world_.run_for(20ms);
+  }
 }
 
 void OrderSource::publish_backlog(Source source) {

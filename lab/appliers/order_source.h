@@ -13,8 +13,13 @@ class OrderSource {
 
   // One message on any controller. Nothing is tried again if that is down or refuses.
   void publish_any();
-  // An order for every node, which waits for nothing.
-  void publish_plain_order();
+  // An order for every node, which waits for nothing, on that controller or on any.
+  void publish_plain_order(std::optional<Source> source);
+  // The same with an id, and the last order with an id once more.
+  void publish_with_id(Source source);
+  void publish_again(Source source) { publish(source, last_with_id_.value()); }
+  // Orders that turn a short log over, and are for no `apply`. It takes time.
+  void publish_filler(Source source);
   // A value, and then more orders than `apply` can hold in its queue. It takes time.
   void publish_backlog(Source source);
   // Whether all that the controller has admitted is decided, or has been lost with its process.
