@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "apply/apply.h"
+#include "apply/id_scan.h"
 #include "apply/order_marks.h"
 #include "apply/order_reader.h"
 #include "apply/process_runner.h"
@@ -47,6 +48,7 @@ class Applier {
         runner_(runner),
         cursor_(cursor),
         ran_(ran),
+        id_scan_(options, cursor, ran.archive()),
         restore_check_(options, cursor),
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure, cursor),
@@ -99,6 +101,7 @@ class Applier {
     return !is_stopping_ && obstacle_ && counted_ + queue_.running().size() < options_.count;
   }
   bool may_read() const { return reader_ && end_of_log_ && may_start() && !queue_.is_full(); }
+  bool may_scan_ids() const { return reader_ && may_start() && id_scan_.is_due(plan_); }
   bool is_over() const {
     if (!queue_.running().empty()) return false;
     return is_stopping_ || (!end_of_log_ && !queue_.has_waiting()) ||
@@ -112,6 +115,7 @@ class Applier {
     report_version_if_due();
     if (is_stopping_) return;
     if (client::env().now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
+    if (may_scan_ids()) obstacle_ = id_scan_.advance(plan_);
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_) ask_about_prerequisites();
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
@@ -209,6 +213,10 @@ class Applier {
     // A trial that was left behind may end before the cursor's witnesses have spoken.
     for (const std::string& topic : options_.topics) trials_.note_plan(topic, plan_);
     report_progress();
+    ran_.archive().trim([this](Source source) {
+      const auto oldest = client::find_entry(options_.socket, {source, Index(1)});
+      return oldest ? oldest->first_seq : Seq();
+    });
     is_connected_ = true;
     has_checked_ |= reader_->is_subscribed();
     refresh_at_ = client::env().now() + (!reader_->is_subscribed()    ? kPollEvery
@@ -318,7 +326,14 @@ class Applier {
   // Of an order's copies, the first whose turn comes runs, and the others have its result. False if
   // this one is to run.
   bool take_as_copy(Run& run) {
-    const RanOrders::Record* record = run.print ? ran_.records().find(*run.print) : nullptr;
+    if (!run.print) return false;
+    const Result<std::optional<RanOrders::Record>> found = ran_.find(run);
+    if (!found) {
+      obstacle_ = tl::unexpected(found.error());
+      queue_.remove(run);
+      return true;
+    }
+    const std::optional<RanOrders::Record>& record = *found;
     if (!record || record->first == run.name()) return false;
     const auto [source, seq] = record->first;
     if (const RunQueue::RunPtr first = queue_.find_running(record->first)) {
@@ -333,8 +348,10 @@ class Applier {
       return false;
     warn(fmt::format("the order {}:{} is a copy of {}:{}, and is not run again",
                      run.delivery.source, run.delivery.seq, source, seq));
-    pass_copy(run.delivery,
-              record->exit.value_or(Exit{client::kInterrupted, "apply was interrupted"}));
+    const char* doubt = record->is_passed_over
+                            ? "a copy from before this apply's cursor began may have run here"
+                            : "apply was interrupted";
+    pass_copy(run.delivery, record->exit.value_or(Exit{client::kInterrupted, doubt}));
     queue_.remove(run);
     return true;
   }
@@ -405,7 +422,7 @@ class Applier {
     if (reader_ && may_start()) {
       for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
     }
-    if (may_read() && reader_->has_more()) wake = now;
+    if ((may_read() && reader_->has_more()) || may_scan_ids()) wake = now;
     const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
     client::env().poll(events, patience);
     finish_ended_runs();
@@ -544,6 +561,7 @@ class Applier {
   ProcessRunner& runner_;
   CursorFile& cursor_;
   RanOrdersFile& ran_;
+  IdScan id_scan_;
   RestoreCheck restore_check_;
   ApplyPlan plan_;
   RunQueue queue_;

@@ -83,7 +83,8 @@ void ApplyPlan::begin(const StreamDescription& stream) {
   Place& place = cursor_.places.at(stream.source);
   if (!stream.is_ready) return;
   const Seq present = std::max(stream.delivered, stream.newest_seq);
-  if (place.in_doubt_until == Place::kThePresent) place.in_doubt_until = present;
+  if (place.in_doubt_until == Place::kThePresent)
+    place.in_doubt_until = is_of_the_past(stream) ? stream.earlier_epoch_end : present;
   if (place.begin == kBegun) return;
   if (place.begin == kFromNow) {
     place.passed = present;
@@ -105,9 +106,28 @@ void ApplyPlan::begin(const StreamDescription& stream) {
                           (its.kind == kRetired ? is_state_anywhere(topic) : chosen_keeps(topic));
     const Seq until = is_state ? stream.newest_seq : std::min(its.state_until, stream.newest_seq);
     if (is_state || until > Seq()) replaced[topic] = {stream.newest.index, until};
+    if (place.begin == kFromNow && is_of_the_past(stream) && its.kind != kNone)
+      replaced[topic] = {stream.newest.index, stream.earlier_epoch_end};
   }
   place.no_orders = std::move(replaced);
+  if (place.begin == kFromNow && follows_orders(stream)) place.unread_ids_until = present;
   place.begin = kBegun;
+}
+
+bool ApplyPlan::has_unread_ids(const StreamDescription& stream) const {
+  return stream.is_configured && !is_of_the_past(stream) &&
+         cursor_.places.at(stream.source).unread_ids_until > Seq();
+}
+
+bool ApplyPlan::knows_all_ids() const {
+  return std::ranges::none_of(streams(), [this](const StreamDescription& stream) {
+    const auto may_have_orders = [&](const std::string& topic) {
+      return role(stream, topic).kind == kOrdered || role(stream, topic).kind == kRetired;
+    };
+    return has_unread_ids(stream) ||
+           (cursor_.places.at(stream.source).begin == kFromNow && !is_of_the_past(stream) &&
+            std::ranges::any_of(options_.topics, may_have_orders));
+  });
 }
 
 bool ApplyPlan::is_ending(const StreamDescription& stream, const std::string& topic) const {
@@ -154,6 +174,8 @@ void ApplyPlan::catch_up(const StreamDescription& stream) {
     may_have_orders |= its.kind == kOrdered || is_ending(stream, topic);
   }
   if (!may_have_orders) place.passed = std::max(place.passed, here.seq);
+  if (here.seq <= place.passed && here.index > place.passed_entry.first)
+    place.passed_entry = {here.index, here.seq};
   for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 

@@ -35,6 +35,12 @@ class ApplyPlan {
   // For a stream that may not be the cursor's: whether to pass over it could lose an order.
   bool follows_orders(const StreamDescription& stream) const;
 
+  // Whether the cursor has passed over orders of the source without having read their ids.
+  bool has_unread_ids(const StreamDescription& stream) const;
+  // Whether the cursor knows the id of every order that it has passed over, or is going to. Until
+  // then, any order with an id may be a copy of one that this host has run.
+  bool knows_all_ids() const;
+
   bool is_due(Source source, Seq seq, const std::string& topic) const;
   enum class Loss {
     kNone,
@@ -88,6 +94,12 @@ class ApplyPlan {
   // Where the stream stood when a topic was first seen to be ending. Its last orders lie before.
   std::map<std::pair<Source, std::string>, NoOrders> ends_;
 };
+
+// A renumbering has found the controller removed, so all its messages are past. No receipt says
+// where they end, so a node may call the stream ready before it has any of them.
+inline bool is_of_the_past(const StreamDescription& stream) {
+  return stream.is_configured && stream.earlier_epoch_end >= Seq(INT64_MAX);
+}
 
 // Says on standard error which of the topics no controller has. Fails if that is all of them.
 Result<> check_topics(const std::vector<std::string>& topics, const reply::Streams& description);

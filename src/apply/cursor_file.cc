@@ -182,6 +182,13 @@ Result<> CursorFile::load() try {
   if (json.contains("parting_mark") && !is_witnessed) ++generation;
   for (const Json& each : json.value("in_doubt", Json::array()))
     places[source_of(each)].in_doubt_until.value = each.at("seq");
+  for (const Json& each : json.value("unread_ids", Json::array()))
+    places[source_of(each)].unread_ids_until.value = each.at("seq");
+  for (const Json& each : json.value("passed_entries", Json::array())) {
+    auto& [index, seq] = places[source_of(each)].passed_entry;
+    index.value = each.at("index");
+    seq.value = each.at("seq");
+  }
   for (const Json& each : json.value("retired", Json::array())) {
     auto& [retired_in, last_seq] = places[source_of(each)].retirements[each.at("topic")];
     retired_in.value = each.at("in");
@@ -253,6 +260,9 @@ Result<> CursorFile::save() {
       add("in_doubt", {{"seq", place.in_doubt_until.value}});
     if (place.passes_over_messages() && place.anchor.index > Index())
       add("anchors", {{"entry", to_string(place.anchor)}});
+    if (const auto [index, seq] = place.passed_entry; index > Index())
+      add("passed_entries", {{"index", index.value}, {"seq", seq.value}});
+    if (place.unread_ids_until > Seq()) add("unread_ids", {{"seq", place.unread_ids_until.value}});
     // Orders have finished behind one that has not, and must not run again with it.
     if (place.last_finished > place.after()) {
       std::vector<uint64_t> unfinished;

@@ -56,6 +56,11 @@ struct Place {
   // An entry that is no older than the message at `passed`. Its digest covers all before it, and so
   // tells this stream from another with the same seqs. Its index is 0 if it is not known.
   EntryId anchor;
+  // The latest entry of which the cursor is known to have passed every message, and its last seq.
+  // The log may have lost that entry by the time that its successor leaves seqs out.
+  std::pair<Index, Seq> passed_entry;
+  // The cursor has begun at this seq, and lacks the ids of the logged orders up to it. Otherwise 0.
+  Seq unread_ids_until;
   std::map<std::string, NoOrders> no_orders;  // by topic
   // For each retired topic, its `retired_in` and `last_seq`. The node may come to forget the
   // second.

@@ -110,6 +110,10 @@ Result<> OrderReader::begin(const StreamDescription& stream) {
                           "them all the same, remove {} and give --from-start",
                           options_.cursor)));
   }
+  if (asked == Place::Begin::kFromNow && is_of_the_past(stream) && plan_.has_any_role(stream)) {
+    warn(fmt::format("source {}'s orders are not run: it was removed before the cursor began",
+                     stream.source));
+  }
   // At once, or the start after a crash would begin anew at a later present.
   return cursor_.save();
 }
@@ -160,6 +164,7 @@ Result<> OrderReader::check(const StreamDescription& stream) {
 
 bool OrderReader::may_follow(const StreamDescription& stream) const {
   const auto gap = unjudged_gaps_.find(stream.source);
+  if (awaiting_ids_.contains(stream.source) && !plan_.knows_all_ids()) return false;
   return checked_.contains(stream.source) &&
          (gap == unjudged_gaps_.end() || can_judge_gap(stream, gap->second));
 }
@@ -271,6 +276,11 @@ Result<> OrderReader::take_order(const reply::Delivery& frame) {
   if (is_due && seq <= place.in_doubt_until) return fail("{}", describe_doubt(source, seq));
   // Its run may end during the wait below, so this is decided first.
   const bool is_wanted = is_due && !queue_.is_running(order.source, order.seq);
+  if (is_wanted && !order.message.id.empty() && !plan_.knows_all_ids()) {
+    awaiting_ids_.insert(source);
+    followed_.erase(source);
+    return {};
+  }
   // If the node has just lost the value, the next subscription waits for it or reports a gap.
   if (is_wanted && !postpones(source, seq) && frame.blob.is_set()) {
     order.message.file =
@@ -375,7 +385,7 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
                  : fmt::format("this node lacks {} messages of source {} before seq {}",
                                gap.last + 1 - gap.first, source, gap.last + 1);
     may_hold_orders = loss == kOrders;
-    if (loss != kNone && were_never_used(options_.socket, source, gap.first, gap.last)) {
+    if (loss != kNone && stream_check_.lacks_no_message(gap, place)) {
       may_hold_orders = false;
       const std::string revoked = fmt::format(
           "source {} was revoked after seq {}, and goes on at seq {}. What it sent in between is "

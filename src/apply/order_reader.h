@@ -92,6 +92,7 @@ class OrderReader {
   std::set<std::pair<Source, Seq>> recovered_;  // orders that are queued though the log lacks them
   std::set<Source> followed_;                   // by the subscription
   std::set<Source> reported_waiting_;
+  std::set<Source> awaiting_ids_;  // Their next order has an id, and not all ids are known yet.
   std::map<Source, Seq> unjudged_gaps_;  // the last seq of a gap that the node knows too little of
   std::map<Source, std::vector<Seq>> of_earlier_epochs_;  // orders that are yet to be reported
 };

@@ -12,6 +12,10 @@ namespace toruscast::cli {
 // `value` is the hash of its large value, if it has one.
 std::optional<OrderPrint> print_of(const client::Delivery& order,
                                    const std::optional<Digest>& value);
+// The same for an order whose data has not been read.
+inline std::optional<OrderPrint> print_without_data(const client::Delivery& order) {
+  return print_of(order, Digest());
+}
 
 // The records are in two generations, each of which is a file. So none is ever rewritten, and
 // between one and two windows of them are known.
@@ -22,6 +26,8 @@ class RanOrders {
   struct Record {
     MessageName first;         // the order that has run
     std::optional<Exit> exit;  // once it has ended for good
+    // It is from before the cursor began, and nobody knows whether it has run.
+    bool is_passed_over = false;
   };
 
   explicit RanOrders(size_t window = kWindow) : window_(window) {}
@@ -32,6 +38,7 @@ class RanOrders {
   // The lines that put() has made since the last call. They belong at the end of the newer file.
   std::string take_lines() { return std::exchange(lines_, {}); }
   bool is_full() const { return newer_.size() >= window_; }
+  const std::map<OrderPrint, Record>& older() const { return older_; }
   // Forgets the older generation, and begins another.
   void begin_generation() { older_ = std::exchange(newer_, {}); }
   // Adds a file's records to the newer generation. Any bytes at all are safe. Returns the number of

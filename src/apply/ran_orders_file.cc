@@ -15,8 +15,9 @@ constexpr size_t kMaxGenerationBytes = 256 * MiB;
 
 }  // namespace
 
-Result<RanOrdersFile> RanOrdersFile::open(const CursorFile& cursor) {
+Result<RanOrdersFile> RanOrdersFile::open(const CursorFile& cursor, size_t window) {
   RanOrdersFile ran;
+  ran.records_ = RanOrders(window);
   ran.newer_path_ = cursor.path().string() + ".ids";
   ran.older_path_ = ran.newer_path_ + ".old";
   for (const std::string& path : {ran.older_path_, ran.newer_path_}) {
@@ -34,7 +35,20 @@ Result<RanOrdersFile> RanOrdersFile::open(const CursorFile& cursor) {
     }
     ran.whole_bytes_ = text->rfind('\n') + 1;
   }
+  const std::string folder = ran.newer_path_ + ".archive";
+  std::error_code ignored;
+  if (cursor.is_new()) std::filesystem::remove_all(folder, ignored);
+  Result<OrderArchive> archive = OrderArchive::open(folder);
+  TRY(archive);
+  ran.archive_ = std::move(*archive);
   return ran;
+}
+
+Result<std::optional<RanOrders::Record>> RanOrdersFile::find(const Run& run) const {
+  if (const RanOrders::Record* record = records_.find(*run.print)) return *record;
+  if (archive_.is_empty()) return std::nullopt;
+  auto archived = archive_.find(*run.print);
+  return archived && !*archived ? archive_.find(*print_without_data(run.delivery)) : archived;
 }
 
 Result<> RanOrdersFile::save() {
@@ -58,6 +72,7 @@ Result<> RanOrdersFile::append(const std::string& lines) {
       ::fdatasync(file_.get()) != 0)
     return failure();
   if (!records_.is_full()) return {};
+  TRY(archive_.add(records_.older()));
   if (::rename(newer_path_.c_str(), older_path_.c_str()) != 0) return failure();
   file_ = Fd();
   records_.begin_generation();

@@ -2,6 +2,7 @@
 
 #include "client/env.h"
 #include "client/state_keys.h"
+#include "wire/forced_jump.h"
 
 namespace toruscast::cli {
 namespace {
@@ -39,19 +40,23 @@ StreamCheck::Verdict StreamCheck::check(const StreamDescription& stream, const P
   return found->first_seq == place.after() + 1 ? kUnproven : kGap;
 }
 
-bool were_never_used(const std::string& socket, Source source, Seq first, Seq last) {
-  Index before;
-  if (first > Seq(1)) {
-    const auto found = client::find_entry(socket, {source, Index(), first - 1});
-    if (!found || found->first_seq >= first) return false;
-    before = found->index;
-  }
-  // Only entries without messages lie between, one for each start of the controller.
-  for (;; ++before) {
-    const auto next = client::find_entry(socket, {source, before + 1});
-    if (!next || next->index != before + 1) return false;
-    if (next->first_seq > last) return true;
-  }
+bool StreamCheck::lacks_no_message(const reply::Gap& gap, const Place& place) const {
+  if (without_jumps(gap.last + 1 - gap.first) == 0) return true;
+  // Only entries without messages may lie between, one for each start of the controller.
+  const auto leads_over_gap = [&](Index before) {
+    for (;; ++before) {
+      const auto next = client::find_entry(socket_, {gap.source, before + 1});
+      if (!next || next->index != before + 1) return false;
+      if (next->first_seq > gap.last) return true;
+    }
+  };
+  const auto [index, last_seq] = place.passed_entry;
+  if (last_seq + 1 == gap.first && leads_over_gap(index)) return true;
+  // The cursor may have been saved a moment before it knew of that entry.
+  auto before = client::find_entry(socket_, {gap.source, Index(), std::max(gap.first - 1, Seq(1))});
+  if (!before || before->first_seq > gap.first)
+    before = client::find_entry(socket_, {gap.source, Index(1)});
+  return before && before->first_seq <= gap.first && leads_over_gap(before->index);
 }
 
 }  // namespace toruscast::cli

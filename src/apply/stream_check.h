@@ -3,7 +3,7 @@
 
 #include "apply/cursor_file.h"
 #include "base/time.h"
-#include "wire/apply_frames.h"
+#include "wire/client_frames.h"
 
 namespace toruscast::cli {
 
@@ -23,14 +23,13 @@ class StreamCheck {
 
   // Throws if the node does not answer.
   Verdict check(const StreamDescription& stream, const Place& place);
+  // Whether all the seqs of the gap are certain to have been left out, by a forced start or by the
+  // successor of a revoked controller. It throws likewise.
+  bool lacks_no_message(const reply::Gap& gap, const Place& place) const;
 
  private:
   std::string socket_;
   std::map<Source, Time> short_since_;  // `ready`, and yet below the cursor or its anchor
 };
-
-// Whether the log holds an unbroken chain of entries around these seqs. They are then those that
-// the successor of a revoked controller has left out, and no message is missing.
-bool were_never_used(const std::string& socket, Source source, Seq first, Seq last);
 
 }  // namespace toruscast::cli

@@ -1,0 +1,86 @@
+#include "apply/id_scan.h"
+
+#include "client/env.h"
+#include "client/state_keys.h"
+#include "command/output.h"
+
+namespace toruscast::cli {
+namespace {
+
+// The event loop gets its turn at least this often.
+constexpr Duration kScanSlice = 10ms;
+constexpr Duration kScanIsSlowAfter = 3s;
+constexpr auto kScanSubscribeTimeout = 30s;
+
+}  // namespace
+
+bool IdScan::is_due(const ApplyPlan& plan) const {
+  return std::ranges::any_of(plan.streams(),
+                             [&](const auto& stream) { return plan.has_unread_ids(stream); });
+}
+
+void IdScan::subscribe(const ApplyPlan& plan) {
+  using enum request::Subscribe::Option;
+  request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
+                             .options = {kAttributes | kProgress | kStateWithoutData}};
+  request.with_data = false;
+  ends_.clear();
+  finished_.clear();
+  slow_at_ = client::env().now() + kScanIsSlowAfter;
+  for (const StreamDescription& stream : plan.streams()) {
+    const bool is_read = plan.has_unread_ids(stream);
+    request.after.emplace_back(stream.source, Seq(is_read ? 0 : UINT64_MAX));
+    if (is_read) ends_[stream.source] = cursor_.places.at(stream.source).unread_ids_until;
+  }
+  client::Connection& connection = connection_.emplace(options_.socket);
+  client::expect<reply::Following>(
+      connection, connection.ask(request::Follow{std::move(request)}, kScanSubscribeTimeout));
+}
+
+Result<> IdScan::advance(const ApplyPlan& plan) try {
+  if (!is_due(plan)) return {};
+  if (!connection_) subscribe(plan);
+  const Time pause_at = client::env().now() + kScanSlice;
+  if (pause_at > slow_at_) {
+    slow_at_ = Time::max();
+    warn("orders with an id wait until the ids of the earlier orders in the log have been read");
+  }
+  while (!ends_.empty() && found_.size() < RanOrders::kWindow) {
+    const std::optional<Reply> reply = connection_->read(pause_at);
+    if (reply) take(*reply);
+    if (!reply || (!ends_.empty() && client::env().now() >= pause_at)) return {};
+  }
+  TRY(archive_.add(found_));
+  found_.clear();
+  if (!ends_.empty()) return {};
+  for (const Source source : finished_) cursor_.places.at(source).unread_ids_until = Seq();
+  connection_.reset();
+  return {};
+} catch (const client::Error&) {
+  connection_.reset();
+  throw;
+}
+
+void IdScan::take(const Reply& reply) {
+  MessageName reached;
+  if (const auto* progress = std::get_if<reply::Progress>(&reply)) {
+    reached = {progress->source, progress->seq};
+  } else if (const auto* gap = std::get_if<reply::Gap>(&reply)) {
+    reached = {gap->source, gap->last};
+  } else {
+    const auto frame = client::expect<reply::Delivery>(*connection_, reply);
+    reached = {frame.source, frame.seq};
+    const bool is_passed_over = ends_.contains(frame.source) &&
+                                frame.seq <= ends_.at(frame.source) &&
+                                (frame.flags.value & reply::Delivery::kState) == 0;
+    const auto print = print_without_data(client::to_delivery(frame));
+    if (print && is_passed_over)
+      found_.insert({*print, {.first = reached, .is_passed_over = true}});
+  }
+  const auto end = ends_.find(reached.first);
+  if (end == ends_.end() || reached.second < end->second) return;
+  finished_.push_back(reached.first);
+  ends_.erase(end);
+}
+
+}  // namespace toruscast::cli
