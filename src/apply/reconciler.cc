@@ -508,6 +508,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   for (const Delivery& expired : fetched.expired) hold_if_unlisted(slot, expired);
   std::vector<Delivery>& values = fetched.values;
   expired_.erase(slot);
+  keys_.at(slot).contested.reset();
   if (values.empty() && !fetched.expired.empty()) expired_.insert(slot);
   if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
     return choose_deletion(slot, std::move(*deletion));
@@ -522,12 +523,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   }
 
   if (values.size() > 1) {
-    std::vector<uint32_t> sources;
-    for (const Delivery& value : values) sources.push_back(value.source);
-    back_off(slot,
-             fmt::format("sources {} have each published {} {}, and there is no order between "
-                         "them; withdraw all but one, or choose with --source",
-                         fmt::join(sources, ", "), topic_, printable(values[0].message.key)));
+    report_contest(slot, values);
     return std::nullopt;
   }
   list_rivals(Source(values[0].source));
@@ -542,6 +538,26 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   }
   key.kept_from = held.kept_from;
   return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
+}
+
+// These values count as failed, and so no longer hold orders up. That must show in the node's health.
+void Reconciler::report_contest(const Digest& slot, const std::vector<Delivery>& values) {
+  std::vector<uint32_t> sources;
+  for (const Delivery& value : values) sources.push_back(value.source);
+  const std::string reason = fmt::format(
+      "sources {} have each published {} {}, and there is no order between them; withdraw all but "
+      "one, or choose with --source",
+      fmt::join(sources, ", "), topic_, printable(values[0].message.key));
+  const HeldKeys::Key* accepted = held_.accepted(slot);
+  for (const Delivery& value : values) {
+    if (accepted && accepted->source.value == value.source && accepted->value.seq.value == value.seq)
+      continue;
+    reporter_.finished(value, EX_CONFIG, reason, /*will_retry=*/true);
+    keys_.at(slot).contested = {
+        {.source = value.source, .seq = value.seq, .message = {topic_, value.message.key}},
+        {EX_CONFIG, reason}};
+  }
+  back_off(slot, reason);
 }
 
 // A rival may have come since the last refresh, even before this source's message did.
@@ -620,8 +636,10 @@ void Reconciler::note_failure(const Delivery& value, const Exit& exit, std::stri
 
 // The result stands, but the node must no longer count the key as failing.
 void Reconciler::stop_retrying(const Key& key, Source source) {
-  if (key.rejected && key.rejected->value.source == source.value)
-    reporter_.finished(key.rejected->value, key.rejected->exit.code, key.rejected->exit.error);
+  for (const std::optional<Rejection>& each : {key.rejected, key.contested}) {
+    if (each && each->value.source == source.value)
+      reporter_.finished(each->value, each->exit.code, each->exit.error);
+  }
 }
 
 client::SlotAnswer Reconciler::ask_for(const Digest& slot, Source source) const {

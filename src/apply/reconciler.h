@@ -78,6 +78,7 @@ class Reconciler {
     Duration backoff{};  // after the last failure, or zero if the key has changed since
     Index kept_from;     // of the value that was last chosen
     std::optional<Rejection> rejected;  // if the last run has failed
+    std::optional<Rejection> contested;  // if its last turn has found rival values
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
     bool is_deleted = false;  // and the program could not be told
@@ -113,6 +114,7 @@ class Reconciler {
   HeldValue held_value(const Digest& slot, Source source) const;
   void list_changes(Source source);
   void note_keys_past_fence(Source source);
+  void report_contest(const Digest& slot, const std::vector<client::Delivery>& values);
   void report_doubt(const client::Delivery& deletion);
   void list_rivals(Source of);
   void note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all);

@@ -75,6 +75,19 @@ class Results(ReportsTest):
         wait_until(lambda: '"results"' not in self.cursor.read_text(), "the cursor has let it go")
         self.assertEqual(self.handed(), ["long"])
 
+    def test_a_value_that_a_rival_holds_back_has_failed_and_shows_in_the_health(self):
+        self.nodes[4].publish(b":", topic="routes")
+        self.start_apply("--topic", "routes", "--deletions")
+        self.wait_for("k")
+        self.nodes[0].publish(b":", topic="routes")
+        self.wait_result(1, "have each published")
+        self.wait_states("well", "failing")
+        self.assertIn(b"have each published", self.node.try_command("check").stdout)
+        self.assertIn(b"succeeded on 1", self.nodes[4].command("applied", 1, "--nodes", 8))
+        self.nodes[4].command("delete", "routes", "k")
+        self.wait_result(1, "succeeded on 1")
+        self.wait_states("well", "well")
+
     def test_a_deletion_has_failed_until_the_rivals_value_has_taken_its_place(self):
         self.nodes[0].publish(b":", topic="routes")
         apply = self.start_apply("--topic", "routes", "--deletions")
