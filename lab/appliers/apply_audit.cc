@@ -123,6 +123,8 @@ void ApplyAudit::note_begun(const client::Delivery& delivery, bool /*is_on_trial
   } else {
     if (fate->is_blamed)
       violate("false excuse", "begins {}, whose job it has failed", to_text(name));
+    if (const auto [last, process] = fenced_[name.first]; name.second <= last && process_ > process)
+      violate("revoked order", "begins {}", to_text(name));
     check_once(name, *fate);
     check_turn(name, *fate);
     check_prerequisites(name, *fate);
@@ -235,6 +237,10 @@ void ApplyAudit::note_said(const std::string& line) {
   if (const auto gap = gap_in(std::string_view(line).substr(line.find(' ') + 1))) {
     expect(options_.accept_gaps || !has_messages(gap->source, gap->first, gap->last));
     return name_range(gap->source, gap->first, gap->last);
+  }
+  if (says("the order #:# is withheld")) {
+    expect(is_void({Source(numbers[0]), Seq(numbers[1])}));
+    return name_range(Source(numbers[0]), Seq(numbers[1]), Seq(numbers[1]));
   }
   const bool is_expiry = says("#:# has expired");
   const bool is_crash = !is_expiry && says("the order #:# was interrupted");

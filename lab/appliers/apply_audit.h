@@ -29,6 +29,8 @@ class ApplyAudit final : public ApplyObserver {
   // The source's values so far may be withheld from now on, and so may all until the next call.
   void note_revoking(Source source) { void_until_[source] = Seq(UINT64_MAX); }
   void note_fenced(Source source) { void_until_[source] = world_.ledger().last_seq(source); }
+  // The node knows of that fence, so no later process may begin an order from before it.
+  void note_fence_known(Source source) { fenced_[source] = {void_until_.at(source), process_}; }
   // Every node has caught up, and so knows of each fence.
   void note_calm() { withheld_until_ = void_until_; }
 
@@ -92,6 +94,7 @@ class ApplyAudit final : public ApplyObserver {
   std::map<Source, Index> read_until_;
   std::map<Source, Seq> void_until_;
   std::map<Source, Seq> withheld_until_;
+  std::map<Source, std::pair<Seq, uint64_t>> fenced_;  // the last seq, and the process of that time
   uint64_t process_ = 0;
   uint64_t first_process_of_cursor_ = 0;  // 0 until the cursor has been replaced
   uint64_t orders_begun_ = 0;

@@ -293,6 +293,7 @@ class ApplyStorm {
     world_.controller(revoked).start();
     ++outcome_.revocations;
     expect_within("the successor", [&] { return unsettled(); });
+    for (ApplyingHost& each : hosts_) each.audit().note_fence_known(revoked);
   }
 
   void calm() {

@@ -10,6 +10,7 @@
 #include "apply/order_reader.h"
 #include "apply/process_runner.h"
 #include "apply/ran_orders_file.h"
+#include "apply/revocation_check.h"
 #include "apply/unsaved_results.h"
 #include "client/env.h"
 #include "client/failed_start.h"
@@ -50,6 +51,7 @@ class Applier {
         ran_(ran),
         id_scan_(options, cursor, ran.archive()),
         restore_check_(options, cursor),
+        revocation_check_(options.socket),
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure, cursor),
         reporter_(options.socket, cursor.name().text, options.topics,
@@ -261,6 +263,7 @@ class Applier {
   }
 
   void start_waiting_runs(bool only_orders) try {
+    if (may_start() && queue_.has_waiting_order()) revocation_check_.refresh();
     const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
     while (Run* run = may_start() ? queue_.take_next(held_after, only_orders) : nullptr) {
       if (!run->is_order()) launch_orders();  // The choice of a value may take long.
@@ -309,18 +312,28 @@ class Applier {
       run.delivery = std::move(*value);
     } else if (take_as_copy(run)) {
       return;
+    } else if (revocation_check_.withholds(run.name())) {
+      const Exit exit{EX_NOPERM, "its controller has been revoked, and it is after the good seq"};
+      warn(fmt::format("the order {}:{} is withheld: {}", run.delivery.source, run.delivery.seq,
+                       exit.error));
+      reporter_.finished(run.delivery, exit.code, exit.error);
+      has_unsaved_results_ = true;
+      return pass_without_run(run, exit);
     } else if (pass_over_if_expired(run.delivery, reporter_)) {
-      // Whoever means to give up a failed order must not use up the next in its place.
-      counted_ +=
-          cursor_.places.at(Source(run.delivery.source)).failed.count(Seq(run.delivery.seq));
-      pass(run.delivery, std::nullopt);
-      return queue_.remove(run);
+      return pass_without_run(run, std::nullopt);
     } else if (!run.unmet.empty()) {
       has_unsaved_results_ = true;
       return finish(run, Exit{EX_UNAVAILABLE, run.unmet});
     }
     if (run.print) ran_.records().put(*run.print, {run.name()});
     run.is_order() ? orders_to_launch_.push_back(&run) : launch(run);
+  }
+
+  void pass_without_run(const Run& run, const std::optional<Exit>& exit) {
+    // Whoever means to give up a failed order must not use up the next in its place.
+    counted_ += cursor_.places.at(run.name().first).failed.count(run.name().second);
+    pass(run.delivery, exit);
+    queue_.remove(run);
   }
 
   // Of an order's copies, the first whose turn comes runs, and the others have its result. False if
@@ -563,6 +576,7 @@ class Applier {
   RanOrdersFile& ran_;
   IdScan id_scan_;
   RestoreCheck restore_check_;
+  RevocationCheck revocation_check_;
   ApplyPlan plan_;
   RunQueue queue_;
   client::Reporter reporter_;

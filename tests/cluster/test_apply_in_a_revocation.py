@@ -77,6 +77,25 @@ class Steps(RevocationTest):
         self.wait_for("state waiting")
 
 
+class Orders(RevocationTest):
+    def order(self, key: str, script: bytes = b":") -> int:
+        return self.controller.publish(script, "--wait", "all", topic="launch", key=key)["seq"]
+
+    def test_those_after_the_good_seq_do_not_start(self):
+        self.order("slow", until_there_is(self.dir / "go"))
+        good, planted = self.order("good"), self.order("planted")
+        self.spawn("apply", "--socket", self.node.socket, "--topic", "launch", "--cursor", self.dir / "cursor",
+                   "--", "sh", "-c", f'echo "$TORUSCAST_KEY" >>{self.notes}; sh')
+        self.wait_for("slow")
+        self.revoke(good)
+        self.start_successor()
+        self.order("successor")
+        (self.dir / "go").touch()
+        self.wait_for("successor")
+        self.assertEqual(self.notes.read_text().split(), ["slow", "good", "successor"])
+        self.assertIn(b"exit code 77", self.controller.try_command("applied", planted, "--nodes", 8).stdout)
+
+
 class Takeover(RevocationTest):
     INVENTORY = "max_state_keys = 5000" + RevocationTest.INVENTORY + 'standby_topics = ["policy"]\n'
 

@@ -1,0 +1,38 @@
+#include "apply/revocation_check.h"
+
+#include "client/env.h"
+#include "client/state_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+// A busy `apply` asks ten times a second, and one that is mostly idle asks once for each order.
+constexpr Duration kRevocationsStaleAfter = 100ms;
+
+}  // namespace
+
+void RevocationCheck::refresh() {
+  const Time now = client::env().now();
+  if (now < stale_at_) return;
+  const reply::Streams description = client::describe_topics(socket_, {});
+  for (const auto& [source, fence] : description.fences.value) {
+    if (successors_.contains(source) && successors_.at(source).fence == fence) continue;
+    successors_.erase(source);
+    if (const auto first = client::find_entry(socket_, {source, fence + 1}))
+      successors_[source] = {fence, first->first_seq};
+  }
+  ranges_ = description.withheld.value;
+  stale_at_ = now + kRevocationsStaleAfter;
+}
+
+bool RevocationCheck::withholds(MessageName order) const {
+  const auto successor = successors_.find(order.first);
+  const bool is_past_fence =
+      successor != successors_.end() && order.second >= successor->second.first_seq;
+  return std::ranges::any_of(ranges_, [&](const WithheldValues& range) {
+    return range.source == order.first && range.after < order.second &&
+           order.second <= range.last_seq && (range.is_exact || !is_past_fence);
+  });
+}
+
+}  // namespace toruscast::cli
