@@ -17,6 +17,6 @@ We did not let the window in memory grow with the log, because a record takes ov
 
 **What is left.** A new cursor cannot know of an order that the log has trimmed. The archive holds at most 256 files, which is 16 million orders.
 
-**Cost.** A host that was down when an order came, and then begins a new cursor, does not run that order's copy either. SCANCOST
+**Cost.** A host that was down when an order came, and then begins a new cursor, does not run that order's copy either.
 
 **Test.** `sim --apply` now erases or restores a host between an order and its copy, and holds every cursor to what earlier ones have run. Without the fix, seeds 8, 13 and 15 are among those that fail. `CursorFiles` in `tests/appliers/cursor_files_test.cc` covers the archive.

@@ -540,7 +540,8 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   return trials_.choose(slot, standing_of(slot, std::move(values[0])), key.newest);
 }
 
-// These values count as failed, and so no longer hold orders up. That must show in the node's health.
+// These values count as failed, and so no longer hold orders up. That must show in the node's
+// health.
 void Reconciler::report_contest(const Digest& slot, const std::vector<Delivery>& values) {
   std::vector<uint32_t> sources;
   for (const Delivery& value : values) sources.push_back(value.source);
@@ -550,7 +551,8 @@ void Reconciler::report_contest(const Digest& slot, const std::vector<Delivery>&
       fmt::join(sources, ", "), topic_, printable(values[0].message.key));
   const HeldKeys::Key* accepted = held_.accepted(slot);
   for (const Delivery& value : values) {
-    if (accepted && accepted->source.value == value.source && accepted->value.seq.value == value.seq)
+    if (accepted && held_.is_accepted_since_start(slot) && accepted->source.value == value.source &&
+        accepted->value.seq.value == value.seq)
       continue;
     reporter_.finished(value, EX_CONFIG, reason, /*will_retry=*/true);
     keys_.at(slot).contested = {

@@ -1,0 +1,16 @@
+# A revoked controller's orders still started
+
+**How it showed.** A revocation withheld the state after the good seq, but `apply` ran every order up to the fence. A host that was busy or stopped during an attack ran the attacker's orders long after the revocation, and so did a new cursor with `--from-start`.
+
+**Found by** a model that had not written the code, which read the limits of release 0.4.0.
+
+**Cause.** The good seq was applied only to state.
+
+**Fix.** Before orders start, `apply` asks its node which seqs revocations withhold, unless it has done so within 0.1 s. It passes such an order over, and reports it as failed with the exit code 77. It does so in `apply` and not in the subscription, because an order may wait in its queue for hours. The order's id is not recorded, so a copy through an honest controller runs.
+Once a successor has published, the node knows only an upper bound for the range. `apply` therefore looks up the first entry past the fence.
+
+**What is left.** Orders need no quorum, so a node that has yet to learn of the revocation runs what it has. Subscribers still get these orders.
+
+**Cost.** If no good seq is named, or the sentinels cannot confirm it, the controller's honest orders that have yet to start fail too.
+
+**Test.** `Orders` in `tests/cluster/test_apply_in_a_revocation.py`. `sim --apply` also requires that no `apply` which starts after a fence begins an order from before it.
