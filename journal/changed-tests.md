@@ -533,3 +533,8 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `AFailureOfAStoppedProgramCountsOnlyUntilAnotherTakesItsPlace` demanded that a job run although a stopped program had failed on its message. Its replacement demands that it does not.
 - `TakesTheMemoryThatTheDocumentSays` follows the new bound of 3.9 MiB.
 - The apply storm's audit is stricter on the code 69, and a third of its hosts keep few results. The seeds' random draws are the same.
+
+## What `apply` runs
+
+- `test_a_value_that_the_attacker_has_passed_off_as_an_order_is_not_run` demanded that the attacker's next order run after the revocation. It now demands that this order is withheld, and that the disguised value is not even taken for an order.
+- Each seed of the apply storm has one more episode at its end, and its earlier draws are the same. Its audit is stricter on copies, on exits at a gap, and on a revoked controller's orders.

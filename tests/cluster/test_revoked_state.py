@@ -107,14 +107,15 @@ class RevokedState(KeysTest):
         self.revoke()
         self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
         output, errors = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
-        wait_until(lambda: "disguised-launch" in output.read_text(), "apply has run the order that follows")
-        self.assertEqual(output.read_text().split(), ["disguised-launch"])
+        wait_until(lambda: "the order 0:5 is withheld" in errors.read_text(), "apply has reached the order that follows")
+        self.assertNotIn("the order 0:4 is withheld", errors.read_text(), "the value is never taken for an order")
+        self.assertEqual(output.read_text().split(), [])
         self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
         wait_until(lambda: "does not keep policy" in errors.read_text(), "apply says why it has passed over one")
 
         self.start_successor()
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
-        self.assertEqual(output.read_text().split(), ["disguised-launch", "clean"])
+        self.assertEqual(output.read_text().split(), ["clean"])
 
     def test_the_push_fails_if_an_entry_without_a_stamp_has_taken_the_good_keys(self):
         self.controller.stop(signal.SIGTERM)
