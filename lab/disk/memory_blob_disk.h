@@ -97,19 +97,20 @@ class MemoryDisk final : public BlobDisk {
     jobs.emplace_back([=, this] { done(capacity - std::min(capacity, used())); });
   }
   void verify(const BlobId& id, Done<Write> done) override {
-    jobs.emplace_back(
-        [=, this] { done({files.contains(id) && sha256(files.at(id).data) == id.ref.sha256}); });
+    add_unordered(done, [=, this]() -> Write {
+      return {files.contains(id) && sha256(files.at(id).data) == id.ref.sha256};
+    });
   }
   void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) override {
-    jobs.emplace_back([=, this] {
-      if (!files.contains(id)) return done({.error = "no such file"});
+    add_unordered(done, [=, this]() -> Write {
+      if (!files.contains(id)) return {.error = "no such file"};
       Files& into = files.at(id);
-      if (!is_authentic(id.ref, chunk, bytes, into.reader())) return done({});
+      if (!is_authentic(id.ref, chunk, bytes, into.reader())) return {};
       const Extent extent = Layout(id.ref.size).extent(chunk);
       into.data.resize(id.ref.size);
       ++chunks_written;
       copy_bytes(bytes, &into.part(extent.part)[extent.offset]);
-      done({.is_authentic = true});
+      return {.is_authentic = true};
     });
   }
   void find_chunks(const BlobId& id, Done<std::vector<ChunkNumber>> done) override {
@@ -147,6 +148,19 @@ class MemoryDisk final : public BlobDisk {
   std::map<BlobId, Files> files;
   std::map<Source, Seq> floors;
   std::deque<std::function<void()>> jobs;
+  // Whether a write or a check, or its outcome, is left for a later run(). BlobDisk promises no
+  // order between those and the changes to the folder.
+  std::function<bool()> is_put_off = [] { return false; };
+
+ private:
+  void add_unordered(const Done<Write>& done, const std::function<Write()>& work) {
+    jobs.emplace_back(
+        [=, this] { in_time([=, this] { in_time(std::bind_front(done, work())); }); });
+  }
+  void in_time(const std::function<void()>& action) {
+    if (!is_put_off()) return action();
+    jobs.emplace_back([=, this] { in_time(action); });
+  }
 };
 
 }  // namespace toruscast::blobs

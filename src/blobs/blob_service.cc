@@ -22,6 +22,7 @@ BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& d
       allocator_(store, disk, host),
       server_(settings, store, disk, links),
       peers_(settings.shape.links()) {
+  store_.on_files_removed([this](const BlobId& id) { transfers_.erase(id); });
   adopt();
 }
 
@@ -118,8 +119,7 @@ void BlobService::finish_write(Port port, const Request& request, const BlobDisk
   const TransferPtr transfer = request.transfer.lock();
   if (!transfer || transfer->picker.holds(request.chunk)) return;
   if (!outcome.error.empty()) {
-    transfers_.erase(transfer->id);
-    if (store_.find(transfer->id)) store_.refuse(transfer->id, outcome.error);
+    store_.refuse(transfer->id, outcome.error);
   } else if (!outcome.is_authentic) {
     transfer->picker.note_failure(port, request.chunk, now_);
   } else {
@@ -154,15 +154,16 @@ void BlobService::commit(const TransferPtr& transfer) {
   store_.prepare_commit(transfer->id);
   disk_.commit(transfer->id, [this, weak = std::weak_ptr(transfer)](const Result<>& outcome) {
     const TransferPtr committed = weak.lock();
-    const Blob* blob = committed ? store_.find(committed->id) : nullptr;
-    if (!blob || blob->phase < Blob::kAllocated) return;
+    if (!committed) return;
     committed->is_committing = false;
     if (outcome) return store_.set_phase(committed->id, Blob::kStored);
-    if (blob->phase != Blob::kStored) store_.refuse(committed->id, outcome.error());
+    if (store_.find(committed->id)->phase != Blob::kStored)
+      store_.refuse(committed->id, outcome.error());
   });
 }
 
 void BlobService::note_uploaded(const BlobId& id) {
+  if (store_.find(id)->phase < Blob::kAllocated) return;  // Its room has been taken back since.
   Transfer& transfer = open(id);
   transfer.picker.take_all();
   transfer.released = transfer.released.value_or(0);
@@ -244,11 +245,14 @@ void BlobService::verify(const BlobId& id) {
     return;
   }
   verify_at = Time::max();
-  disk_.verify(id, [this, id](const BlobDisk::Write& outcome) {
+  const uint64_t version = store_.find(id)->stored_version;
+  disk_.verify(id, [this, id, version](const BlobDisk::Write& outcome) {
     rescan_at_ = now_;
     verify_at_[id.source] = outcome.error.empty() ? now_ : now_ + kRefusalPause;
-    const Blob* blob = store_.find(id);
-    if (!blob || !blob->is_suspect || !outcome.error.empty()) return;
+    if (!store_.is_still_stored(id, version) || !store_.find(id)->is_suspect ||
+        !outcome.error.empty()) {
+      return;
+    }
     outcome.is_authentic ? store_.set_suspect(id, false) : store_.discard(id);
   });
 }
@@ -318,11 +322,6 @@ Time BlobService::step(Time now) {
 bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
   Transfer& transfer = *pointer;
   const BlobId& id = transfer.id;
-  // Its files have been deleted, so it must begin again.
-  if (blob.phase < Blob::kAllocated && transfer.picker.held_count() > 0) {
-    store_.discard(id);
-    return false;
-  }
   if (blob.ticket != 0 && !transfer.receipts.is_for(blob.ticket)) {
     transfer.receipts = Receipts(settings_, id, blob.ticket);
     transfer.poll_at = now_;

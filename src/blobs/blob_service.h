@@ -10,7 +10,9 @@
 
 namespace toruscast::blobs {
 
-// A blob that is being fetched, or that is offered.
+// A blob that is being fetched, or that is offered. It ends as soon as the blob's files are
+// deleted, and takes with it all that is known of them, and the outcomes of the disk's work on
+// them.
 struct Transfer {
   struct Neighbour {
     std::optional<BlobStatus::Holding> holding;  // nothing until it has spoken on this connection
@@ -49,6 +51,7 @@ class BlobService final : public Service {
   // All of these must outlive it.
   BlobService(const Settings& settings, BlobStore& store, BlobDisk& disk, BlobHost& host,
               Links& links);
+  ~BlobService() override { store_.on_files_removed({}); }
 
   // The settings have a new version.
   void adopt();

@@ -151,7 +151,8 @@ bool BlobStore::can_vouch(Source source, const Blob& blob) const {
   if (*age >= now_at.value) return false;
   const auto age_of = [&](Seq seq) { return without_jumps(now_at - std::min(now_at, seq)); };
   const bool is_kept_for_it = blob.last_seq > Seq() && blob.first_seq <= now_at &&
-                              age_of(blob.last_seq) <= *age && *age <= age_of(blob.first_seq);
+                              age_of(blob.last_seq) <= *age && *age <= age_of(blob.first_seq) &&
+                              *age < age_of(blob.revived_seq);
   return is_kept_for_it || *age < age_of(streams_.at(source).last_missed);
 }
 
@@ -196,6 +197,12 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
     const auto found = blobs_.try_emplace({source, offer.ref}).first;
     Blob& blob = found->second;
     blob.is_lapsed = false;
+    // The bytes can outrun their offer, so one that has come late may have come by it too.
+    if (has_started_ && offer.is_new && blob.is_named() && !blob.was_state &&
+        (blob.is_lacking() || blob.is_late)) {
+      blob.revived_seq = blob.last_seq;
+      note_missed(source, blob.last_seq);
+    }
     if (std::exchange(blob.ticket, offer.ticket) != offer.ticket) {
       // Room may have been made since an earlier offer was refused, and an old file may have
       // rotted. Only the controller has just written its own.
@@ -269,8 +276,14 @@ void BlobStore::update(Blobs::iterator found) {
   has_history_grown_ |= blob.phase == Blob::kStored && blob.is_named() && blob.is_history();
   const bool may_be_named = blob.phase >= Blob::kAllocated && (!has_started_ || blob.is_lapsed);
   if (blob.is_named() || blob.holds > 0 || may_be_named) return;
-  if (blob.phase != Blob::kAbsent) disk_.remove(id);
+  remove_files(id, blob);
   blobs_.erase(found);
+}
+
+void BlobStore::remove_files(const BlobId& id, const Blob& blob) {
+  if (blob.phase == Blob::kAbsent) return;
+  disk_.remove(id);
+  if (on_files_removed_) on_files_removed_(id);
 }
 
 void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
@@ -286,14 +299,14 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
     blob.saved_seq = {};
     blob.is_saved_as_young = true;
     save_seq(id, blob);
-    ++version_;
+    blob.stored_version = ++version_;
   }
   update(found);
 }
 
-void BlobStore::discard(const BlobId& id) {
+void BlobStore::discard(BlobId id) {
   Blob& blob = blobs_.at(id);
-  if (blob.phase != Blob::kAbsent) disk_.remove(id);
+  remove_files(id, blob);
   blob.used_at = now_;
   set_phase(id, Blob::kAbsent);
 }
@@ -302,6 +315,12 @@ void BlobStore::refuse(const BlobId& id, std::string reason) {
   blobs_.at(id).refusal = std::move(reason);
   ++version_;
   discard(id);
+}
+
+bool BlobStore::is_still_stored(const BlobId& id, uint64_t stored_version) const {
+  const auto found = blobs_.find(id);
+  return found != blobs_.end() && found->second.phase == Blob::kStored &&
+         found->second.stored_version == stored_version;
 }
 
 void BlobStore::set_suspect(const BlobId& id, bool is_suspect) {

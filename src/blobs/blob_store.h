@@ -70,6 +70,8 @@ struct Blob {
   bool is_lapsed = false;
   uint32_t holds = 0;   // by publishes on this node
   uint64_t ticket = 0;  // of its offer, until a message names it
+  // Differs each time that it is stored, so that a check of one file says nothing of a later one.
+  uint64_t stored_version = 0;
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;
@@ -77,6 +79,9 @@ struct Blob {
   // The last message that is known to name it, or 0. A source's blobs are evicted in this order.
   Seq known_seq;
   Seq saved_seq;  // what the disk has of `known_seq`
+  // Up to this message its controller had dropped the bytes, and only a later offer brought them.
+  // Other nodes may have given them up for good in between.
+  Seq revived_seq;
   bool is_saved_as_young = true;
   std::vector<Key> keys;
   // A node that still lacks it at this time is behind.
@@ -102,6 +107,11 @@ class BlobStore {
   // The disk and the host must outlive it.
   BlobStore(BlobLimits limits, BlobDisk& disk, BlobHost& host)
       : limits_(limits), disk_(disk), host_(host) {}
+
+  // The listener is called whenever a blob's files are deleted, before anything else can happen.
+  void on_files_removed(std::function<void(const BlobId&)> listener) {
+    on_files_removed_ = std::move(listener);
+  }
 
   // Before all else: a complete blob that the disk has, an unfinished one, and a saved floor.
   void restore(const FoundBlob& found);
@@ -129,9 +139,11 @@ class BlobStore {
   void prepare_commit(const BlobId& id);
   void set_phase(const BlobId& id, Blob::Phase phase);
   // Deletes the files. The blob is fetched again if it is still wanted.
-  void discard(const BlobId& id);
+  void discard(BlobId id);
   // The same, because the disk cannot take it.
   void refuse(const BlobId& id, std::string reason);
+  // Whether the blob is stored, and in the same files as when it had that `stored_version`.
+  bool is_still_stored(const BlobId& id, uint64_t stored_version) const;
   // Has no effect unless the blob is stored.
   void set_suspect(const BlobId& id, bool is_suspect);
   // Stops wanting a blob that is lacking. Its readers see a gap.
@@ -187,6 +199,7 @@ class BlobStore {
   void await_offer(const BlobId& id, Blob& blob);
   bool may_have_missed_offers();
   void update(Blobs::iterator blob);
+  void remove_files(const BlobId& id, const Blob& blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id);
   void forget(BlobId id);
@@ -200,6 +213,7 @@ class BlobStore {
   BlobLimits limits_;
   BlobDisk& disk_;
   BlobHost& host_;
+  std::function<void(const BlobId&)> on_files_removed_;
   Blobs blobs_;
   std::set<BlobId> pending_;
   std::map<Source, Floor> floors_;  // the last message of each source whose blob was dropped

@@ -337,7 +337,11 @@ bool Outbox::propose(Time now) {
   BlobOffers offers;
   for (const Outgoing& outgoing : outgoing_) {
     if (outgoing.ticket == 0 || waits_for_other_offer(outgoing)) continue;
-    const bool is_new = !outgoing.is_sent() && !store_.find(outgoing.id)->is_named();
+    const auto has_sent_it = [&](const Outgoing& each) {
+      return each.id == outgoing.id && each.is_sent();
+    };
+    const bool is_new =
+        std::ranges::none_of(outgoing_, has_sent_it) && !store_.find(outgoing.id)->is_named();
     const BlobOffer offer{outgoing.id.ref, outgoing.ticket, is_new};
     if (std::ranges::count(offers, offer) == 0) offers.push_back(offer);
   }

@@ -56,7 +56,7 @@ bool ValueOpening::answer(const request::OpenValue& request, Core& core, ClientS
       return true;
     }
     if (!outcome.is_damaged) return refuse(outcome.error);
-    if (const Blob* blob = store.find(id); blob && blob->phase == Blob::kStored) {
+    if (store.is_still_stored(id, stored_version_)) {
       spdlog::warn("a large value of source {} is damaged, and is being fetched again", id.source);
       store.discard(id);
     }
@@ -67,6 +67,7 @@ bool ValueOpening::answer(const request::OpenValue& request, Core& core, ClientS
   if (!blob || !blob->is_named()) return refuse(LargeValues::kNotKept);
   if (!blob->refusal.empty()) return refuse(blob->refusal);
   if (blob->phase == Blob::kStored) {
+    stored_version_ = blob->stored_version;
     opened_ = core.blob_workers().open_verified(id, user_);
     return false;
   }

@@ -45,6 +45,7 @@ class ValueOpening {
   const Time asked_at_;
   const std::optional<uid_t> user_;
   BlobWorkers::Pending<BlobFiles::Opened> opened_;
+  uint64_t stored_version_ = 0;  // of the file that is being opened
 };
 
 // A session has one of these at a time.

@@ -62,6 +62,25 @@ TEST_F(Confirmation, FailsForARetryWhoseValueTheNodesHaveGivenUp) {
   }
 }
 
+// Only the controller has ever had it. The others may give it up at any
+// moment, and one has. Its bytes come back just too late for that one.
+TEST_F(Confirmation, FailsForARetryThatBringsBackAnEvictedValue) {
+  auto first_try = torus.upload(0, value);
+  for (Member& member : torus.members | std::views::drop(1)) member.disk.capacity = 0;
+  torus.run(1min, [&] { return torus[0].holds(id); });
+  const Seq seq = torus.log_message(id);
+  torus.run(1s);
+  first_try.reset();
+  torus[0].host.trimmed = seq;
+  ASSERT_TRUE(torus.run(1min, [&] { return torus[0].disk.used() == 0; }));
+  torus[8].store->give_up(id);
+  for (Member& member : torus.members | std::views::drop(1)) member.disk.capacity = 1024 * MiB;
+
+  EXPECT_FALSE(verdict(*retry(seq, /*must_settle=*/true)).has_value());
+  evict_everywhere(seq);
+  EXPECT_FALSE(verdict(*retry(seq, /*must_settle=*/true)).has_value());
+}
+
 TEST_F(Confirmation, FailsEvenIfALaterMessageHasTheSameBytes) {
   const Seq seq = lose_on_the_others();
   ASSERT_EQ(torus.publish(0, value), "");
