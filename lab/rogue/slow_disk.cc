@@ -20,6 +20,9 @@ class SlowFile final : public File {
   void evict(uint64_t offset, uint64_t size) override { file_->evict(offset, size); }
   bool is_cached(uint64_t offset) override { return file_->is_cached(offset); }
   Result<> write(uint64_t offset, ByteSpan bytes) override { return file_->write(offset, bytes); }
+  Result<> write_cached(uint64_t offset, ByteSpan bytes) override {
+    return file_->write_cached(offset, bytes);
+  }
   Result<> sync() override {
     delay_.wait();
     return file_->sync();

@@ -54,6 +54,9 @@ class Witness final : public Store, public Links {
   bool is_at_hand(Source source, Index index) override {
     return ++looks_ % 64 != 0 && store_.is_at_hand(source, index);
   }
+  bool is_at_hand_in_stream(Source source, Index index, int stride) override {
+    return ++looks_ % 64 != 0 && store_.is_at_hand_in_stream(source, index, stride);
+  }
   EntryPtr read(Source source, Index index) override {
     ++reads_;
     return store_.read(source, index);

@@ -218,7 +218,7 @@ Time Backfill::answer(Port port, Time now) {
   if (!wants || !context_.links.has_room_for_repair(port)) return Time::max();
   Bytes entries;
   for (Index index = wants->last; index >= wants->first; index = index - 1) {
-    if (!context_.may_read_for(port, source_, index)) {
+    if (!context_.may_read_for(port, source_, index, /*stride=*/-1)) {
       if (!entries.empty()) break;
       return Time::max();
     }

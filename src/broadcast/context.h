@@ -35,6 +35,9 @@ struct Context {
   }
 
   bool is_congested() const { return links.is_congested(now); }
+  // Whether its links, its disk or its cores keep it from taking all that it is offered.
+  bool is_short_of_capacity() const { return is_congested() || is_held_up(); }
+  bool is_held_up() const { return now < waits_for_disk_until || lag.is_behind(); }
   bool can_send(Port port) const { return links.has_room(port); }
   // Whether the neighbour has begun its work on the stream at the same version as this node. Until
   // then it would lose what it is sent, and what it sends belongs to work that has ended here.
@@ -50,8 +53,10 @@ struct Context {
   bool can_afford(const RateLimit& limit) { return has_come(limit.available_at()); }
   bool has_budget(Port port) { return has_come(reads[port.value].available_at()); }
   // A read on a neighbour's behalf must not wait for the disk, or all the others would wait too.
-  bool may_read_for(Port port, Source source, Index index) {
-    return has_budget(port) && (store.is_at_hand(source, index) || has_come(now + kReadWait));
+  // For `stride` see Store::is_at_hand_in_stream().
+  bool may_read_for(Port port, Source source, Index index, int stride = 1) {
+    return has_budget(port) &&
+           (store.is_at_hand_in_stream(source, index, stride) || has_come(now + kReadWait));
   }
 
   // Charges the neighbour for an entry that has been read on its behalf, unless it is null.
@@ -76,6 +81,7 @@ struct Context {
   // Positive if the sources on which it is behind have lately had a quarter of the decided bytes.
   int64_t pulled_surplus_bytes = 0;
   NodeLag lag;
+  Time waits_for_disk_until;  // for any source
   // These six are for the bulk path: see BulkReceiver.
   bool has_long_turns = false;
   Time lacks_shards_until;

@@ -72,7 +72,7 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
   if (!is_vacant && allowance_.available_at() <= context_.now) {
     allowance_.spend(entry.bytes().size(), context_.now);
   }
-  if (!is_outpaced) return;
+  if (!is_outpaced && !(context_.is_held_up() && lag() > kLagTolerance)) return;
   const Time stalled_at = context_.now + kStalledAfter + context_.round_trips.round_trip();
   const Context::FurthestBehind own{controller_.source, controller_.weight, lag(), retention_used_,
                                     stalled_at};
@@ -90,7 +90,7 @@ bool LagBalancer::must_wait() {
   return (!goes_first || furthest.retention_used > kEndangeredPart) &&
          is_further_behind(furthest, {.lag = lag(), .retention_used = retention_used_},
                            kLagTolerance) &&
-         context_.is_congested() && !context_.can_afford(allowance_);
+         context_.is_short_of_capacity() && !context_.can_afford(allowance_);
 }
 
 }  // namespace toruscast

@@ -65,7 +65,8 @@ bool Relay::can_afford(Port port, const Tally& tally) {
   if (index >= tally.next()) return context_.can_afford(undecided_[port.value]);
   const bool would_read =
       (index < progress.cursor() || progress.has_room()) && !remembered_vote(port, index);
-  return !would_read || context_.may_read_for(port, source_, index);
+  return !would_read ||
+         context_.may_read_for(port, source_, index, std::max<int>(1, progress.vote_stride()));
 }
 
 Sending Relay::send_next(Port port, const Tally& tally) {

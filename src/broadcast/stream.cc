@@ -195,7 +195,10 @@ EntryPtr Stream::decide() {
   if (!own_.tally().may_decide() && spares_.active().empty() && !bulk_.has_entries())
     return nullptr;
   waits_for_disk_ = context_.store.congested(source());
-  if (waits_for_disk_) return nullptr;
+  if (waits_for_disk_) {
+    context_.waits_for_disk_until = context_.now + NodeLag::kMemory;
+    return nullptr;
+  }
   // An entry whose bytes are being pulled is seen through, or the wait would count against its
   // suppliers.
   yields_ = !is_own() && !own_.tally().is_starved() && lag_balancer_.must_wait();

@@ -177,7 +177,7 @@ void Acceptor::send_rechecked() {
 void Acceptor::send_fetched() {
   std::optional<Fetch>& fetch = candidate_.fetch;
   while (fetch && context_.links.has_room_for_repair(port_) &&
-         context_.may_read_for(port_, source_, fetch->last)) {
+         context_.may_read_for(port_, source_, fetch->last, /*stride=*/-1)) {
     const EntryPtr entry = context_.charge_read(port_, log_.read(fetch->last));
     if (!entry) return fetch.reset();
     context_.links.send(port_, Fetched{entry->bytes()});

@@ -6,8 +6,6 @@ namespace {
 
 // Damage to the last group looks like a torn write, so a quiet log follows it with an empty one.
 constexpr auto kSealAfter = 1s;
-// So much gathers for one commit only if the one before took long.
-constexpr size_t kSlowCommitBytes = 256 * KiB;
 // A log that has committed this much writes from a huge page, and may grow in steps. A quiet one
 // saves the memory and the room.
 constexpr uint64_t kBusyLogBytes = 4 * MiB;
@@ -25,13 +23,13 @@ Result<> with_advice(Result<> written) {
 
 struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   Result<> run() override {
-    TRY(with_advice(writer->append(batch, grow_to_bytes)));
+    TRY(with_advice(writer->append(batch, grow_to_bytes, is_cached)));
     return confirm();
   }
 
   // A write that lengthens a file cannot be asynchronous, so it makes room for its successors.
   Overwrite* as_overwrite() override {
-    if (writer->only_overwrites(batch)) return this;
+    if (!is_cached && writer->only_overwrites(batch)) return this;
     grow_to_bytes = std::min(batch.end() + kGrowthStepBytes, longest_file_bytes);
     return nullptr;
   }
@@ -48,6 +46,7 @@ struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
 
   std::shared_ptr<SegmentWriter> writer;
   bool begins_segment = false;
+  bool is_cached = false;
   SegmentNumber segment;
   WriteBatch batch;
   uint64_t longest_file_bytes = 0;  // that it may make ahead of need
@@ -69,6 +68,9 @@ struct SegmentedLog::PlannedChore final : Commit {
       TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
       free_bytes = disk->free_bytes();
     }
+    for (const SegmentNumber number : to_evict) {
+      if (const auto file = open_segment(*disk, number)) (*file)->evict(0, 0);
+    }
     if (audit) audit->read_more(*disk);
     if (makes_buffer) buffer = BlockBuffer::huge();
     succeeded = true;
@@ -81,6 +83,7 @@ struct SegmentedLog::PlannedChore final : Commit {
   std::optional<SegmentHeader> to_tidy;
   bool may_keep_spare = true;
   std::set<SegmentNumber> to_remove;
+  std::vector<SegmentNumber> to_evict;
   uint64_t spare_bytes_to_free = 0;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
@@ -223,6 +226,7 @@ Result<> SegmentedLog::begin_first_segment(WallTime now, bool is_full) {
 void SegmentedLog::note_durable(Location end) {
   durable_end_ = end;
   cache_.set_durable(end);
+  reader_.set_durable_end(end);
   for (; !pages_out_.empty() && pages_out_.front().page < end; pages_out_.pop_front()) {
     const auto& [source, first, page] = pages_out_.front();
     streams_[source].held().note_durable(first, page);
@@ -261,7 +265,9 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
     if (moved.next() != moved.delivered.next) frontiers_.emplace_back(source, moved.frontier());
   }
   in_flight_bytes_ = commit->batch.size();
-  reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
+  reader_.give_way(in_flight_bytes_ > CommitCaching::kSlowCommitBytes);
+  caching_.note_reads(reader_.reads(), now);
+  commit->is_cached = caching_.should_cache(in_flight_bytes_, now);
   committing_ = true;
   commit_began_ = now;
   choose_segment_end();
@@ -315,6 +321,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   frontiers_.clear();
   durable_ = finished.written;
   note_durable({finished.segment, finished.batch.end()});
+  if (finished.is_cached) caching_.note_cached(finished.segment);
   finish_restorations();
   if (finished.begins_segment) {
     carried_.clear();
@@ -341,8 +348,9 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   }
   std::set<SegmentNumber> to_remove = take_early_trim(now);
   const uint64_t to_free = spare_bytes_to_free(disk_bytes());
-  const bool is_idle =
-      !untidy_ && !wants_next && !ids_.is_saving() && to_remove.empty() && to_free == 0;
+  std::vector<SegmentNumber> to_evict = take_unneeded_in_cache(now);
+  const bool is_idle = !untidy_ && !wants_next && !ids_.is_saving() && to_remove.empty() &&
+                       to_evict.empty() && to_free == 0;
   scrubber_.note_commits(committed_bytes_,
                          committing_ ? std::optional(commit_began_) : std::nullopt, now);
   auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
@@ -356,6 +364,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   chore->to_tidy = std::exchange(untidy_, {});
   chore->may_keep_spare = !has_deferred_trim_;
   chore->to_remove = std::move(to_remove);
+  chore->to_evict = std::move(to_evict);
   chore->spare_bytes_to_free = to_free;
   // The ids come first, or they would hold up the trim with which the next segment opens.
   if (wants_next && saving_for_trim_ && !ids_.is_saving()) {
@@ -366,6 +375,17 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
       committed_bytes_ > kBusyLogBytes && std::exchange(wants_huge_buffer_, false);
   doing_chore_ = true;
   return chore;
+}
+
+std::vector<SegmentNumber> SegmentedLog::take_unneeded_in_cache(WallTime now) {
+  caching_.note_reads(reader_.reads(), now);
+  std::vector<SegmentNumber> numbers;
+  if (const std::optional<SegmentNumber> first = caching_.take_unneeded(now)) {
+    for (const Segment& segment : segments_) {
+      if (segment.number >= *first) numbers.push_back(segment.number);
+    }
+  }
+  return numbers;
 }
 
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {

@@ -31,12 +31,15 @@ class File {
   virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   // From now on it reads ahead only when prefetch() says so.
   virtual void stop_reading_ahead() {}
-  // A hint to drop these bytes from the cache, so that the next read goes to the medium.
+  // A hint to drop these bytes from the cache, so that the next read goes to the medium. A size of
+  // 0 reaches to the end.
   virtual void evict(uint64_t /*offset*/, uint64_t /*size*/) {}
   // False if reading this byte is known to wait for the disk.
   virtual bool is_cached(uint64_t /*offset*/) { return true; }
   // Until sync() returns, a crash may keep any part of it.
   virtual Result<> write(uint64_t offset, ByteSpan bytes) = 0;
+  // The same, but it does not wait for the medium, and leaves the bytes in the cache.
+  virtual Result<> write_cached(uint64_t offset, ByteSpan bytes) { return write(offset, bytes); }
   virtual Result<> sync() = 0;
   // For asynchronous I/O: a descriptor on which a write has been synced once it completes. -1 if
   // there is none.

@@ -67,6 +67,9 @@ struct LogOptions {
   std::function<void(const Entry&)> on_append;
   // Retention leaves this entry of the source and all after it, and the next start shows them.
   std::function<Index(Source)> keep_from;
+  // How many values of the state it keeps for that reason. Each has room beyond `retain_bytes`,
+  // which the log may use until the value has its own file.
+  std::function<uint64_t()> unsaved_values;
   // The next start also shows this entry and all after it, unless retention has taken them.
   std::function<std::optional<Index>(Source)> show_from;
   // How far the source is known to be settled. Retention writes later entries again, up to a share

@@ -32,7 +32,7 @@ std::optional<FileIdentity> identity_of(int fd, const char* path) {
   return FileIdentity(file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
 }
 
-// Reads go through the page cache. Writes go round it where the file system allows: a commit is
+// Reads go through the page cache. write() goes round it where the file system allows: a commit is
 // then one system call, and a busy log does not push the jobs' files out of memory. The kernel
 // drops the cached pages under a direct write when it completes, so reads see no stale ones.
 class PosixFile final : public File {
@@ -84,23 +84,19 @@ class PosixFile final : public File {
 
   Result<> write(uint64_t offset, ByteSpan bytes) override {
     if (!std::exchange(tried_direct_, true)) open_direct();
-    while (!bytes.empty()) {
-      const ssize_t put =
-          ::pwrite((direct_ ? direct_ : fd_).get(), bytes.data(), bytes.size(), offset);
-      if (put >= 0) {
-        bytes = bytes.subspan(put);
-        offset += put;
-      } else if (errno == EINVAL && direct_) {
-        direct_ = Fd();  // refused for its alignment, before anything was written
-      } else if (errno != EINTR) {
-        return os_error("write", path_);
-      }
-    }
+    return write_all(offset, bytes, /*is_direct=*/true);
+  }
+
+  // The write-back begins at once. An error in it is left for sync() to report.
+  Result<> write_cached(uint64_t offset, ByteSpan bytes) override {
+    needs_sync_ = true;
+    TRY(write_all(offset, bytes, /*is_direct=*/false));
+    ::sync_file_range(fd_.get(), offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
     return {};
   }
 
   Result<> sync() override {
-    if (direct_ && !std::exchange(resized_, false)) return {};  // O_DSYNC has done it
+    if (!std::exchange(needs_sync_, false) && direct_) return {};  // O_DSYNC has done it
     if (::fdatasync(fd_.get()) == 0) return {};
     const auto error = os_error("sync", path_);
     // Linux now calls those pages clean. The next start must not believe that they are on disk.
@@ -108,16 +104,16 @@ class PosixFile final : public File {
     return error;
   }
 
-  int synced_descriptor() const override { return resized_ ? -1 : direct_.get(); }
+  int synced_descriptor() const override { return needs_sync_ ? -1 : direct_.get(); }
 
   Result<> resize(uint64_t size) override {
-    resized_ = true;
+    needs_sync_ = true;
     if (::ftruncate(fd_.get(), size) != 0) return os_error("resize", path_);
     return {};
   }
 
   void allocate(uint64_t offset, uint64_t size) override {
-    if (::fallocate(fd_.get(), 0, offset, size) == 0 || errno != EOPNOTSUPP) resized_ = true;
+    if (::fallocate(fd_.get(), 0, offset, size) == 0 || errno != EOPNOTSUPP) needs_sync_ = true;
   }
 
   // By the whole path, and not through the directory's descriptor, which follows a rename. An open
@@ -131,6 +127,22 @@ class PosixFile final : public File {
   }
 
  private:
+  Result<> write_all(uint64_t offset, ByteSpan bytes, bool is_direct) {
+    while (!bytes.empty()) {
+      const Fd& to = is_direct && direct_ ? direct_ : fd_;
+      const ssize_t put = ::pwrite(to.get(), bytes.data(), bytes.size(), offset);
+      if (put >= 0) {
+        bytes = bytes.subspan(put);
+        offset += put;
+      } else if (errno == EINVAL && &to == &direct_) {
+        direct_ = Fd();  // refused for its alignment, before anything was written
+      } else if (errno != EINTR) {
+        return os_error("write", path_);
+      }
+    }
+    return {};
+  }
+
   // A tool that goes through a whole log should not fill the machine's memory with it.
   void drop_cache_behind(uint64_t offset) {
     constexpr uint64_t kStep = 2 * MiB;
@@ -153,7 +165,7 @@ class PosixFile final : public File {
   uint64_t dropped_until_ = 0;
   Fd direct_;
   bool tried_direct_ = false;
-  bool resized_ = false;
+  bool needs_sync_ = false;
 };
 
 class PosixDisk final : public Disk {

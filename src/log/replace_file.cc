@@ -3,14 +3,42 @@
 #include "log/block_buffer.h"
 
 namespace toruscast {
+namespace {
 
-Result<> write_synced(File& file, uint64_t offset, ByteSpan bytes) {
-  BlockBuffer buffer;
+// The bytes, and zeros to the end of their last block.
+ByteSpan in_blocks(BlockBuffer& buffer, ByteSpan bytes) {
   const std::span<uint8_t> blocks =
       buffer.take((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
   copy_bytes(bytes, blocks.data());
   std::ranges::fill(blocks.subspan(bytes.size()), 0);
-  TRY(file.write(offset, blocks));
+  return blocks;
+}
+
+// Descriptors are scarce, so each file is closed in between. Linux still reports an error of its
+// write-back to the first who syncs it.
+Result<> write_drafts(Disk& disk, std::span<const std::string> drafts,
+                      std::span<const NamedBytes> files) {
+  BlockBuffer buffer;
+  for (size_t i = 0; i < files.size(); ++i) {
+    std::ignore = disk.remove(drafts[i]);  // A crash may have left one.
+    Result<std::shared_ptr<File>> file = disk.create(drafts[i]);
+    TRY(file);
+    TRY((*file)->write_cached(0, in_blocks(buffer, files[i].bytes)));
+  }
+  for (const std::string& draft : drafts) {
+    const Result<std::shared_ptr<File>> file = disk.open(draft);
+    TRY(file);
+    TRY((*file)->sync());
+    (*file)->evict(0, 0);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> write_synced(File& file, uint64_t offset, ByteSpan bytes) {
+  BlockBuffer buffer;
+  TRY(file.write(offset, in_blocks(buffer, bytes)));
   return file.sync();
 }
 
@@ -31,6 +59,17 @@ Result<std::shared_ptr<File>> replace_file(Disk& disk, const std::string& draft,
   TRY(file);
   TRY(disk.rename(draft, name));
   return file;
+}
+
+Result<> replace_files(Disk& disk, const std::string& draft, std::span<const NamedBytes> files) {
+  std::vector<std::string> drafts(files.size());
+  for (size_t i = 0; i < files.size(); ++i) drafts[i] = fmt::format("{}-{}", draft, i);
+  const Result<> written = write_drafts(disk, drafts, files);
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (written) TRY(disk.rename(drafts[i], files[i].name));
+    if (!written) std::ignore = disk.remove(drafts[i]);  // The disk may be full.
+  }
+  return written;
 }
 
 }  // namespace toruscast

@@ -19,4 +19,12 @@ Result<std::shared_ptr<File>> write_draft(Disk& disk, const std::string& draft, 
 Result<std::shared_ptr<File>> replace_file(Disk& disk, const std::string& draft,
                                            const std::string& name, ByteSpan bytes);
 
+struct NamedBytes {
+  std::string name;
+  Bytes bytes;
+};
+// The same for several files, whose drafts are `draft` with a number. All are on their way before
+// the first is synced, so that the file system can put them into one commit of its own.
+Result<> replace_files(Disk& disk, const std::string& draft, std::span<const NamedBytes> files);
+
 }  // namespace toruscast

@@ -6,11 +6,14 @@ namespace toruscast {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 32;
-// Whoever reads one old entry wants the next ones too, and usually those of every source. No
-// kernel cuts a hint of this size short.
-constexpr uint32_t kReadAheadBytes = 128 * KiB;
-constexpr uint32_t kPrefetchChunks = 8;
-constexpr uint32_t kFewestChunks = 2;  // enough for any one record
+// No kernel cuts a hint of this size short.
+constexpr uint32_t kRequestBlocks = 128 * KiB / kBlockBytes;
+// What may be under way for reading ahead, and the same while commits are slow. As much again as
+// the latter is left for records that a reader is waiting for.
+constexpr uint32_t kReadAheadBlocks = 8 * kRequestBlocks;
+constexpr uint32_t kFewestBlocks = 2 * kRequestBlocks;
+// With more requests than a device's queue takes, the next hint would block.
+constexpr size_t kMostRequests = 96;
 // A bad sector never reaches the cache, so now and then a read is let through to find out.
 constexpr uint32_t kMissesBeforeWaiting = 16384;
 
@@ -35,7 +38,10 @@ EntryPtr SegmentReader::read(const Segments& segments, Location location, Source
                              Index index) {
   OpenFile* file = open(location.segment);
   if (!file) return nullptr;
-  prefetch(*file, segments, location.offset);
+  ++reads_;
+  // A reader that has not asked first waits for the disk, and is best served by long reads.
+  const uint32_t block = location.offset / kBlockBytes;
+  if (block >= file->asked.size() || !file->asked[block]) read_ahead_in_file(segments, location);
   const auto record = read_record(segments, *file, location);
   EntryPtr entry = record ? entry_in(*record) : nullptr;
   return entry && entry->source() == source && entry->index() == index ? entry : nullptr;
@@ -58,65 +64,99 @@ std::optional<RecordView> SegmentReader::read_record(const Segments& segments, O
   return Framing(segment(segments, location.segment).salt).decode(bytes, location.offset);
 }
 
-bool SegmentReader::is_page_at_hand(Location location) {
-  OpenFile* open_file = open(location.segment);
-  if (!open_file) return true;
-  File& file = *open_file->file;
-  file.prefetch(location.offset, location.max_bytes);
-  return (file.is_cached(location.offset) &&
-          file.is_cached(location.offset + location.max_bytes - 1)) ||
-         is_out_of_patience();
+SegmentReader::Blocks SegmentReader::blocks_of(const Segments& segments, Location location) {
+  const uint32_t end =
+      std::min(location.offset + location.max_bytes, segment(segments, location.segment).bytes);
+  return {static_cast<uint32_t>(location.offset / kBlockBytes),
+          static_cast<uint32_t>(round_up_to_block(end) / kBlockBytes)};
 }
 
 bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   OpenFile* open_file = open(location.segment);
   if (!open_file) return true;
-  prefetch(*open_file, segments, location.offset);
-  // Looking into a chunk that has not been asked for would start a small read of its own.
-  const auto has_come = [&](uint32_t offset) {
-    const auto& asked = open_file->prefetched;
-    return offset / kReadAheadBytes < asked.size() && asked[offset / kReadAheadBytes] &&
-           open_file->file->is_cached(offset);
+  const Blocks blocks = blocks_of(segments, location);
+  // Looking for a block that has not been asked for would start a small read of its own.
+  if (!ask_once(*open_file, blocks, /*is_needed=*/true)) return is_out_of_patience();
+  const auto has_come = [&](uint32_t block) {
+    return open_file->file->is_cached(block * kBlockBytes);
   };
-  const uint32_t end =
-      std::min(location.offset + location.max_bytes, segment(segments, location.segment).bytes);
-  if (has_come(location.offset) && has_come(end - 1)) return true;
-  if (!awaits_hint()) {
-    // The disk is idle, so these bytes came once and have left the cache, or they cannot be read.
-    const uint32_t first = location.offset / kReadAheadBytes;
-    const uint32_t bytes = segment(segments, location.segment).bytes;
-    for (uint32_t chunk = first;
-         chunk < first + chunks_at_once() && chunk * kReadAheadBytes < bytes; ++chunk) {
-      hint(*open_file, chunk, bytes);
-    }
+  // Its first and last blocks may have come with the records beside it.
+  bool is_under_way = false;
+  for (const auto& [file, asked] : under_way_) {
+    if (file == open_file->file && asked.first < blocks.end && blocks.first < asked.end)
+      is_under_way |= !has_come(std::min(asked.end, blocks.end) - 1);
+  }
+  const uint32_t last = blocks.end - 1;
+  if (!is_under_way && has_come(blocks.first) && (last == blocks.first || has_come(last)))
+    return true;
+  // These bytes came once and have left the cache, or they cannot be read.
+  if (has_room(/*is_needed=*/true) && !is_under_way) {
+    const size_t end = std::min<size_t>(blocks.first + kReadAheadBlocks, open_file->asked.size());
+    for (size_t block = blocks.end; block < end; ++block) open_file->asked[block] = false;
+    ask(*open_file, blocks);
   }
   return is_out_of_patience();
 }
 
-bool SegmentReader::is_out_of_patience() {
-  if (++misses_ % kMissesBeforeWaiting != 0) return false;
-  hinted_file_.reset();  // that may be the byte that never comes
+bool SegmentReader::read_ahead(const Segments& segments, Location location) {
+  OpenFile* open_file = open(location.segment);
+  return open_file && ask_once(*open_file, blocks_of(segments, location), /*is_needed=*/false);
+}
+
+// The stretch ends on a whole request, so that the requests stay large as a reader moves on.
+void SegmentReader::read_ahead_in_file(const Segments& segments, Location location) {
+  constexpr uint32_t kRequestBytes = kRequestBlocks * kBlockBytes;
+  uint32_t end = location.offset / kRequestBytes * kRequestBytes + kReadAheadBlocks * kBlockBytes;
+  if (durable_end_ && durable_end_->segment == location.segment)
+    end = std::min(end, durable_end_->offset);
+  if (end > location.offset)
+    read_ahead(segments, {location.segment, location.offset, end - location.offset});
+}
+
+bool SegmentReader::ask_once(OpenFile& open, Blocks blocks, bool is_needed) {
+  std::vector<bool>& asked = open.asked;
+  if (asked.size() < blocks.end) asked.resize(blocks.end);
+  for (uint32_t first = blocks.first; first < blocks.end; ++first) {
+    if (asked[first]) continue;
+    if (!has_room(is_needed)) return false;
+    uint32_t end = first;
+    while (end < std::min(blocks.end, first + kRequestBlocks) && !asked[end]) asked[end++] = true;
+    ask(open, {first, end});
+    misses_ = 0;  // the disk is delivering, so no number of questions may force a wait
+  }
   return true;
 }
 
-// The byte is asked for again, in case it has come and gone unseen. On some kernels, Debian 12's
-// among them, looking for it starts no read.
-bool SegmentReader::awaits_hint() {
-  if (hinted_file_ && hinted_file_->is_cached(hinted_offset_)) hinted_file_.reset();
-  if (hinted_file_) hinted_file_->prefetch(hinted_offset_, 1);
-  return hinted_file_ != nullptr;
+// Bytes that the kernel still had take no room, so that their readers wait behind nobody.
+void SegmentReader::ask(OpenFile& open, Blocks blocks) {
+  open.file->prefetch(blocks.first * kBlockBytes, (blocks.end - blocks.first) * kBlockBytes);
+  if (open.file->is_cached((blocks.end - 1) * kBlockBytes)) return;
+  under_way_.push_back({open.file, blocks});
+  blocks_under_way_ += blocks.end - blocks.first;
 }
 
-uint32_t SegmentReader::chunks_at_once() const {
-  return giving_way_ ? kFewestChunks : kPrefetchChunks;
+// The oldest request's last byte is asked for again, in case it has come and gone unseen. On some
+// kernels, Debian 12's among them, looking for it starts no read.
+bool SegmentReader::has_room(bool is_needed) {
+  for (; !under_way_.empty(); under_way_.pop_front()) {
+    const auto& [file, blocks] = under_way_.front();
+    if (const uint64_t last = (blocks.end - 1) * kBlockBytes; !file->is_cached(last)) {
+      file->prefetch(last, 1);
+      break;
+    }
+    blocks_under_way_ -= blocks.end - blocks.first;
+  }
+  const size_t blocks = giving_way_ ? kFewestBlocks : kReadAheadBlocks;
+  if (is_needed)
+    return blocks_under_way_ < blocks + kFewestBlocks && under_way_.size() < kMostRequests;
+  return blocks_under_way_ < blocks && under_way_.size() < kMostRequests * 3 / 4;
 }
 
-void SegmentReader::hint(OpenFile& open, uint32_t chunk, uint32_t segment_bytes) {
-  const uint32_t size = std::min(kReadAheadBytes, segment_bytes - chunk * kReadAheadBytes);
-  open.file->prefetch(chunk * kReadAheadBytes, size);
-  open.prefetched[chunk] = true;
-  hinted_file_ = open.file;
-  hinted_offset_ = chunk * kReadAheadBytes + size - 1;
+bool SegmentReader::is_out_of_patience() {
+  if (++misses_ % kMissesBeforeWaiting != 0) return false;
+  under_way_.clear();  // one of them may be for the bytes that never come
+  blocks_under_way_ = 0;
+  return true;
 }
 
 bool SegmentReader::is_damage(SegmentNumber number) {
@@ -124,8 +164,16 @@ bool SegmentReader::is_damage(SegmentNumber number) {
 }
 
 void SegmentReader::close_before(SegmentNumber number) {
-  hinted_file_.reset();
   std::erase_if(files_, [&](const OpenFile& file) { return file.number < number; });
+  forget_requests_of_closed_files();
+}
+
+void SegmentReader::forget_requests_of_closed_files() {
+  std::erase_if(under_way_, [this](const Request& request) {
+    const bool is_closed = std::ranges::count(files_, request.file, &OpenFile::file) == 0;
+    if (is_closed) blocks_under_way_ -= request.blocks.end - request.blocks.first;
+    return is_closed;
+  });
 }
 
 SegmentReader::OpenFile* SegmentReader::open(SegmentNumber number) {
@@ -134,29 +182,14 @@ SegmentReader::OpenFile* SegmentReader::open(SegmentNumber number) {
     std::rotate(found, found + 1, files_.end());
     return &files_.back();
   }
-  if (files_.size() == kMaxOpenFiles) files_.erase(files_.begin());
+  if (files_.size() == kMaxOpenFiles) {
+    files_.erase(files_.begin());
+    forget_requests_of_closed_files();
+  }
   auto file = open_segment(disk_, number);
   if (!file) return nullptr;
   (*file)->stop_reading_ahead();
   return &files_.emplace_back(OpenFile{number, std::move(*file)});
-}
-
-// One stretch at a time, or commits would queue behind a whole log's worth of reads.
-void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t offset) {
-  const uint32_t first = offset / kReadAheadBytes;
-  const uint32_t bytes = segment(segments, open.number).bytes;
-  const uint32_t end = std::min(first + kPrefetchChunks, (bytes - 1) / kReadAheadBytes + 1);
-  if (open.prefetched.size() < end) open.prefetched.resize(end);
-  uint32_t chunk = first;
-  while (chunk < end && open.prefetched[chunk]) ++chunk;
-  if (chunk >= end || awaits_hint()) return;
-
-  for (uint32_t left = chunks_at_once(); left > 0 && chunk < end; ++chunk) {
-    if (open.prefetched[chunk]) continue;
-    hint(open, chunk, bytes);
-    misses_ = 0;  // the disk is delivering, so no number of questions may force a wait
-    --left;
-  }
 }
 
 }  // namespace toruscast

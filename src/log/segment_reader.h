@@ -1,52 +1,76 @@
 // Reads single entries back from the segments, for neighbours and subscribers that are far behind.
 #pragma once
 
+#include <deque>
+
 #include "log/entry_index.h"
 #include "log/segment.h"
 
 namespace toruscast {
 
+// It asks the disk for bytes ahead of reading them, and only for so many at a time, or commits
+// would queue behind a whole log's worth of reads.
 class SegmentReader {
  public:
   explicit SegmentReader(Disk& disk) : disk_(disk) {}
 
   // Null unless the record there is intact, and is that entry.
   EntryPtr read(const Segments& segments, Location location, Source source, Index index);
-  // False if read() would wait for the disk, which has then been asked.
-  bool is_at_hand(const Segments& segments, Location location);
-  // The same two for a page of an index. Pages lie far from their entries, so nothing is read
-  // ahead.
+  // The same for a page of an index.
   bool load_page(const Segments& segments, Location location, EntryIndex& into);
-  bool is_page_at_hand(Location location);
+  // False if either would wait for the disk, which is then asked for that record alone.
+  bool is_at_hand(const Segments& segments, Location location);
+  // Asks for these bytes too. False if enough is under way.
+  bool read_ahead(const Segments& segments, Location location);
+  // Asks for the record and all that follows it in its file, for a reader of every source.
+  void read_ahead_in_file(const Segments& segments, Location location);
+
   // After a read has failed: false if that was only because the file cannot be opened just now.
   bool is_damage(SegmentNumber number);
   // While commits are slow, it asks the disk for little at a time.
   void give_way(bool to_commits) { giving_way_ = to_commits; }
+  // Nothing past this point is read ahead.
+  void set_durable_end(Location end) { durable_end_ = end; }
   void close_before(SegmentNumber number);
+  // How many entries it has read.
+  uint64_t reads() const { return reads_; }
 
  private:
   struct OpenFile {
     SegmentNumber number;
     std::shared_ptr<File> file;
-    std::vector<bool> prefetched;  // for each chunk
+    std::vector<bool> asked;  // for each block, whether it has ever been asked for
+  };
+  // From the first block up to the end one.
+  struct Blocks {
+    uint32_t first;
+    uint32_t end;
+  };
+  struct Request {
+    std::shared_ptr<File> file;
+    Blocks blocks;
   };
 
   OpenFile* open(SegmentNumber number);
   // The view lasts until the next call.
   std::optional<RecordView> read_record(const Segments& segments, OpenFile& open,
                                         Location location);
-  void prefetch(OpenFile& open, const Segments& segments, uint32_t offset);
-  uint32_t chunks_at_once() const;
-  void hint(OpenFile& open, uint32_t chunk, uint32_t segment_bytes);
-  bool awaits_hint();
+  // False unless all of them have now been asked for.
+  bool ask_once(OpenFile& open, Blocks blocks, bool is_needed);
+  void ask(OpenFile& open, Blocks blocks);
+  bool has_room(bool is_needed);
+  void forget_requests_of_closed_files();
   // Counts a question whose answer is no. True if a read is to be let through all the same.
   bool is_out_of_patience();
+  static Blocks blocks_of(const Segments& segments, Location location);
 
   Disk& disk_;
   std::vector<OpenFile> files_;  // the last used last
   Bytes buffer_;
-  std::shared_ptr<File> hinted_file_;  // where the last prefetch ended, until that has arrived
-  uint32_t hinted_offset_ = 0;
+  std::deque<Request> under_way_;  // oldest first
+  size_t blocks_under_way_ = 0;
+  std::optional<Location> durable_end_;
+  uint64_t reads_ = 0;
   uint32_t misses_ = 0;
   bool giving_way_ = false;
 };

@@ -29,9 +29,10 @@ SyncedWrite SegmentWriter::encode(const WriteBatch& batch) {
   return whole;
 }
 
-Result<> SegmentWriter::append(const WriteBatch& batch, uint64_t grow_to_bytes) {
-  TRY(for_each_piece(batch, [this](uint32_t offset, ByteSpan bytes) {
-    return segment_.file->write(offset, bytes);
+Result<> SegmentWriter::append(const WriteBatch& batch, uint64_t grow_to_bytes, bool is_cached) {
+  TRY(for_each_piece(batch, [&](uint32_t offset, ByteSpan bytes) {
+    File& file = *segment_.file;
+    return is_cached ? file.write_cached(offset, bytes) : file.write(offset, bytes);
   }));
   if (batch.end() > segment_.bytes) {
     uint64_t bytes = batch.end();

@@ -16,8 +16,8 @@ class SegmentWriter {
   void begin(SegmentFile next);
   void set_buffer(BlockBuffer buffer) { buffer_ = std::move(buffer); }
   // One write for each piece, and then one sync. If that lengthens the file, it is made as long as
-  // `grow_to_bytes` where possible.
-  Result<> append(const WriteBatch& batch, uint64_t grow_to_bytes = 0);
+  // `grow_to_bytes` where possible. See CommitCaching for `is_cached`.
+  Result<> append(const WriteBatch& batch, uint64_t grow_to_bytes = 0, bool is_cached = false);
   // Whether append() would do no more than one write, which does not lengthen the file.
   bool only_overwrites(const WriteBatch& batch) const;
   // That write. Its bytes are valid until the next call.

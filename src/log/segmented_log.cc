@@ -4,6 +4,13 @@
 #include "log/segmented_log.h"
 
 namespace toruscast {
+namespace {
+
+// How far the log reads ahead for one reader of one source.
+constexpr int kReadAheadEntries = 128;
+constexpr size_t kReadAheadStreamBytes = 512 * KiB;
+
+}  // namespace
 
 SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, IdSnapshots ids)
     : disk_(disk),
@@ -65,13 +72,46 @@ EntryPtr SegmentedLog::read(Source source, Index index) {
 }
 
 bool SegmentedLog::is_at_hand(Source source, Index index) {
-  Place place = find(source, index);
-  if (place.missing_page) {
-    const Location page = *place.missing_page;
-    if (!reader_.is_page_at_hand(page) || !load_page(source, page)) return false;
-    place = find(source, index);
+  const std::optional<Place> place = try_find(source, index);
+  if (!place || !place->on_disk) return place.has_value();
+  reader_.read_ahead_in_file(segments_, *place->on_disk);
+  return reader_.is_at_hand(segments_, *place->on_disk);
+}
+
+bool SegmentedLog::is_at_hand_in_stream(Source source, Index index, int stride) {
+  const std::optional<Place> place = try_find(source, index);
+  if (!place || !place->on_disk) return place.has_value();
+  if (reader_.is_at_hand(segments_, *place->on_disk)) return true;
+  if (stride != 0) read_ahead_in_stream(source, index, stride);
+  return false;
+}
+
+// Records that lie side by side are asked for together.
+void SegmentedLog::read_ahead_in_stream(Source source, Index index, int stride) {
+  std::optional<Location> run;
+  size_t bytes = 0;
+  for (int left = kReadAheadEntries; left > 0 && bytes < kReadAheadStreamBytes; --left) {
+    index = Index(index.value + stride);
+    const std::optional<Location> next = find(source, index).on_disk;
+    if (!next) break;
+    bytes += next->max_bytes;
+    if (run && run->segment == next->segment && run->offset < next->offset &&
+        next->offset <= run->offset + run->max_bytes + kBlockBytes) {
+      run->max_bytes = next->offset + next->max_bytes - run->offset;
+      continue;
+    }
+    if (run && !reader_.read_ahead(segments_, *run)) return;
+    run = next;
   }
-  return !place.on_disk || reader_.is_at_hand(segments_, *place.on_disk);
+  if (run) reader_.read_ahead(segments_, *run);
+}
+
+std::optional<SegmentedLog::Place> SegmentedLog::try_find(Source source, Index index) {
+  Place place = find(source, index);
+  if (!place.missing_page) return place;
+  const Location page = *place.missing_page;
+  if (!reader_.is_at_hand(segments_, page) || !load_page(source, page)) return std::nullopt;
+  return find(source, index);
 }
 
 SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {
@@ -121,7 +161,7 @@ NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait
       const LoggedStream& from = stream(source);
       if (seq > from.delivered.last_seq) continue;
       if (const auto page = from.held().missing_page(seq)) {
-        if (!may_wait && !reader_.is_page_at_hand(*page)) return {.waits_for_disk = true};
+        if (!may_wait && !reader_.is_at_hand(segments_, *page)) return {.waits_for_disk = true};
         load_page(source, *page);
       }
       const auto index = from.held().find(seq);
@@ -134,6 +174,7 @@ NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait
     if (!first) return {};
     NextEntry found{find(first->source, first->index).in_memory};
     if (!found.entry) {
+      if (may_wait) reader_.read_ahead_in_file(segments_, first->location);
       if (!may_wait && !is_at_hand(first->source, first->index)) return {.waits_for_disk = true};
       found = {read(first->source, first->index), true};
     }

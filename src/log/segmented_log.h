@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "log/backlog.h"
+#include "log/commit_caching.h"
 #include "log/entry_cache.h"
 #include "log/id_snapshots.h"
 #include "log/recovery.h"
@@ -29,6 +30,7 @@ class SegmentedLog final : public Log {
   Index floor(Source source) const override { return stream(source).floor(); }
   EntryPtr read(Source source, Index index) override;
   bool is_at_hand(Source source, Index index) override;
+  bool is_at_hand_in_stream(Source source, Index index, int stride) override;
   EntryPtr newest(Source source) const override { return stream(source).newest(); }
   Index durable_next(Source source) const override { return stream(source).delivered.next; }
   Seq delivered(Source source) const override { return stream(source).delivered.last_seq; }
@@ -120,6 +122,9 @@ class SegmentedLog final : public Log {
     std::optional<Location> missing_page;  // of the index, without which `on_disk` is not known
   };
   Place find(Source source, Index index) const;
+  // The same, with the page loaded. Nothing while that would wait for the disk.
+  std::optional<Place> try_find(Source source, Index index);
+  void read_ahead_in_stream(Source source, Index index, int stride);
   NextEntry find_next(std::span<const Cursor> cursors, bool may_wait);
   bool load_page(Source source, Location page);
   void page_out_index(Source source);
@@ -208,6 +213,7 @@ class SegmentedLog final : public Log {
   void note_wait_for_state(WallTime now);
   bool is_disk_full() const;
   void note_durable(Location end);
+  std::vector<SegmentNumber> take_unneeded_in_cache(WallTime now);
   bool is_roll_due(WallTime now) const;
   bool gather_batch(WallTime now);
   WriteBatch cut_batch();
@@ -248,6 +254,7 @@ class SegmentedLog final : public Log {
   std::deque<Restoration> restorations_;
   std::deque<PageOut> pages_out_;
   SegmentReader reader_;
+  CommitCaching caching_;
 
   Scrubber scrubber_;
   std::set<Location> unreadable_pages_;  // until an audit has rebuilt their runs

@@ -72,8 +72,14 @@ class Store {
   virtual Index floor(Source) const = 0;
   // Null if it is not held. An entry that turns out damaged is null too, and becomes a hole.
   virtual EntryPtr read(Source, Index) = 0;
-  // False if read() would wait for the disk. The entry is then on its way: ask again soon.
+  // False if read() would wait for the disk. The entry is then on its way, with the entries of all
+  // sources that were logged after it: ask again soon.
   virtual bool is_at_hand(Source, Index) = 0;
+  // The same for a reader of this source alone, who will go on in steps of `stride` entries, or
+  // wants no more if that is 0. No other entry is fetched.
+  virtual bool is_at_hand_in_stream(Source source, Index index, int /*stride*/) {
+    return is_at_hand(source, index);
+  }
   // The held entry with the highest index, or null. Retention never takes it.
   virtual EntryPtr newest(Source) const = 0;
   // What next() was when the last write that is now on disk was made.

@@ -34,7 +34,7 @@ StreamTracker::Verdict StreamTracker::compare(Store& store, Track& track,
   const Index index = position.last.index;
   if (index >= store.next(source_)) return Verdict::kAhead;
   if (index <= settled_.index) return Verdict::kConfirmed;
-  if (!store.is_at_hand(source_, index)) return Verdict::kBeingRead;
+  if (!store.is_at_hand_in_stream(source_, index, /*stride=*/0)) return Verdict::kBeingRead;
   EntryPtr entry = store.read(source_, index);
   if (!entry) return Verdict::kNotHeld;
   // planted: positions-count-without-their-digests
@@ -42,7 +42,8 @@ StreamTracker::Verdict StreamTracker::compare(Store& store, Track& track,
   highest_confirmed_ = std::max(highest_confirmed_, index);
   if (position.held <= std::max(settled_.index, track.held.index)) return Verdict::kConfirmed;
   if (position.held < index) {
-    if (!store.is_at_hand(source_, position.held)) return Verdict::kBeingRead;
+    if (!store.is_at_hand_in_stream(source_, position.held, /*stride=*/0))
+      return Verdict::kBeingRead;
     entry = store.read(source_, position.held);
   }
   if (entry) track.held = {position.held, entry->header().last_seq()};

@@ -84,6 +84,7 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   options.settled = [this](Source source) {
     return quorum_ ? quorum_->settled_anywhere(source) : Index();
   };
+  options.unsaved_values = [this] { return keeper_->unsaved_values(); };
   options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
   describe_sources(settings_, options);

@@ -150,6 +150,12 @@ Index Keeper::keep_from(Source source) {
        agenda == agendas_.end() ? kNoIndex : std::ranges::min(agenda->second.deleting)});
 }
 
+uint64_t Keeper::unsaved_values() const {
+  uint64_t count = 0;
+  for (const auto& [source, agenda] : agendas_) count += agenda.unsaved.size();
+  return count;
+}
+
 std::set<Index> Keeper::unsaved_entries(Source source) {
   if (keep_from(source) == kNoIndex) return {};
   std::set<Index> indexes;
@@ -236,7 +242,7 @@ Time Keeper::step(Time now, bool is_log_waiting) {
   const Time search_at = search_for_deletions() ? now + kReadWait : Time::max();
   const Time round_at = run_round(now, is_log_waiting ? kHurriedRound : kRound);
   remove_superseded();
-  return std::min({search_at, round_at, verify_suspects(now)});
+  return std::min({search_at, round_at, save_due_values(now), verify_suspects(now)});
 }
 
 // Damage seldom comes alone, and a reader of many keys is refused at the first that it meets.
@@ -265,57 +271,28 @@ Time Keeper::verify_suspects(Time now) {
   return suspects_.empty() ? Time::max() : now + kReadWait;
 }
 
+// A round does not wait until all values of the one before are saved. On a slow disk the deletions
+// would otherwise hold the log back for several times as long as that takes.
 Time Keeper::run_round(Time now, Duration round) {
   if (now < last_round_ + round) return last_round_ + round;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
-  const bool are_files_gone = shelf_.is_idle();
+  const bool are_files_gone = shelf_.removals_done() >= round_removals_;
   release_strays();
+  remove_superseded();
   for (const auto& [source, table] : tables_) {
-    if (expects_trimming_ && !shelve_settled(source)) return Time::max();
-  }
-  for (const auto& [source, table] : tables_) {
-    agendas_[source].settled = table.at();
-    auto& [newest, superseded, removed] = agendas_[source].deleting;
+    Agenda& agenda = agendas_[source];
+    agenda.due = std::exchange(agenda.settled, table.at());
+    auto& [newest, superseded, removed] = agenda.deleting;
     removed = std::min(std::exchange(superseded, std::exchange(newest, kNoIndex)),
                        are_files_gone ? kNoIndex : removed);
   }
+  may_have_due_values_ = expects_trimming_;
+  round_removals_ = shelf_.removals_asked();
   round_lsn_ = log_->written();
   last_round_ = now;
   return now + round;
-}
-
-// False if the shelf had no room for them all. One entry may hold many values, so they are taken in
-// the order of their seqs, and each entry is read and parsed once.
-bool Keeper::shelve_settled(Source source) {
-  if (!first_unsaved(source)) return true;
-  Agenda& agenda = agendas_[source];
-  EntryPtr entry;
-  std::vector<StoredMessage> messages;
-  for (auto next = agenda.unsaved.begin(); next != agenda.unsaved.end();) {
-    const auto current = next++;
-    const Slot slot = current->second;
-    const Row& row = table(source).rows().at(slot);
-    if (row.index > agenda.settled) break;
-    if (shelf_.saved().contains({source, row.hash})) {
-      agenda.unsaved.erase(current);
-      continue;
-    }
-    if (!shelf_.has_room()) return false;
-    if (!entry || entry->index() != row.index) {
-      entry = log_->read(source, row.index);
-      messages.clear();
-      if (entry) std::ranges::copy(entry->messages(), std::back_inserter(messages));
-    }
-    if (entry) {
-      const StoredMessage& message = messages[row.seq - entry->header().first_seq];
-      shelf_.add({source, row.hash}, encode_value({row.index, row.seq, message}));
-    } else {
-      note_unreadable(source, slot);
-    }
-  }
-  return true;
 }
 
 void Keeper::supersede(File file) {

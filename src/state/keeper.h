@@ -21,7 +21,9 @@ class Keeper {
   // The log calls these two, also while it is being opened.
   void apply(const Entry& entry);
   Index keep_from(Source source);
-  // And these two only then, if the disk is full.
+  // About how many values only the log has.
+  uint64_t unsaved_values() const;
+  // It calls these two only while it is being opened, if the disk is full.
   std::set<Index> unsaved_entries(Source source);
   Result<> save_now(const Entry& entry);
   // Once it has shown all its entries. That frees room before the log needs any.
@@ -95,6 +97,7 @@ class Keeper {
     // may be the last copies of what the table lacks, so they stay until it is whole up to there.
     std::multimap<Index, File> strays;
     Index settled;  // the table's newest entry at the last round
+    Index due;      // and at the one before: the values up to there are to be saved
     // The oldest entry with a deletion in this round, and in each of the two before it. The log
     // keeps those until the deleted values' files are gone, or a start would bring their keys back.
     std::array<Index, 3> deleting{kNoIndex, kNoIndex, kNoIndex};
@@ -121,6 +124,11 @@ class Keeper {
   void begin_search(Source source);
   bool search_for_deletions();
 
+  // And these in keeper_saving.cc.
+  class DueValues;
+  Time save_due_values(Time now);
+  void read_ahead(DueValues& due);
+
   Time run_round(Time now, Duration round);
   void supersede(File file);
   void remove_superseded();
@@ -136,7 +144,6 @@ class Keeper {
   Result<> open_shelf();
   void take_file(File file);
   const Row* first_unsaved(Source source);
-  bool shelve_settled(Source source);
   void release_strays();
 
   Store* log_ = nullptr;
@@ -160,6 +167,9 @@ class Keeper {
   std::map<Source, Search> searches_;  // For each table that is unproven since the start.
   std::vector<std::pair<Source, Slot>> suspects_;  // whose files are yet to be read again
   Time pass_suspect_at_ = Time::max();
+  bool may_have_due_values_ = false;
+  std::pair<Source, Index> awaited_entry_;  // the last that had to come from the disk to be saved
+  uint64_t round_removals_ = 0;             // that the shelf had been asked for at the last round
   Lsn round_lsn_;
   Time last_round_ = Time::min();
 };

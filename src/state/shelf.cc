@@ -12,7 +12,7 @@ namespace toruscast::state {
 namespace {
 
 constexpr std::string_view kPrefix = "state-";
-// A value's file until it is synced.
+// The name of a value's file begins so until it is synced.
 constexpr char kDraftName[] = "draft-of-state";
 // An empty file, whose name ends in the number.
 constexpr std::string_view kLimitPrefix = "max-state-keys-";
@@ -59,11 +59,10 @@ Result<> write_limit(Disk& disk, size_t limit) {
 }
 
 // A file is the value's length as a u32, the value, and zeros to the end of the block.
-Result<> write_file(Disk& disk, const std::string& name, ByteSpan value) {
-  Bytes content;
-  Writer{content}(value);
-  TRY(replace_file(disk, kDraftName, name, content));
-  return {};
+NamedBytes file_of(const Shelf::Label& label, ByteSpan value) {
+  NamedBytes file{name_of(label)};
+  Writer{file.bytes}(value);
+  return file;
 }
 
 // Empty if it is damaged.
@@ -86,9 +85,9 @@ struct Shelf::Chore final : Commit {
     TRY(with_advice(write_checkpoints(disk, checkpoints)));
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
     if (may_defer) defer_if_room_is_short();
-    for (const auto& [label, value] : to_write) {
-      TRY(with_advice(write_file(disk, name_of(label), *value)));
-    }
+    std::vector<NamedBytes> files;
+    for (const auto& [label, value] : to_write) files.push_back(file_of(label, *value));
+    TRY(with_advice(replace_files(disk, kDraftName, files)));
     if (!to_write.empty()) free_bytes = disk.free_bytes();
     return with_advice(disk.sync_directory());
   }
@@ -122,6 +121,7 @@ Result<> Shelf::open(const OnFile& on_file) {
   }
   was_read_whole_ = true;
   for (const std::string& name : *names) {
+    if (name.starts_with(kDraftName)) (void)disk_.remove(name);
     const std::optional<Label> label = label_of(name);
     if (!label) continue;
     Result<Bytes> content = read_file(disk_, name);
@@ -183,9 +183,7 @@ void Shelf::add(const Label& label, Bytes value) {
 }
 
 Result<> Shelf::save_now(const Label& label, ByteSpan value) {
-  const Result<> written = write_file(disk_, name_of(label), value);
-  if (!written) (void)disk_.remove(kDraftName);  // the disk may be full
-  TRY(written);
+  TRY(replace_files(disk_, kDraftName, std::array{file_of(label, value)}));
   TRY(disk_.sync_directory());
   saved_.insert(label);
   return {};
@@ -196,6 +194,7 @@ void Shelf::remove(const Label& label) {
     unsaved_bytes_ -= kBlockBytes + waiting.mapped()->size();
   saved_.erase(label);
   unwanted_.push_back(label);
+  ++removals_asked_;
 }
 
 bool Shelf::has_work() const {
@@ -220,8 +219,8 @@ std::unique_ptr<Commit> Shelf::begin_chore() {
   chore->may_defer = !has_deferred_;
   // All removals go first, since a file that was found rotten may be waiting to be written again.
   const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
-  chore->to_remove.assign(unwanted_.end() - removals, unwanted_.end());
-  unwanted_.resize(unwanted_.size() - removals);
+  chore->to_remove.assign(unwanted_.begin(), unwanted_.begin() + removals);
+  unwanted_.erase(unwanted_.begin(), unwanted_.begin() + removals);
   const auto end = std::ranges::next(unsaved_.begin(), kFilesPerChore - removals, unsaved_.end());
   chore->to_write.insert(unsaved_.begin(), end);
   busy_ = true;
@@ -240,6 +239,7 @@ std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   for (const auto& [source, seq] : finished.checkpoints) {
     if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);
   }
+  removals_done_ += finished.to_remove.size();
   has_deferred_ = finished.to_write.empty() && finished.free_bytes;
   busy_ = false;
   return finished.free_bytes;

@@ -1,6 +1,7 @@
 // The values that are to outlive the log: one file each, beside the segments, named by its hash.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -50,12 +51,14 @@ class Shelf {
   // Whether it would take a value even after this many more bytes of them.
   bool has_room(size_t after_bytes = 0) const;
   bool is_all_saved() const { return unsaved_.empty(); }
-  bool is_idle() const { return !busy_ && !has_work(); }
   void add(const Label& label, Bytes value);
   // Writes the file on the caller's thread. Only for a start, before there are any chores.
   Result<> save_now(const Label& label, ByteSpan value);
   // The file need not be intact, and may still be waiting to be written.
   void remove(const Label& label);
+  // The files go in the order of those calls.
+  uint64_t removals_asked() const { return removals_asked_; }
+  uint64_t removals_done() const { return removals_done_; }
 
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
   // chore is under way. Finish it only if it ran without error.
@@ -78,7 +81,9 @@ class Shelf {
   std::set<Label> saved_;
   std::map<Label, std::shared_ptr<const Bytes>> unsaved_;
   size_t unsaved_bytes_ = 0;
-  std::vector<Label> unwanted_;
+  std::deque<Label> unwanted_;
+  uint64_t removals_asked_ = 0;
+  uint64_t removals_done_ = 0;
   std::optional<size_t> limit_to_record_;
   std::string first_read_error_;
   bool was_read_whole_ = false;

@@ -106,10 +106,13 @@ TEST(Cost, OfSavingTheValuesOfOneEntryIsOneRead) {
   ASSERT_TRUE(node.deliver(stamped(full, 0)));
   node.open();
   ASSERT_TRUE(node.log->is_at_hand(kKeeping, full->index()));  // which loads its page of the index
-  node.disk.set_cold(true);
+  const uint64_t before = node.disk.bytes_read();
   ASSERT_TRUE(node.pass_a_second());
   EXPECT_EQ(node.keeper->shelf().saved().size(), 400u);
-  EXPECT_EQ(node.disk.cold_reads(), 1u);
+  const uint64_t saving = node.disk.bytes_read() - before;
+  ASSERT_TRUE(node.log->read(kKeeping, full->index()));
+  EXPECT_GT(saving, 0u);
+  EXPECT_EQ(saving, node.disk.bytes_read() - before - saving);
 }
 
 TEST(Cost, OfSavingATableIsSpreadOverManyChores) {

@@ -87,6 +87,7 @@ struct Holder {
     options.rates = rates;
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
+    options.unsaved_values = [this] { return keeper->unsaved_values(); };
     options.unsaved_entries = [this](Source source) { return keeper->unsaved_entries(source); };
     options.save_state = [this](const Entry& entry) { return keeper->save_now(entry); };
     options.on_recovered = [this](const TailDamage&) {
