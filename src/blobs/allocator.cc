@@ -175,9 +175,22 @@ Time Allocator::step(Time now) {
       std::max(log.margin_bytes, excess(total_.all - beside + id->ref.size, log.bytes + beside));
   is_busy_ = true;
   store_.set_phase(*id, Blob::kAllocating);
-  disk_.allocate(*id, keep_free,
-                 [this, id](const BlobDisk::Allocation& outcome) { finish(*id, outcome); });
+  disk_.allocate(*id, keep_free, [=, this](const BlobDisk::Allocation& outcome) {
+    if (outcome.has_room) forget_refusals(excess(outcome.free_bytes, keep_free));
+    finish(*id, outcome);
+  });
   return Time::max();
+}
+
+// A reader takes a refusal for a gap, and the blob's own next try may be far off.
+void Allocator::forget_refusals(uint64_t room_bytes) {
+  for (const BlobId& id : store_.pending()) {
+    const Blob& blob = *store_.find(id);
+    if (!blob.refusal.empty() && blob.is_lacking() && blob.holds == 0 &&
+        id.ref.size <= room_bytes && !is_far_past_state_limit(id.source)) {
+      store_.forget_refusal(id);
+    }
+  }
 }
 
 void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {

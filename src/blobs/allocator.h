@@ -68,6 +68,7 @@ class Allocator {
   bool may_begin(const BlobId& id);
   bool would_displace_young(const BlobId& id) const;
   uint64_t bytes_beside_half(const BlobId& id) const;
+  void forget_refusals(uint64_t room_bytes);
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);

@@ -396,6 +396,18 @@ void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.idle_polls += !waits_here;
   transfer.idle_polls_with_quorum += !waits_here;
   if (!host_.hears_quorum(now_)) transfer.idle_polls_with_quorum = 0;
+  // Here and on the nodes above, a blob leaves its turns to the older ones of its source. So it has
+  // been idle for no longer than any of those.
+  for (const auto& [id, other] : transfers_) {
+    const Blob* older = id.source == transfer.id.source ? store_.find(id) : nullptr;
+    if (!older || !older->is_lacking() || !older->takes_chunks() ||
+        older->first_seq >= blob.first_seq) {
+      continue;
+    }
+    transfer.idle_polls = std::min(transfer.idle_polls, other->idle_polls);
+    transfer.idle_polls_with_quorum =
+        std::min(transfer.idle_polls_with_quorum, other->idle_polls_with_quorum);
+  }
   for (Transfer::Neighbour& neighbour : transfer.neighbours) neighbour.is_polled = true;
   transfer.tell_all(now_);
 }

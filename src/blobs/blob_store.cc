@@ -317,6 +317,11 @@ void BlobStore::refuse(const BlobId& id, std::string reason) {
   discard(id);
 }
 
+void BlobStore::forget_refusal(const BlobId& id) {
+  blobs_.at(id).refusal.clear();
+  has_news_ = true;
+}
+
 bool BlobStore::is_still_stored(const BlobId& id, uint64_t stored_version) const {
   const auto found = blobs_.find(id);
   return found != blobs_.end() && found->second.phase == Blob::kStored &&

@@ -142,6 +142,8 @@ class BlobStore {
   void discard(BlobId id);
   // The same, because the disk cannot take it.
   void refuse(const BlobId& id, std::string reason);
+  // The disk may have room for it now.
+  void forget_refusal(const BlobId& id);
   // Whether the blob is stored, and in the same files as when it had that `stored_version`.
   bool is_still_stored(const BlobId& id, uint64_t stored_version) const;
   // Has no effect unless the blob is stored.

@@ -73,5 +73,57 @@ TEST(SlowLinks, DoNotMakeANodeGiveUpARevokedControllersValueThatItsNeighboursHav
   EXPECT_TRUE(torus.run(5s, [&] { return torus[kNode].holds(first_id()); }));
 }
 
+// Three rows of a flat torus have missed four orders. No node there has more than one neighbour
+// that has them, and those in the middle have none. The first order alone takes over 10 s.
+struct ReturningRows : testing::TestWithParam<bool> {
+  ReturningRows() {
+    for (const uint32_t node : away) torus.kill(node);
+    for (uint32_t seed = 0; seed < kMaxRepairs; ++seed) {
+      const Value value(seed == 0 ? 16 * MiB : MiB, seed);
+      const BlobId& id = ids.emplace_back(BlobId{Source(0), value.ref});
+      torus.log_message(id, std::nullopt, /*is_revoked=*/GetParam());
+      for (Member& member : torus.members)
+        if (member.is_up) (member.disk.files[id] = value.files).is_committed = true;
+    }
+    for (uint32_t node = 0; node < torus.members.size(); ++node) {
+      if (torus[node].is_up) torus.kill(node);
+      torus.start(node);
+    }
+  }
+
+  Torus torus{"3x6", {}, {.bytes_per_s = MiB}};
+  const std::vector<uint32_t> away{6, 7, 8, 9, 10, 11, 12, 13, 14};
+  std::vector<BlobId> ids;
+};
+
+TEST_P(ReturningRows, NeitherStallNorGiveUpAnOrderThatWaitsBehindAnOlderOne) {
+  size_t stalls = 0;
+  EXPECT_TRUE(torus.run(1min, [&] {
+    for (const uint32_t node : away)
+      stalls += std::ranges::count(torus[node].store->blobs() | std::views::values, true,
+                                   &Blob::is_stalled);
+    return std::ranges::all_of(ids, [&](const BlobId& id) { return torus.all_hold(id); });
+  }));
+  EXPECT_EQ(stalls, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Revoked, ReturningRows, testing::Bool());
+
+TEST(Refusal, EndsForAllValuesOnceTheDiskHasRoomForThem) {
+  Torus torus("3x3", {}, {.bytes_per_s = MiB});
+  torus[kNode].disk.capacity = 0;
+  for (uint32_t seed = 0; seed < kValues; ++seed) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
+  const auto refused = [&] {
+    return std::ranges::count_if(torus[kNode].store->blobs() | std::views::values,
+                                 [](const Blob& blob) { return !blob.refusal.empty(); });
+  };
+  torus.run(5s);
+  ASSERT_EQ(refused(), kValues);
+  torus[kNode].disk.capacity = 1024 * MiB;
+  torus.run(3s);
+  EXPECT_EQ(refused(), 0);
+  EXPECT_TRUE(torus.run(1min, [&] { return torus[kNode].store->pending().empty(); }));
+}
+
 }  // namespace
 }  // namespace toruscast::blobs
