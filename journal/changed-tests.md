@@ -538,3 +538,6 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 - `test_a_value_that_the_attacker_has_passed_off_as_an_order_is_not_run` demanded that the attacker's next order run after the revocation. It now demands that this order is withheld, and that the disguised value is not even taken for an order.
 - Each seed of the apply storm has one more episode at its end, and its earlier draws are the same. Its audit is stricter on copies, on exits at a gap, and on a revoked controller's orders.
+## Saving state without waiting for the disk
+
+- **`Cost.OfSavingTheValuesOfOneEntryIsOneRead`** counted reads by making the disk cold, and the keeper no longer reads from a cold disk. It now requires that saving reads exactly as many bytes as one read of that entry.

@@ -1,10 +1,16 @@
-# A retried large order is acknowledged, though some nodes have a gap for it
+# A retried large order was acknowledged, though some nodes had a gap for it
 
-**How it shows.** A controller's plane is cut off, and a large order is answered *unknown*. Later large orders push its value out of `retain_value_bytes`. The cables are mended, and the order is retried with its id and bytes.
-On 27 nodes, the retry was acknowledged in 8 of 28 runs, and was answered *unknown* in the others. In two of the eight, the `apply` of a node outside the plane was told of a gap in place of the order.
-In four more it ran the order, but most nodes had dropped the value again 10 s later.
+**How it showed.** A controller's plane was cut off, and a large order was answered *unknown*. Later large orders pushed its value out of `retain_value_bytes`. The cables were mended, and the order was retried with its id and bytes.
+On 27 nodes, the retry was acknowledged in 8 of 28 runs. In two of the eight, the `apply` of a node outside the plane was told of a gap in place of the order.
 
-**Cause, by reading.** After the mend, the nodes outside give the value up, as they do after any absence that is longer than retention. That races with the retry's offer.
-A node that has given it up refuses the offer, so the answer takes a quorum that really has the bytes. In one such run, live readers on 10 of the 18 nodes outside got the order. But the others keep their gap, and the value is the oldest, so it is the next to be evicted.
+**Found by** a model that had not written the code.
 
-**Open.** The retry could be answered *unknown* once any sentinel says that retention has passed the value, but one liar could then say so of every retry. We have not looked for a better rule, and the bug has no test in this repository.
+**Cause.** After the mend, the nodes outside give the value up, as they do after any absence that is longer than retention. That raced with the retry's offer. The nodes that the offer reached first fetched the bytes and vouched for them, and could make a quorum.
+
+**Fix.** An offer already says whether its controller has a message for the value. If it has none, and a node has one whose value it lacks or got late, then the controller had dropped the value, and the offer revives it. The node still takes the bytes and delivers the order. But it never vouches for that message, so the retry is always *unknown*. This takes no new format, and a liar has no say in it.
+
+**Cost.** A retry is also *unknown* if a quorum got the value late, the controller has since dropped it, and the controller has restarted since it saw the order settle. A node forgets the mark when it restarts.
+
+**What is left.** A controller that keeps a value for longer than all the nodes around it does not revive it, so the race remains there. That takes disks of unequal size, which the limits already rule out.
+
+**Test.** `Confirmation.FailsForARetryThatBringsBackAnEvictedValue`.

@@ -1,0 +1,43 @@
+# Reading back from a slow disk
+
+## The problem
+
+Three of six runs on 4,096 nodes gave gaps. A model that had not written the code reproduced that on one machine, over a block device with one queue and 1.35 times the load's rate. It counted who reads: mostly the node's own subscribers, and after a return all six neighbours. It also tried a dozen switches, each alone. This page is about building the three that held.
+
+## Commits through the kernel's cache (`CommitCaching`)
+
+| option | verdict |
+|---|---|
+| 12 MiB more for the log's own cache | It held in the trials, but takes a fifth of the node's memory, and a longer pause passes it too. |
+| Every commit through the cache | Not tried. The usual commit would lose its one asynchronous write, and a busy log would push the jobs' files out. |
+| Every commit of over 512 KiB | It held at 1.35 times the load. By our arithmetic it has a hole between 1.5 and 2 times: the reader gets 256 KiB for each commit, so the commits settle below that size, and the reader at less than the load. |
+| **Commits of over 256 KiB while somebody reads from the files, and any of over 1.5 MiB** | Chosen. 256 KiB is where the reader begins to give way, so it either gets four times what is written, or need not read what is written. The second rule keeps the one large commit after a stall. |
+
+The pages are dropped 5 s after the last such read. Until then they are clean, so the kernel can take them at any time, and the reader then asks for them again. A neighbour that lies can keep a slow disk's commits in the cache, which costs a copy and no sync more.
+
+## Reading only what is needed (`Store::is_at_hand_in_stream`)
+
+A subscriber wants every source, so the log still reads ahead along the file for it. A neighbour wants some sources, and of the others every n-th digest. For it the log reads ahead along that one source, in its stride. The sentinels' positions need one record each.
+
+All requests share one queue of 1 MiB, or 256 KiB while commits are slow. The trials showed why: unbounded, exact reads put the neighbours 10 s behind. Bytes that the kernel still has take no room in that queue. A record counts as there only if no request for any part of it is still under way, since its first and last blocks may have come with other records.
+
+Digests in the index would spare the votes all reads. That needs a new format, and was not needed for these cases.
+
+## Sharing the lag (`LagBalancer`)
+
+The balancer now also acts while the disk or the cores hold the node up. [An earlier trial](cheaper-when-behind.md) rejected that, because a starved block then took 32% of the load in place of 44%. But a gap follows the worst stream, and not the mean. We chose safety.
+
+## Results
+
+Each row is three runs of each version in turn, with three cases side by side on 32 cores. The load is 3,000 orders of 2 KB a second, and the logs last about 12 s, or 30 s for the return. The hypervisor took a tenth of the cores in most runs, and the rig gave no verdict for five runs for that reason. Their figures are counted here.
+
+| case | 0.4.0 | now |
+|---|---|---|
+| 12 of 160 nodes share a disk that stalls for 1.5 s every 10 s | 5,506 to 52,161 in gaps; 17 to 18 s late at the end | no gap; at worst 2.7 to 3.6 s late, and 0.4 s at the end |
+| ... read back, MB/s a node | 2.4 to 3.7 | 0.00 |
+| A node is back after 20 s, beside six slow disks | still 21 to 22 s late | level within 13 s |
+| 12 nodes get 55% of their CPU time for 25 s | 6,844 to 42,391 in gaps | no gap; at worst 13 to 16 s late, and still 6.5 to 10 s late 8 s after the starving |
+
+In one run each on a crowded machine, a node with its own stalling disk was at worst 2.4 s late, and a subscriber that paused for 3 s caught up. Neither had a gap.
+
+The starved block only just stays within these logs. Nothing here helps a node that stays below the load: publishers must wait for that one.
