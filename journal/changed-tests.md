@@ -540,4 +540,4 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - Each seed of the apply storm has one more episode at its end, and its earlier draws are the same. Its audit is stricter on copies, on exits at a gap, and on a revoked controller's orders.
 ## Saving state without waiting for the disk
 
-- **`Cost.OfSavingTheValuesOfOneEntryIsOneRead`** counted reads by making the disk cold, and the keeper no longer reads from a cold disk. It now requires that saving reads exactly as many bytes as one read of that entry.
+- **`Cost.OfSavingTheValuesOfOneEntryIsOneRead`** counted reads by making the disk cold, and the keeper no longer reads from a cold disk. It now counts bytes: exactly one read of that entry for saving, and one for the search for deletions, which the cold disk had held back.

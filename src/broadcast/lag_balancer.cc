@@ -80,6 +80,14 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
     furthest = own;
 }
 
+// A source that waits for the disk has not stalled, however long a commit takes.
+void LagBalancer::note_wait_for_disk() {
+  context_.waits_for_disk_until = context_.now + NodeLag::kMemory;
+  Context::FurthestBehind& furthest = context_.furthest_behind;
+  if (furthest.source == controller_.source && context_.now < furthest.until)
+    furthest.until = context_.waits_for_disk_until;
+}
+
 bool LagBalancer::must_wait() {
   const Context::FurthestBehind& furthest = context_.furthest_behind;
   if (context_.now >= furthest.until || furthest.source == controller_.source) return false;

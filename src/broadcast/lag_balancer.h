@@ -30,6 +30,8 @@ class LagBalancer {
   void track(Index next, Index head, double retention_used);
   // `is_outpaced` says that this node, and not the stream, is what is slow.
   void note_decided(const Entry& entry, bool is_outpaced);
+  // The stream could decide an entry, but the log takes none just now.
+  void note_wait_for_disk();
   // The lag before a gap says nothing of the lag after it.
   void note_gap() { behind_since_.reset(); }
   // If so, the stream should decide nothing for now, and there will be another step soon.

@@ -196,7 +196,7 @@ EntryPtr Stream::decide() {
     return nullptr;
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) {
-    context_.waits_for_disk_until = context_.now + NodeLag::kMemory;
+    lag_balancer_.note_wait_for_disk();
     return nullptr;
   }
   // An entry whose bytes are being pulled is seen through, or the wait would count against its

@@ -63,6 +63,18 @@ TEST_F(SlowNode, FallsBehindOnAllSourcesAlike) {
   EXPECT_NEAR(lag_ms(kLight), lag_ms(kBusy), 1500);
 }
 
+// A commit takes a second or two, so the lags swing, and their mean difference counts.
+TEST_F(SlowNode, FallsBehindOnAllSourcesAlikeIfItsDiskIsSlow) {
+  slow.set_extra_sync_time(1s);
+  int64_t sum_ms = 0;
+  for (int i = 0; i < 2500; ++i, world.run_for(kGap)) {
+    publish(kTurns[i % kTurns.size()], 3 * kMessageBytes);
+    if (i >= 1500) sum_ms += lag_ms(kBusy) - lag_ms(kLight);
+  }
+  EXPECT_GT(lag_ms(kBusy), 5000);
+  EXPECT_LT(sum_ms / 1000, 3000);
+}
+
 TEST_F(SlowNode, FallsNoFurtherBehindOnASourceThatIsQuietAfterABurst) {
   set_rate(kSlowBytesPerS);
   for (int i = 0; i < 2400; ++i, world.run_for(kGap)) {

@@ -112,7 +112,8 @@ TEST(Cost, OfSavingTheValuesOfOneEntryIsOneRead) {
   const uint64_t saving = node.disk.bytes_read() - before;
   ASSERT_TRUE(node.log->read(kKeeping, full->index()));
   EXPECT_GT(saving, 0u);
-  EXPECT_EQ(saving, node.disk.bytes_read() - before - saving);
+  // The table is unproven, so the search for deletions reads the entry once too.
+  EXPECT_EQ(saving, 2 * (node.disk.bytes_read() - before - saving));
 }
 
 TEST(Cost, OfSavingATableIsSpreadOverManyChores) {
