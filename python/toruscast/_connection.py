@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import json
 import math
 import os
@@ -10,6 +11,7 @@ import select
 import socket
 import struct
 import time
+from collections.abc import Callable
 from typing import Any, TypeVar, Union
 
 from ._errors import Error, Refused, Unknown
@@ -17,6 +19,7 @@ from ._wire import GREETING, MAX_REPLY_BYTES, U32, Fields, Reply, Request, frame
 
 SocketPath = Union[str, "os.PathLike[str]", None]
 _Self = TypeVar("_Self")
+_Result = TypeVar("_Result")
 _LOST = "the connection to the daemon was lost"
 
 
@@ -50,6 +53,33 @@ class Closeable:
         self.close()
 
 
+class CancelScope:
+    """Lets another thread end a call, by shutting down every connection that the call has opened or opens later."""
+
+    _current: contextvars.ContextVar[CancelScope | None] = contextvars.ContextVar("toruscast", default=None)
+
+    def __init__(self) -> None:
+        self._connections: list[Connection] = []
+        self._is_cancelled = False
+
+    def run(self, function: Callable[[], _Result]) -> _Result:
+        """Call it in a thread of its own."""
+        self._current.set(self)
+        return function()
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+        for connection in self._connections:
+            connection.shut_down()
+
+    @classmethod
+    def enrol(cls, connection: Connection) -> None:
+        if scope := cls._current.get():
+            scope._connections.append(connection)
+            if scope._is_cancelled:
+                connection.shut_down()
+
+
 class Connection(Closeable):
     def __init__(self, path: SocketPath, timeout: float | None = 5) -> None:
         path = socket_path(path)
@@ -74,6 +104,7 @@ class Connection(Closeable):
         except OSError as error:
             self.close()
             raise Error(f"cannot connect to {path}: {error.strerror}") from None
+        CancelScope.enrol(self)
 
     def close(self) -> None:
         self._socket.close()

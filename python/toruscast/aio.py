@@ -14,16 +14,18 @@ import asyncio
 import collections
 import contextlib
 import functools
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, Generic, Literal, TypeVar, cast
 
 from . import _connection, _publisher, _results, _state, _subscriber
 from ._approvals import Approvals
-from ._connection import SocketPath
+from ._connection import CancelScope, SocketPath
 from ._delivery import Delivery, LargeDelivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import Value
 from ._publisher import After, Conditions, Outcome, PublishRequest, Targets
+from ._threads import CallLimit, run_in_thread
 from ._wire import MAX_DATA_BYTES, U32, Data, Fields, Reply, to_bytes
 
 __all__ = ["Publisher", "Subscriber", "ResultFollower", "applied", "get", "get_many", "get_prefix", "list_keys",
@@ -33,18 +35,97 @@ _Item = TypeVar("_Item")
 _Self = TypeVar("_Self", bound="_Stream[Any]")
 
 
+# Each kind of call has a limit of its own, so that those which wait for long hold up no others.
+_READS, _WAITS_FOR_RESULTS, _UPLOADS = CallLimit(32), CallLimit(128), CallLimit(32)
+
+
 def _in_thread(function: Callable[..., _Item]) -> Callable[..., Awaitable[_Item]]:
     """These have a connection for each call, so a thread costs them little."""
     @functools.wraps(function)
     async def call(*arguments: Any, **options: Any) -> _Item:
-        return await asyncio.to_thread(function, *arguments, **options)
+        return await _READS.run(functools.partial(function, *arguments, **options))
     return call
 
 
-applied, prerequisites = _in_thread(_results.applied), _in_thread(_results.prerequisites)
+async def applied(seq: int, path: SocketPath = None, *, until: _results.Until = "finished", timeout: float = 30,
+                  nodes: str = "") -> _results.Results:
+    """As toruscast.applied(). Only 128 calls wait at the daemon at a time, so use a ResultFollower for more.
+
+    A call whose time runs out before its turn asks only for what is known.
+    """
+    deadline = _connection.deadline_after(timeout)
+
+    def ask() -> _results.Results:
+        return _results.applied(seq, path, until=until, timeout=deadline - time.monotonic(), nodes=nodes)
+
+    slots = _WAITS_FOR_RESULTS.slots()
+    try:
+        await asyncio.wait_for(slots.acquire(), max(timeout, 0) if slots.locked() else None)
+    except asyncio.TimeoutError:
+        return await _READS.run(ask)
+    try:
+        return await run_in_thread(ask)
+    finally:
+        slots.release()
+
+
+prerequisites = _in_thread(_results.prerequisites)
 get, get_many = _in_thread(_state.get), _in_thread(_state.get_many)
 get_prefix, list_keys = _in_thread(_state.get_prefix), _in_thread(_state.list_keys)
 status = _in_thread(_connection.status)
+
+
+class _PublishProtocol(asyncio.Protocol):
+    """Pairs the answers with the publishes. It is no task, so it goes on when all of a program's are cancelled."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.unanswered: collections.deque[asyncio.Future[Outcome]] = collections.deque()
+        self.lost: str | None = None
+        self.writing, self.has_room = asyncio.Lock(), asyncio.Event()
+        self.has_room.set()
+        self._unread = bytearray()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.give_up("the connection to the daemon was lost")
+
+    def eof_received(self) -> None:
+        self.connection_lost(None)
+
+    def pause_writing(self) -> None:
+        self.has_room.clear()
+
+    def resume_writing(self) -> None:
+        self.has_room.set()
+
+    def data_received(self, data: bytes) -> None:
+        unread = self._unread
+        unread += data
+        try:
+            while len(unread) > U32.size and (end := U32.size + U32.unpack_from(unread)[0]) <= len(unread):
+                fields = Fields(bytes(unread[U32.size + 1:end]), unread[U32.size])
+                del unread[:end]
+                if fields.kind == Reply.GOODBYE:
+                    raise Error(fields.text())
+                outcome = _publisher._read_outcome(fields)[0]
+                if not (answer := self.unanswered.popleft()).done():
+                    answer.set_result(outcome)
+        except IndexError:
+            self.connection_lost(None)
+        except Error as error:
+            self.give_up(str(error))
+
+    def give_up(self, reason: str) -> None:
+        self.lost = self.lost or reason
+        self.transport.abort()
+        self.has_room.set()
+        while self.unanswered:
+            if not (answer := self.unanswered.popleft()).done():
+                answer.set_result(Unknown(reason))
 
 
 class Publisher:
@@ -57,23 +138,25 @@ class Publisher:
                  wait: Literal["settled", "early"] | None = None) -> None:
         self._open = functools.partial(_publisher.Publisher, _connection.socket_path(path), max_wait=max_wait,
                                        wait=wait)
-        self._unanswered: collections.deque[asyncio.Future[Outcome]] = collections.deque()
-        self._lost: str | None = "the publisher is not connected; use it in `async with`"
+        self._protocol: _PublishProtocol | None = None
+        self._uploads: dict[asyncio.Future[None], CancelScope] = {}  # by the future that marks the end of each
 
     async def __aenter__(self) -> Publisher:
-        plain = await asyncio.to_thread(self._open)
-        reader, self._writer = await asyncio.open_unix_connection(sock=plain._connection._socket)
-        self._lost, self._writing = None, asyncio.Lock()
-        self._reading = asyncio.create_task(self._read_answers(reader))
+        plain = await run_in_thread(self._open)
+        _, self._protocol = await asyncio.get_running_loop().create_unix_connection(_PublishProtocol,
+                                                                                    sock=plain._connection._socket)
         return self
 
     async def __aexit__(self, *exception: object) -> None:
+        protocol = cast(_PublishProtocol, self._protocol)
         try:
-            if exception[0] is None and self._unanswered:
-                await asyncio.wait(self._unanswered)
+            under_way: list[asyncio.Future[Any]] = [*protocol.unanswered, *self._uploads]
+            if exception[0] is None and under_way:
+                await asyncio.wait(under_way)
         finally:
-            self._give_up("the publisher was closed before the answer came")
-            self._reading.cancel()
+            protocol.give_up("the publisher was closed before the answer came")
+            for upload in self._uploads.values():
+                upload.cancel()
 
     async def publish(self, topic: str, key: str, data: Data, *, id: str = "", expires_unix_ms: int = 0,
                       to: Targets = None, only_if: Conditions = None, after: After = None,
@@ -89,49 +172,34 @@ class Publisher:
         return await self.transact(topic, delete=keys, id=id, approvals=approvals)
 
     async def publish_large(self, topic: str, key: str, value: Value, **options: Any) -> tuple[int, int]:
-        """It has a thread and a connection of its own, so other messages may overtake it."""
+        """It has a thread and a connection of its own, so other messages may overtake it. A cancel ends both."""
         def publish() -> tuple[int, int]:
             with self._open() as plain:
                 return plain.publish_large(topic, key, value, **options)
-        return await asyncio.to_thread(publish)
+
+        ended = asyncio.get_running_loop().create_future()
+        self._uploads[ended] = CancelScope()
+        try:
+            return await _UPLOADS.run(publish, self._uploads[ended])
+        finally:
+            del self._uploads[ended]
+            ended.set_result(None)
 
     async def _submit(self, request: PublishRequest) -> tuple[int, int]:
         if request.data_bytes > MAX_DATA_BYTES:
             raise _publisher._too_long(request)
-        async with contextlib.AsyncExitStack() as turn:
-            if not self._lost:
-                await turn.enter_async_context(self._writing)
-                with contextlib.suppress(OSError):
-                    await self._writer.drain()
-            if self._lost:
-                # An earlier try with its id may have been sent.
-                raise (Unknown if request.id else Refused)(f"this try was not sent: {self._lost}")
+        # An earlier try with its id may have been sent.
+        failure, protocol = Unknown if request.id else Refused, self._protocol
+        if not protocol:
+            raise failure("this try was not sent: the publisher is not connected; use it in `async with`")
+        async with protocol.writing:
+            await protocol.has_room.wait()
+            if protocol.lost:
+                raise failure(f"this try was not sent: {protocol.lost}")
             answer = asyncio.get_running_loop().create_future()
-            self._unanswered.append(answer)
-            self._writer.write(request.frame())
+            protocol.unanswered.append(answer)
+            protocol.transport.write(request.frame())
         return _publisher._unpack(await answer)
-
-    async def _read_answers(self, reader: asyncio.StreamReader) -> None:
-        try:
-            while True:
-                frame = await reader.readexactly(*U32.unpack(await reader.readexactly(U32.size)))
-                fields = Fields(frame[1:], frame[0])
-                if fields.kind == Reply.GOODBYE:
-                    raise Error(fields.text())
-                outcome = _publisher._read_outcome(fields)[0]
-                if not (answer := self._unanswered.popleft()).done():
-                    answer.set_result(outcome)
-        except (OSError, EOFError, IndexError):
-            self._give_up("the connection to the daemon was lost")
-        except Error as error:
-            self._give_up(str(error))
-
-    def _give_up(self, reason: str) -> None:
-        self._lost = self._lost or reason
-        self._writer.transport.abort()
-        while self._unanswered:
-            if not (answer := self._unanswered.popleft()).done():
-                answer.set_result(Unknown(reason))
 
 
 class _Stream(Generic[_Item]):
@@ -144,7 +212,7 @@ class _Stream(Generic[_Item]):
         self._end_of_wait = contextlib.ExitStack()
 
     async def __aenter__(self: _Self) -> _Self:
-        self._plain = await asyncio.to_thread(self._connect)
+        self._plain = await run_in_thread(self._connect)
         return self
 
     async def __aexit__(self, *exception: object) -> None:
@@ -195,7 +263,8 @@ class _LazySubscriber(_subscriber.Subscriber):
                 return error
             return None
 
-        self.fetching = self.fetching or asyncio.get_running_loop().run_in_executor(None, fetch)
+        if not self.fetching or self.fetching.cancelled():
+            self.fetching = asyncio.create_task(run_in_thread(fetch))
         if not self.fetching.done():
             raise Unknown("it is being opened")
         error, self.fetching = self.fetching.result(), None
