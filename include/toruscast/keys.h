@@ -27,7 +27,9 @@ struct Snapshot {
 struct ReadOptions {
   std::optional<uint32_t> source;  // by default, all controllers that have the topic
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
-  bool large_in_files = false;  // a value of over 64 KiB comes in `message.file`
+  // A value of over 64 KiB comes in `message.file`, unless the process is nearly out of
+  // descriptors.
+  bool large_in_files = false;
 };
 
 // These throw if the node cannot be sure.

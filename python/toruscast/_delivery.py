@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import io
+import os
 import re
 import struct
 from collections.abc import Iterator
@@ -68,6 +69,11 @@ class LargeDelivery(Delivery):
     def fetch(self, path: SocketPath, patience: float | None) -> None:
         """This comes before the user gets the delivery, and raises what open_value() does."""
         self._value = open_value(path, self.source, self._reference, patience)
+
+    def spare_descriptors(self) -> None:
+        """Reads the data now if half of the process's descriptors are in use. A new one gets the lowest number."""
+        if isinstance(self._value, ValueFile) and 2 * self._value.descriptor >= os.sysconf("SC_OPEN_MAX"):
+            self._value = self.data
 
     @property
     def data(self) -> bytes:

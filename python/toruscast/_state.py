@@ -71,6 +71,7 @@ def _read_keys(topic: str, path: SocketPath, source: int | None, timeout: float,
                           f"{delivery.key!r}, and there is no order between them; name one")
         if isinstance(delivery, LargeDelivery):
             delivery.fetch(path, timeout)
+            delivery.spare_descriptors()
         values.append(delivery)
     return Snapshot(values, fields.text())
 

@@ -1,5 +1,7 @@
 #include "toruscast/keys.h"
 
+#include <sys/resource.h>
+
 #include "base/limits.h"
 #include "client/connection.h"
 #include "client/env.h"
@@ -8,6 +10,13 @@
 
 namespace toruscast::client {
 namespace {
+
+// A new descriptor gets the lowest free number, so a high one shows that few are left.
+bool leaves_few_descriptors(int fd) {
+  constexpr rlim_t kReserve = 32;
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 && fd + kReserve >= limit.rlim_cur;
+}
 
 struct Received {
   Delivery delivery;
@@ -58,7 +67,8 @@ Snapshot read_keys(const std::string& socket, request::ReadKeys request,
     Message& message = snapshot.values.emplace_back(std::move(received.delivery)).message;
     if (received.blob == BlobRef()) continue;
     message.file = open_value(socket, source, received.blob, options.timeout).file_or_throw();
-    if (!options.large_in_files) message.data = std::exchange(message.file, {})->read();
+    if (!options.large_in_files || leaves_few_descriptors(message.file->fd()))
+      message.data = std::exchange(message.file, {})->read();
   }
   return snapshot;
 }

@@ -3,6 +3,7 @@
 #include "client/env.h"
 #include "client/follow.h"
 #include "client/open_value.h"
+#include "client/readiness_fd.h"
 #include "client/sharing.h"
 #include "client/state_keys.h"
 #include "toruscast/client.h"
@@ -133,6 +134,7 @@ struct Subscriber::Parts {
   // `gap`.
   std::map<uint32_t, uint64_t> missed{};
   SoleCaller caller{};
+  std::optional<ReadinessFd> readiness{};  // once the program has asked for it
 
   // Release 0.3.0, which still runs while its package is being replaced, hangs up on an extension
   // that it does not know. And a sandbox may forbid this program to map the shared buffer.
@@ -227,12 +229,17 @@ std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
     if (!frame.blob.is_set()) return parts_->hand_over(to_delivery(frame));
     parts_->unopened.emplace(to_delivery(frame), frame.blob.value);
   }
+  if (parts_->readiness) parts_->readiness->rearm(parts_->unopened.has_value());
   return std::nullopt;
 }
 
 const Subscription& Subscriber::resumption() const { return parts_->resumption; }
 
-int Subscriber::fd() const { return parts_->connection.fd(); }
+int Subscriber::fd() const {
+  if (!parts_->readiness)
+    parts_->readiness.emplace(parts_->connection.fd()).rearm(parts_->unopened.has_value());
+  return parts_->readiness->get();
+}
 
 std::optional<Delivery> get(const std::string& socket, const std::string& topic,
                             const std::string& key, std::optional<uint32_t> source,

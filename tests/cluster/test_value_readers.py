@@ -1,0 +1,45 @@
+"""Readers get large values although they poll for them, or read more of them than they may have open files."""
+
+import base64
+import os
+import resource
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from harness import BIN, PATIENCE_S, json_lines
+from test_large_values import MIB, ValueCluster, blob_files, toruscast
+
+OPEN_FILES = 100
+PRINT_VALUES = ("import sys, toruscast; snapshot = toruscast.get_prefix('routes', 'rack-', sys.argv[1]); "
+                "sys.stdout.buffer.write(b''.join(snapshot.data().values()))")
+
+
+class Readers(ValueCluster):
+    def test_a_subscriber_that_polls_is_woken_for_a_value_that_its_node_has_mended(self):
+        data = os.urandom(20 * MIB)
+        self.controller.publish(data, "--wait", "all", "--timeout", PATIENCE_S, key="large")
+        with open(blob_files(self.far)[0], "r+b") as file:
+            file.write(bytes([data[0] ^ 1]))
+        said = subprocess.check_output([BIN / "polling_subscriber", self.far.socket, "1"], timeout=PATIENCE_S)
+        self.assertEqual(said, b"large\n")
+
+    def test_a_prefix_has_more_large_values_than_a_reader_may_have_open_files(self):
+        def read(*command):
+            return subprocess.check_output(
+                command, timeout=PATIENCE_S, env=os.environ | {"PYTHONPATH": Path(toruscast.__file__).parents[1]},
+                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILES, OPEN_FILES)))
+
+        values = [os.urandom(70_000) for _ in range(OPEN_FILES + 10)]
+        with toruscast.Publisher(self.controller.socket) as publisher:
+            for number, value in enumerate(values):
+                publisher.publish_large("routes", f"rack-{number:03}", value)
+        lines = read(BIN / "toruscast", "get", "--socket", self.controller.socket, "routes", "--prefix", "rack-",
+                     "--jsonl")
+        self.assertTrue([base64.b64decode(line["data"]) for line in json_lines(lines)] == values)
+        self.assertTrue(read(sys.executable, "-B", "-c", PRINT_VALUES, self.controller.socket) == b"".join(values))
+
+
+if __name__ == "__main__":
+    unittest.main()
