@@ -14,10 +14,7 @@ std::string lack_of_quorum(const Replica& controller, publish::Pending pending, 
 void note_acknowledged(const Replica& controller, MessageId id, publish::Pending pending,
                        SimLedger& ledger) {
   const Source source = *controller.node().own_source();
-  ledger.acknowledged(source, id, pending.seq,
-                      pending.is_state && !controller.quorum().was_ever_forced());
-  // A node that its operator has told to do without a quorum promises nothing.
-  if (controller.quorum().was_ever_forced()) return;
+  ledger.acknowledged(source, id, pending.seq, pending.is_state);
   std::string broken = pending.must_settle ? lack_of_quorum(controller, pending, ledger) : "";
   if (const auto& value = ledger.message(id).value; value && broken.empty()) {
     broken =
@@ -30,7 +27,7 @@ void note_acknowledged(const Replica& controller, MessageId id, publish::Pending
 bool may_stay_unknown(const Replica& controller, publish::Pending pending, SimLedger& ledger,
                       Time now) {
   const Source source = *controller.node().own_source();
-  if (pending.seq > controller.quorum().settled_seq(source)) return false;
+  if (pending.seq > controller.quorum().unforced_settled_seq(source)) return false;
   // A value is rightly unknown once its topic has been dropped or taken over.
   if (!controller.standby()->may_acknowledge(pending.ticket, pending.seq, now)) return true;
   return controller.node().is_forked_controller() || controller.log().floor(source) > Index(1) ||

@@ -125,7 +125,8 @@ constexpr const char* kForceQuorumRisk =
     "is back or it restarts. Run it on every node that is left. It is safe if the missing\n"
     "nodes are off, and those that are left have kept their disks and have caught up.\n"
     "If the others are only cut off, this node may give values that they have replaced.\n"
-    "What is settled meanwhile is on fewer disks, and is lost if those are.";
+    "Publishes are delivered and served meanwhile, but are answered unknown, because the\n"
+    "missing nodes may come back without them. Such a message may be lost.";
 Result<> force_quorum(const ForceQuorumOptions& options);
 
 struct ForceRecoveryOptions {

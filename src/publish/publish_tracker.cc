@@ -10,6 +10,9 @@ constexpr std::string_view kForked = "this controller has forked, and has stoppe
 constexpr std::string_view kStillSpreading =
     "the message is sent, but is not settled, because its value is still on its way to the "
     "sentinels, and later publishes cannot wait for that";
+constexpr std::string_view kForcedQuorum =
+    "the message is sent, but is not settled, because this controller's quorum is forced, and the "
+    "missing sentinels may come back without it; retry with the same id once they are back";
 constexpr std::string_view kTrimmed =
     "the message was sent, but the logs may have trimmed it before a quorum of the sentinels had "
     "it";
@@ -37,7 +40,7 @@ Pending PublishTracker::pending(Seq seq, std::string_view topic, bool wants_earl
 void PublishTracker::note_admitted(Pending publish) {
   const Seq seq = publish.seq;
   watch_.note_admitted(seq);
-  if (publish.must_settle && seq > parts_.quorum.settled_seq(parts_.own))
+  if (publish.must_settle && seq > parts_.quorum.unforced_settled_seq(parts_.own))
     parts_.node.mark_awaited();
 }
 
@@ -54,9 +57,18 @@ Answer PublishTracker::answer(Pending publish, const SpreadingValue* value, bool
   return obstacle ? Answer{Answer::kUnsettled, *obstacle} : Answer();
 }
 
+// The record counts only a true quorum. But a value's holders and a topic's owner are judged by
+// whichever quorum this node goes by.
+bool PublishTracker::rests_on_force(Pending publish, const SpreadingValue* value) const {
+  const bool is_forced = parts_.quorum.is_forced();
+  if (publish.is_state && (is_forced || !watch_.is_fresh_since_force())) return true;
+  return publish.must_settle && value && (is_forced || value->sent_at <= watch_.forced_at());
+}
+
 // False means not yet, and an error that it will not be.
 standby::Verdict PublishTracker::is_safe(Pending publish, const SpreadingValue* value, Time now) {
   const Seq seq = publish.seq;
+  if (rests_on_force(publish, value)) return false;
   // An entry says nothing of the bytes that it names.
   if (value) {
     const Result<bool> is_whole = value->outgoing->is_on_a_quorum(now);
@@ -85,6 +97,13 @@ std::optional<std::string_view> PublishTracker::why_not_to_wait(Pending publish,
   const Duration patience = is_in_the_way ? kFreshFor : kQuorumPatience;
   // The sentinels that could yet make up a quorum may be dead, or unable to fetch what they lack.
   const Seq seq = publish.seq;
+  if (parts_.quorum.is_forced() &&
+      parts_.quorum.heard_since(now - kFreshFor) < parts_.settings.sentinel_quorum)
+    return kForcedQuorum;
+  if (rests_on_force(publish, value)) {
+    const bool may_pass = !value && now < watch_.force_changed_at() + patience;
+    return may_pass ? std::nullopt : std::optional(kForcedQuorum);
+  }
   if (publish.is_state) {
     if (seq <= watch_.settled_before(now - patience) &&
         record_.of_state(seq) != Holding::kOnAQuorum)

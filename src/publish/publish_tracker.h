@@ -51,6 +51,7 @@ class PublishTracker {
   Answer answer(Pending publish, const SpreadingValue* value, bool is_in_the_way, Time now);
 
  private:
+  bool rests_on_force(Pending publish, const SpreadingValue* value) const;
   standby::Verdict is_safe(Pending publish, const SpreadingValue* value, Time now);
   std::optional<std::string_view> why_not_to_wait(Pending publish, const SpreadingValue* value,
                                                   bool is_in_the_way, Time now) const;

@@ -16,17 +16,18 @@ void QuorumRecord::step(Time now) {
 
 // What an earlier run has seen settle must be seen again, since the sentinels may be old copies.
 Holding QuorumRecord::of_order(Seq seq) const {
-  const bool is_settled = seq <= parts_.quorum.settled_seq(parts_.own);
+  const bool is_settled = seq <= parts_.quorum.unforced_settled_seq(parts_.own);
   if (!parts_.trims.contains(parts_.own, seq))
     return is_settled && seq <= accounted_ ? Holding::kOnAQuorum : Holding::kNotYet;
   const bool may_yet_count =
-      are_runs_stated() && seq >= parts_.quorum.holds(parts_.own).missed_before;
+      are_runs_stated() && seq >= parts_.quorum.unforced_holds(parts_.own).missed_before;
   return may_yet_count ? Holding::kNotYet : Holding::kMissed;
 }
 
 Holding QuorumRecord::of_state(Seq seq) const {
   if (!are_runs_stated()) return of_order(seq);
-  return seq <= parts_.quorum.holds(parts_.own).state ? Holding::kOnAQuorum : Holding::kNotYet;
+  return seq <= parts_.quorum.unforced_holds(parts_.own).state ? Holding::kOnAQuorum
+                                                               : Holding::kNotYet;
 }
 
 // The last entry's note says what was known when that entry was sealed, and the file may know of
@@ -86,7 +87,7 @@ void QuorumRecord::follow_runs() {
     trims.add(own, accounted_ + 1, settled);
     accounted_ = settled;
   }
-  const quorum::QuorumHolds holds = parts_.quorum.holds(own);
+  const quorum::QuorumHolds holds = parts_.quorum.unforced_holds(own);
   if (holds.first <= holds.last) trims.remove(own, holds.first, holds.last);
 }
 

@@ -29,7 +29,21 @@ void SettleWatch::step(Time now) {
   if (recent_.empty() || now >= recent_.back().at + 1s)
     recent_.push_back({now, committed_, parts_.quorum.settled_by_statements(parts_.own)});
   for (; now >= recent_.front().at + kLongestLag; recent_.pop_front()) overdue_ = recent_.front();
+  watch_force(now);
   watch_outages(now);
+}
+
+void SettleWatch::watch_force(Time now) {
+  if (is_forced_ != parts_.quorum.is_forced()) force_changed_at_ = now;
+  is_forced_ = parts_.quorum.is_forced();
+  if (is_forced_) {
+    forced_at_ = now;
+    is_fresh_since_force_ = false;
+  } else if (!is_fresh_since_force_) {
+    is_fresh_since_force_ = std::ranges::all_of(parts_.settings.controllers, [&](const auto& each) {
+      return parts_.quorum.fresh_as_of(each.source) > forced_at_;
+    });
+  }
 }
 
 // A quorum that keeps coming and going, and settles nothing, must not put the answers off for ever.
@@ -38,8 +52,10 @@ void SettleWatch::watch_outages(Time now) {
   const Time heard = parts_.quorum.last_heard();
   if (heard < now - kFreshFor) {
     silent_since_ = std::max(heard, away_at_);
+  } else if (parts_.quorum.is_forced()) {
+    silent_since_ = silent_since_.value_or(now);
   } else if (const std::optional<Time> since = std::exchange(silent_since_, std::nullopt)) {
-    const Seq settled = parts_.quorum.settled_seq(parts_.own);
+    const Seq settled = parts_.quorum.unforced_settled_seq(parts_.own);
     if (std::exchange(settled_when_back_, settled) != settled || now > *since + kQuorumPatience)
       quorum_back_at_ = now;
   }
@@ -67,7 +83,7 @@ std::optional<std::string_view> SettleWatch::diagnose(Duration patience, Time no
   // If the sentinels have fallen silent, the rule above applies soon, and names the right cause.
   if (heard < now - kFreshFor) return std::nullopt;
   if (quorum.has_stopped_settling(parts_.own)) return kStalled;
-  if (quorum.settled_seq(parts_.own) < overdue_.committed) return kFarBehind;
+  if (quorum.unforced_settled_seq(parts_.own) < overdue_.committed) return kFarBehind;
   return std::nullopt;
 }
 

@@ -23,7 +23,15 @@ class SettleWatch {
   // settles far behind. Sentinels that are back from an outage first get `patience` to catch up.
   std::optional<std::string_view> obstacle(Duration patience, Time now) const;
   // The same conditions, but the outage lasts until the sentinels have caught up.
-  bool is_in_outage(Time now) const { return diagnose(kFreshFor, now).has_value(); }
+  bool is_in_outage(Time now) const {
+    return parts_.quorum.is_forced() || diagnose(kFreshFor, now);
+  }
+  // When this node last went by a forced quorum, or Time::min().
+  Time forced_at() const { return forced_at_; }
+  // When that last began or ended.
+  Time force_changed_at() const { return force_changed_at_; }
+  // Whether a true quorum has confirmed since the force that it lacks nothing of any stream.
+  bool is_fresh_since_force() const { return is_fresh_since_force_; }
   // The messages up to this seq had settled by that time.
   Seq settled_before(Time time) const;
 
@@ -34,6 +42,7 @@ class SettleWatch {
     Seq settled;
   };
 
+  void watch_force(Time now);
   void watch_outages(Time now);
   std::optional<std::string_view> diagnose(Duration patience, Time now) const;
 
@@ -50,6 +59,10 @@ class SettleWatch {
   std::optional<Time> silent_since_;  // while no quorum is heard
   Time quorum_back_at_ = Time::min();
   std::optional<Seq> settled_when_back_;
+  bool is_fresh_since_force_ = true;
+  bool is_forced_ = false;
+  Time forced_at_ = Time::min();
+  Time force_changed_at_ = Time::min();
 };
 
 }  // namespace toruscast::publish

@@ -23,14 +23,27 @@ Seq QuorumService::settled_seq(Source source) const { return settled_mark(source
 
 Seq QuorumService::settled_by_statements(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
-  return stream ? (*stream)->tracker.settled_seq() : Seq();
+  return stream ? (*stream)->unforced_tracker().settled_seq() : Seq();
+}
+
+Seq QuorumService::unforced_settled_seq(Source source) const {
+  const AckTally* acks = acks_of(source);
+  return std::max(settled_by_statements(source), acks ? acks->settled().seq : Seq());
+}
+
+QuorumHolds QuorumService::with_acks(QuorumHolds holds, Source source) const {
+  if (const AckTally* acks = acks_of(source)) holds.state = std::max(holds.state, acks->state());
+  return holds;
+}
+
+QuorumHolds QuorumService::unforced_holds(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  return with_acks(stream ? (*stream)->unforced_tracker().holds() : QuorumHolds(), source);
 }
 
 QuorumHolds QuorumService::holds(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
-  QuorumHolds holds = stream ? (*stream)->tracker.holds() : QuorumHolds();
-  if (const AckTally* acks = acks_of(source)) holds.state = std::max(holds.state, acks->state());
-  return holds;
+  return with_acks(stream ? (*stream)->tracker.holds() : QuorumHolds(), source);
 }
 
 Seq QuorumService::acked_whole_from(Source source, Seq first) const {

@@ -68,6 +68,14 @@ void QuorumService::add_streams() {
         to_update_.insert(controller.source);
     }
   }
+  if (was_ever_forced_) add_unforced_trackers();
+}
+
+// Call it before a forced quorum has counted in the stream.
+void QuorumService::add_unforced_trackers() {
+  for (auto& [source, stream] : streams_) {
+    if (!stream->unforced) stream->unforced = std::make_unique<StreamTracker>(stream->tracker);
+  }
 }
 
 void QuorumService::adopt(Time now) {
@@ -144,7 +152,8 @@ void QuorumService::note_logged(const Entry& entry) {
   Stream& stream = **found;
   if (issuer_) issuer_->note_logged(entry);
   if (acks_of(entry.source())) ack_tally_->note_logged(entry);
-  if (stream.tracker.waits_for(entry.index())) {
+  if (stream.tracker.waits_for(entry.index()) ||
+      stream.unforced_tracker().waits_for(entry.index())) {
     to_update_.insert(entry.source());
     has_work_ = true;
   }
@@ -192,7 +201,7 @@ Time QuorumService::step(Time now) {
     has_work_ |= issuer_->is_hurried() || issuer_->is_about_to_speak();
   }
   if (has_work_ || now >= wake_at_) wake_at_ = work(now);
-  if (ack_tally_) ack_tally_->update(quorum(), now);
+  if (ack_tally_) ack_tally_->update(settings_.sentinel_quorum, now);
   date_own_statement(now);
   return wake_at_ - suspended_;
 }
@@ -245,8 +254,10 @@ void QuorumService::take_statement(SentinelId sentinel) {
   const bool is_new_run =
       std::exchange(remotes_[sentinel].run, statement.version.run) != statement.version.run;
   for (auto& [source, stream] : streams_) {
-    if (stream->tracker.hear(sentinel, position_of(sentinel, *stream), previous_as_of, is_new_run))
+    const Position position = position_of(sentinel, *stream);
+    if (stream->tracker.hear(sentinel, position, previous_as_of, is_new_run))
       to_update_.insert(source);
+    if (stream->unforced) stream->unforced->hear(sentinel, position, previous_as_of, is_new_run);
   }
 }
 
@@ -297,8 +308,12 @@ Time QuorumService::update_streams(Time now) {
     // A version that this node lacks may have added a standby, which may have taken over.
     // planted: a-later-version-settles
     const SentinelSet counted = current_ & has_manifest_.newest;
-    return (*streams_.find(source))
-        ->tracker.update(store_, quorum(), is_stopping ? SentinelSet() : counted);
+    const SentinelSet settling = is_stopping ? SentinelSet() : counted;
+    Stream& stream = **streams_.find(source);
+    const bool is_complete = stream.tracker.update(store_, quorum(), settling);
+    return (!stream.unforced ||
+            stream.unforced->update(store_, settings_.sentinel_quorum, settling)) &&
+           is_complete;
   });
   for (auto each = waits_.begin(); each != waits_.end();) {
     const Stream& stream = **streams_.find(each->first);
@@ -508,6 +523,7 @@ Result<> QuorumService::force(Time now) {
     return fail("nothing was done: this node hears no sentinel at all; connect it to one first");
   }
   was_ever_forced_ = true;
+  add_unforced_trackers();
   is_force_pending_ = true;
   has_work_ = true;
   return {};

@@ -112,9 +112,14 @@ class QuorumService final : public Service, public Quorum {
   // The same, but it spares the sentinels whose newest word is known to have stood at this time.
   void challenge_older_than(Time time);
 
-  // As settled_seq(), but without the acks, which may be a second ahead.
-  Seq settled_by_statements(Source source) const;
   QuorumHolds holds(Source source) const;
+
+  // An acknowledgement rests on these four, which never count a forced quorum. The sentinels that
+  // such a quorum leaves out are a true one among themselves, and cannot know what it has settled.
+  Seq unforced_settled_seq(Source source) const;
+  QuorumHolds unforced_holds(Source source) const;
+  // As unforced_settled_seq(), but without the acks, which may be a second ahead.
+  Seq settled_by_statements(Source source) const;
   // By the acks, the runs of a quorum contain every message from `first` up to the result.
   Seq acked_whole_from(Source source, Seq first) const;
 
@@ -169,6 +174,10 @@ class QuorumService final : public Service, public Quorum {
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
     int reviews_without_progress = 0;
     bool has_caught_up = false;  // at some time in this run
+    // Once this node has been forced: what `tracker` would say if it had not.
+    std::unique_ptr<StreamTracker> unforced{};
+
+    const StreamTracker& unforced_tracker() const { return unforced ? *unforced : tracker; }
   };
   // An entry that somebody waits for, and when this node first saw it unsettled.
   struct Wait {
@@ -179,6 +188,7 @@ class QuorumService final : public Service, public Quorum {
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
   const AckTally* acks_of(Source source) const;
   StreamTracker::Mark settled_mark(Source source) const;
+  QuorumHolds with_acks(QuorumHolds holds, Source source) const;
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
   SentinelTimes times_of(const Agreement& agreement) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
@@ -194,6 +204,7 @@ class QuorumService final : public Service, public Quorum {
   Time work(Time now);
   void take_news(Time now);
   void add_streams();
+  void add_unforced_trackers();
   void take_statement(SentinelId sentinel);
   void compare_manifest(SentinelId sentinel);
   Position position_of(SentinelId sentinel, const Stream& stream) const;

@@ -176,8 +176,10 @@ void LargeValues::end_offers_before_gaps(Time now) {
 Time LargeValues::step(Time now) {
   end_offers_before_gaps(now);
   if (!outbox_ || outbox_->is_idle()) return Time::max();
-  return outbox_->step({quorum_->size(), hears_quorum(now), quorum_->settled_seq(*own_source_)},
-                       now);
+  // The word of a forced quorum must not be remembered for a retry.
+  const bool is_forced = quorum_->size() < settings_.sentinel_quorum;
+  const Seq settled = is_forced ? Seq() : quorum_->settled_seq(*own_source_);
+  return outbox_->step({quorum_->size(), hears_quorum(now), settled}, now);
 }
 
 bool LargeValues::hears_quorum(Time now) const {

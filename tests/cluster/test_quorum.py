@@ -98,7 +98,9 @@ class QuorumTest(FaultTest):
         for node in left:
             self.wait_working(8, node)
             node.command("force-quorum", "--accept-risk")
-        self.assertEqual(self.controller.publish(b"value", topic="routes")["seq"], 21)
+        publish = ("publish", "--topic", "routes", "--key", "k", "--id", "forced", "--json")
+        wait_status(self.controller, lambda status: status["quorum"]["forced"], "it is forced")
+        self.assert_fails(self.controller.try_command(*publish, input=b"value"), "quorum is forced")
         for node in left:
             wait_until(lambda: node.try_command("get", "routes", "k").stdout == b"value", "it has the value")
         self.assertIn("force-quorum", self.controller.try_command("check").stdout.decode())
@@ -107,6 +109,8 @@ class QuorumTest(FaultTest):
         for node in left:
             wait_status(node, lambda status: not status["quorum"]["forced"], "the force has ended")
         self.wait_working(16)
+        self.controller.wait_ready()
+        self.assertEqual(json.loads(self.controller.command(*publish, input=b"value"))["seq"], 21)
 
     def test_a_publish_is_answered_while_too_many_sentinels_are_behind_retention(self):
         stop(self.nodes)

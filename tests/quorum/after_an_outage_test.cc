@@ -1,4 +1,4 @@
-// Sentinels that have just come back get time to catch up before a publish is given up.
+// A publish waits for sentinels that have just come back, until they have caught up.
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
@@ -53,6 +53,23 @@ TEST_F(AfterAnOutage, ItIsAnsweredIfTheyDoNot) {
   bring_the_rest_back_on_two_cables();
   world.run_for(publish::kQuorumPatience);
   EXPECT_THAT(answer().reason, testing::HasSubstr("does not reach a quorum"));
+}
+
+TEST_F(AfterAnOutage, WhatAForcedQuorumHasSettledIsAcknowledgedOnlyOnceATrueOneHasIt) {
+  publish_on_one_plane();
+  for (uint32_t node = 0; node < 9; ++node)
+    ASSERT_TRUE(world.machine(NodeId(node)).quorum().force(world.clock().now()));
+  world.run_for(3s);
+  ASSERT_EQ(controller().quorum().settled_seq(kSource), Seq(2));
+  EXPECT_THAT(answer().reason, testing::HasSubstr("quorum is forced"));
+
+  bring_the_rest_back_on_two_cables();
+  ASSERT_TRUE(world.run_until([&] { return !controller().quorum().is_forced(); }, kCatchUpBound));
+  for (const Time end = world.clock().now() + 3s; world.clock().now() < end; world.run_for(50ms))
+    ASSERT_EQ(answer().kind, publish::Answer::kWait) << answer().reason;
+  world.repair();
+  EXPECT_TRUE(world.run_until([&] { return answer().kind != publish::Answer::kWait; }, 10s));
+  EXPECT_EQ(answer().kind, publish::Answer::kAcknowledged) << answer().reason;
 }
 
 }  // namespace
