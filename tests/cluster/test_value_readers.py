@@ -18,12 +18,14 @@ PRINT_VALUES = ("import sys, toruscast; snapshot = toruscast.get_prefix('routes'
 
 class Readers(ValueCluster):
     def test_a_subscriber_that_polls_is_woken_for_a_value_that_its_node_has_mended(self):
-        data = os.urandom(20 * MIB)
+        # A controller's neighbour has no shared buffer, whose unread bytes would keep the socket readable.
+        node, data = self.nodes[1], os.urandom(20 * MIB)
         self.controller.publish(data, "--wait", "all", "--timeout", PATIENCE_S, key="large")
-        with open(blob_files(self.far)[0], "r+b") as file:
+        self.controller.publish(b"", "--wait", "all", "--timeout", PATIENCE_S, key="small")
+        with open(blob_files(node)[0], "r+b") as file:
             file.write(bytes([data[0] ^ 1]))
-        said = subprocess.check_output([BIN / "polling_subscriber", self.far.socket, "1"], timeout=PATIENCE_S)
-        self.assertEqual(said, b"large\n")
+        said = subprocess.check_output([BIN / "polling_subscriber", node.socket, "2"], timeout=PATIENCE_S)
+        self.assertEqual(said, b"large\nsmall\n")
 
     def test_a_prefix_has_more_large_values_than_a_reader_may_have_open_files(self):
         def read(*command):
