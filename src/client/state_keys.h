@@ -20,7 +20,7 @@ reply::CursorRegistered register_cursor(const std::string& socket,
 struct KeyChanges {
   // By rising seq. A key that changes during the call may be listed twice.
   std::vector<std::pair<Seq, Digest>> keys;
-  Seq forgotten;  // when the call began, the node could name every deletion after this seq
+  Seq forgotten;  // Up to this seq, keys may have gone whose deletions are not listed.
   Seq last;       // The next listing begins after this seq.
 };
 

@@ -301,22 +301,44 @@ std::vector<Digest> list_rows(const std::string& socket, const std::string& topi
   }
 }
 
-KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after,
-                     const KeyFilter& only) {
-  Connection connection(socket);
-  KeyChanges changes{.last = after};
-  request::ListKeys request{
-      .topic = topic, .source = source, .wants_deletions = {true}, .only = {only}};
+namespace {
+
+// Nothing if, between two pages, the node has forgotten a deletion that may be later than
+// `began_at`. An earlier page may then have listed a key whose deletion no later one has.
+std::optional<KeyChanges> list_pages(Connection& connection, request::ListKeys request,
+                                     Seq began_at) {
+  KeyChanges changes{.last = request.after};
   for (bool has_more = true, is_first = true; has_more; is_first = false) {
     request.after = changes.last;
     const auto page = expect<reply::Keys>(connection, connection.ask(request, kStateTimeout));
-    if (is_first) changes.forgotten = page.forgotten.value;
+    if (!is_first && page.forgotten.value > std::max({changes.forgotten, changes.last, began_at}))
+      return std::nullopt;
+    changes.forgotten = page.forgotten.value;
     changes.keys.insert(changes.keys.end(), page.keys.begin(), page.keys.end());
-    has_more = only.takes_all() ? page.keys.size() == kKeysInReply : page.scanned.value.first;
+    has_more = request.only.value.takes_all() ? page.keys.size() == kKeysInReply
+                                              : page.scanned.value.first;
     if (!page.keys.empty()) changes.last = page.keys.back().first;
     changes.last = std::max(changes.last, page.scanned.value.second);
   }
   return changes;
+}
+
+}  // namespace
+
+KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after,
+                     const KeyFilter& only) {
+  constexpr int kMostListings = 3;
+  Connection connection(socket);
+  const request::ListKeys request{
+      .topic = topic, .source = source, .after = after, .wants_deletions = {true}, .only = {only}};
+  Seq began_at;
+  for (int listings = 0; listings < kMostListings; ++listings) {
+    if (auto changes = list_pages(connection, request, began_at)) return *std::move(changes);
+    for (const StreamDescription& stream : describe_topics(socket, {topic}).streams) {
+      if (stream.source == source) began_at = stream.delivered;
+    }
+  }
+  throw Error("keys are deleted faster than this node can list them");
 }
 
 }  // namespace toruscast::client

@@ -30,6 +30,12 @@ class LogFeed {
   Log& log() const { return replica_.log(); }
   const read::Parts& reads() const { return replica_.reads(); }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
+  // Whether a quorum has confirmed, at any time since the start, that it has the newest manifest.
+  bool has_confirmed_manifest() const {
+    if (!has_confirmed_manifest_)
+      has_confirmed_manifest_ = reads().quorum.has_manifest_as_of().has_value();
+    return has_confirmed_manifest_;
+  }
   // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
   // last_delivery() then tells all that has changed, and by more when the log is opened or a large
   // value arrives.
@@ -39,6 +45,7 @@ class LogFeed {
   const Replica& replica_;
   DeliveryTimes delivery_times_;
   uint64_t version_ = 0;
+  mutable bool has_confirmed_manifest_ = false;
 };
 
 }  // namespace toruscast

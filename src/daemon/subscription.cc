@@ -144,7 +144,9 @@ size_t Subscription::queue_messages(const Entry& entry, const LogFeed& log_feed,
   size_t work = 0;
   bool waits_for_value = false;
   using Verdict = read::MessageJudge::Verdict;
-  read::MessageJudge judge(entry, log_feed.reads());
+  // `apply` reads each value from the table, which has its own check.
+  read::MessageJudge judge(entry, log_feed.reads(),
+                           !has(kStateWithoutData) && !log_feed.has_confirmed_manifest());
   const auto is_state = [&](std::string_view topic) { return judge.is_state(seq, topic); };
   const auto is_hidden = [&](const StoredMessage& message) {
     if (message.change.is_deletion && !has(kDeletions)) return true;

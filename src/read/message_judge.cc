@@ -43,10 +43,11 @@ MessageJudge::Verdict MessageJudge::judge(Seq seq, const StoredMessage& message)
     if (approved.kind == state::ApprovalVerdict::kNotYet) return {Verdict::kNotYet};
     if (!approved) return {Verdict::kUnapproved, approved.reason};
   }
-  if (!is_in_doubt(seq)) return {};
+  if (!controller_ || !(may_lack_revocations_ || is_in_doubt(seq))) return {};
   if (!is_state(seq, topic) &&
       controller_->right_under(entry_.header().manifest, topic) != TopicRight::kState)
     return {};
+  if (!is_in_doubt(seq)) return {Verdict::kNotYet};
   if (controller_->is_being_revoked()) return {Verdict::kAwaitsFence};
   return {Verdict::kRevoked, state::explain_withholding(*controller_, "this message")};
 }

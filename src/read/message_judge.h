@@ -17,14 +17,18 @@ class MessageJudge {
       kRevoked,
       kAwaitsFence,  // Its controller is being revoked, and only the fence tells whether it is
                      // good.
-      kNotYet,       // This node is still fetching the approvals that decide it.
+      kNotYet,       // This node may yet learn of a revocation or an approval that decides it.
     };
     Kind kind = kTrusted;
     std::string reason{};  // for kUnapproved and kRevoked
   };
 
-  MessageJudge(const Entry& entry, const Parts& parts)
-      : entry_(entry), parts_(parts), controller_(parts.settings.controller(entry.source())) {}
+  // `may_lack_revocations` says that no quorum has confirmed the manifest since this node started.
+  MessageJudge(const Entry& entry, const Parts& parts, bool may_lack_revocations = false)
+      : entry_(entry),
+        parts_(parts),
+        controller_(parts.settings.controller(entry.source())),
+        may_lack_revocations_(may_lack_revocations) {}
 
   // Only state is ever withheld.
   Verdict judge(Seq seq, const StoredMessage& message);
@@ -41,7 +45,8 @@ class MessageJudge {
   const Entry& entry_;
   const Parts& parts_;
   const Controller* const controller_;  // null if it has been retired
-  std::optional<state::Topics> kept_;   // The stamp is decoded only once it is needed.
+  const bool may_lack_revocations_;
+  std::optional<state::Topics> kept_;  // The stamp is decoded only once it is needed.
 };
 
 }  // namespace toruscast::read

@@ -5,13 +5,18 @@ import hashlib
 import os
 import signal
 import subprocess
+import sys
 import unittest
+from pathlib import Path
 
-from faults import configure, start_rogue, wipe
+from faults import configure, copy_folder, send_signal, start_rogue, wipe
 from harness import message_line, run, succeed, wait_until
 from manifests import sign
 from rekeying import KeysTest
 from test_site import INVENTORY
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast  # noqa: E402
 
 
 class RevokedState(KeysTest):
@@ -97,6 +102,29 @@ class RevokedState(KeysTest):
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
         self.assertEqual(output.read_text().split(), ["clean"])
         self.assertNotIn("withheld", self.node.status()["kept"][0])
+
+    def test_a_node_with_a_disk_from_before_the_revocation_gives_its_subscriber_none_of_it(self) -> None:
+        away = self.node
+        away.stop()
+        copy_folder(away.data, self.dir / "older")
+        away.start()
+        self.revoke()
+        away.stop()
+        copy_folder(self.dir / "older", away.data)
+        self.rest.remove(away)
+        send_signal(self.rest, signal.SIGSTOP)
+        self.addCleanup(send_signal, self.rest, signal.SIGCONT)
+        away.start()
+        gaps = []
+        with toruscast.Subscriber(away.socket, from_start=True, topics=["policy"], on_gap=gaps.append) as subscriber:
+            self.assertIsNone(subscriber.next(1))
+            send_signal(self.rest, signal.SIGCONT)
+
+            def has_passed_all() -> bool:
+                self.assertIsNone(subscriber.next(0.1))
+                return bool(gaps) and gaps[-1].last_seq == 3
+
+            wait_until(has_passed_all, "the subscriber has a gap for each value")
 
     def test_a_value_that_the_attacker_has_passed_off_as_an_order_is_not_run(self):
         self.controller.stop(signal.SIGTERM)

@@ -1,0 +1,44 @@
+# One verdict on approved values
+
+## The problem
+
+Five bugs in release 0.4.0 had one cause. The gate could only pass or fail, it knew nothing of terms, and it took a tree that it lacked for an empty one. Each reader then decided for itself what a failure meant.
+
+The old tests waited for each answer and read only once all was calm. `ApprovalChurn` in `tests/standby` reads through the daemon's own code every 10 ms on one node, and on every node after each step, and publishes nothing again. It failed in 9 of its 12 cases on that release.
+
+The rule is now that **a value is given only if it belongs to the present term, and no rank that might replace it is missing.**
+
+## A tree that is missing
+
+Its ranks are unknown, so any value of another controller may be older. To withhold those for ever would let a revoked thief stop a topic. The operator must be able to publish again, and so every node must be able to tell which values are from after the loss, even one that has just been reimaged.
+
+| option | verdict |
+|---|---|
+| The version in the value's entry | A row does not keep it. The node's own marks are only upper bounds, so a reimaged node would withhold what the others give. |
+| Approvals that are newer than the change of the manifest | This alone would stop a thief too. But the manifest has no time, and withheld keys could no longer be published with the approvals that they had. |
+| Begin the other controllers' trees anew | It changes which entries are valid, and forgets even more ranks. |
+| Freeze a keeper that loses the topic, as with standbys | It is exact, but changes which entries are valid, and does nothing about a false stamp. Making the keeper a standby first has the same effect today. |
+| **A barrier row (chosen)** | The controller writes an empty row under `\0rollout\0$` and the version, ahead of its next change. Its seq is fetched with the table. Release 0.4.0 keeps, hides and copies it like any reserved key, so it needs no level. |
+
+A takeover copies the barriers in the order of their seqs, so each copy stays on its side of them. The first design had the new owner write a barrier ahead of its copy. The copy would then have had to judge every row against trees that may never come, and a standby of release 0.4.0 would not have.
+
+Three cases need no barrier:
+
+- A removed controller seals nothing more, so its tree stays and counts exactly.
+- A keeper that got the topic after the loss has no older value.
+- A term that has inherited all of a revoked member's keys has none either. This rests on the owner's record, so it takes a second compromised controller to abuse. It never voids a rank that the node has.
+
+A successor that had no tree to wait for keeps the topic from its first entry, and one that gave up keeps it from a later one. That tells the two apart without a new field.
+
+## What the random test found in the fix
+
+- The gate hid an owner's late rows, and the next takeover copied them into force.
+- A term counted as incomplete whenever any key had been left out, so one late write and one false stamp together withheld the whole topic. The record's lineage is exact enough.
+
+Reading its failures showed one more case: a successor that has lost its own tree can take over an older table. So on a topic with standbys a lost tree counts against its own controller too.
+
+## What it costs
+
+- A barrier takes one key and one seq, on each controller that publishes after a revocation or after a keeper has left. A full table goes without one while no tree is missing.
+- A controller holds publishes of the topic while it fetches any tree of it, and for 15 s if a revoked controller's never comes.
+- Where a tree was lost under release 0.4.0, upgraded nodes withhold the earlier values until an upgraded controller has published them again.
