@@ -6,6 +6,6 @@
 
 **Cause.** It counted every sentinel that was not dead.
 
-**Fix.** It counts only those that `status` calls working.
+**Fix.** It counts only those that `status` calls working and the roll call does not find stuck. The first alone was not enough, since `status` takes some seconds to notice.
 
 **Test.** `tests/cluster/test_planned_stops.py`.

@@ -393,7 +393,11 @@ class Applier {
       save();
     }
     for (Run* run : runs) {
-      if (obstacle_) {
+      // The save may have taken long.
+      if (obstacle_ && pass_over_if_expired(run->delivery, reporter_)) {
+        has_unsaved_results_ = true;
+        pass_without_run(*run, std::nullopt);
+      } else if (obstacle_) {
         launch(*run);
       } else {
         leave_due(run->delivery);

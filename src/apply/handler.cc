@@ -20,6 +20,7 @@
 
 #include "base/time.h"
 #include "client/env.h"
+#include "client/temporary_file.h"
 #include "command/json.h"
 #include "command/output.h"
 
@@ -56,11 +57,26 @@ struct SocketPair {
   ::_exit(::write(report, &failure, sizeof failure) > 0 ? 127 : 1);
 }
 
+// A program that opens /dev/stdin opens the file anew. The node lets other users do so only if its
+// data folder keeps them out, and otherwise the program gets a copy. It is null if none is needed
+// or can be made.
+std::shared_ptr<const client::ValueFile> copy_unless_readable(const client::ValueFile& file) try {
+  if (::access(fmt::format("/proc/self/fd/{}", file.fd()).c_str(), R_OK) == 0 || errno != EACCES)
+    return nullptr;
+  client::TemporaryFile copy;
+  file.for_each_piece([&](std::string_view piece) { copy.append(piece); });
+  return copy.finish();
+} catch (const client::Error&) {
+  return nullptr;
+}
+
 // A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.
 Fd open_input(const client::Message& message) {
   if (message.file) {
-    ::lseek(message.file->fd(), 0, SEEK_SET);  // an earlier run may have read it
-    return Fd(::fcntl(message.file->fd(), F_DUPFD_CLOEXEC, 0));
+    const auto copy = copy_unless_readable(*message.file);
+    const int file = (copy ? copy : message.file)->fd();
+    ::lseek(file, 0, SEEK_SET);  // an earlier run may have read it
+    return Fd(::fcntl(file, F_DUPFD_CLOEXEC, 0));
   }
   const std::string& data = message.data;
   Fd input(::memfd_create("message", MFD_CLOEXEC));

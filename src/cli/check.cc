@@ -214,12 +214,13 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
   return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};
 }
 
-// Whether too few sentinels would be left for any node to be ready.
+// Whether too few sentinels would be left for any node to be ready. A sentinel that is stuck counts
+// as working for some seconds, until it has fallen behind.
 bool loses_quorum(const NodeStatus& node, const rollcall::Findings& findings,
                   const std::vector<NodeId>& leaving) {
   const QuorumStatus quorum(node);
   const size_t left = std::ranges::count_if(sentinels_of(node.shape), [&](NodeId sentinel) {
-    return quorum.works(sentinel) && findings.conditions[sentinel.value] < Condition::kDead &&
+    return quorum.works(sentinel) && findings.conditions[sentinel.value] < Condition::kStuck &&
            !std::ranges::binary_search(leaving, sentinel);
   });
   return left < sentinel_quorum(node.shape);

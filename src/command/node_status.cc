@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "command/output.h"
 #include "toruscast/client.h"
 
@@ -23,8 +25,11 @@ bool NodeStatus::is_controller_of(const Json& source) const {
 
 std::map<std::string, std::vector<NodeId>> NodeStatus::topic_owners() const {
   std::map<Json, NodeId> nodes;  // of the sources that may still publish
+  std::set<Json> present;
   for (const Json& source : json.at("sources")) {
-    if (source.at("removed") == false)
+    if (source.at("removed") == true) continue;
+    present.insert(source.at("source"));
+    if (!source.value("revoked", false))
       nodes[source.at("source")] = NodeId(source.at("node").get<uint32_t>());
   }
   std::map<std::string, std::vector<NodeId>> owners;
@@ -32,7 +37,7 @@ std::map<std::string, std::vector<NodeId>> NodeStatus::topic_owners() const {
     if (nodes.contains(source)) those.push_back(nodes.at(source));
   };
   for (const Json& kept : json.at("kept")) {
-    if (!nodes.contains(kept.at("source"))) continue;
+    if (!present.contains(kept.at("source"))) continue;
     for (const std::string topic : kept.at("topics")) add(owners[topic], kept.at("source"));
   }
   for (const Json& owner : json.value("owners", Json::array()))

@@ -31,7 +31,7 @@ struct NodeStatus {
   std::string held_back() const;             // how a controller's publishers are, if they are
   std::string names(const Json& ids) const;  // as a hostlist
   // For each state topic, the node of its owner, or without standbys those of all who keep it.
-  // There is none if its owner has been retired, or a takeover has not ended.
+  // There is none if its owner has been retired or revoked, or a takeover has not ended.
   std::map<std::string, std::vector<NodeId>> topic_owners() const;
 
   Json json;

@@ -317,6 +317,7 @@ std::string status_json(const Core& core, Time now) {
     sources.back()["settled"] = core.replica().quorum().settled_seq(source.source).value;
     sources.back()["state_topics"] = own->state_topics;
     sources.back()["removed"] = own->is_removed();
+    sources.back()["revoked"] = own->is_being_revoked() || own->state == ControllerState::kRevoked;
   }
 
   Json links = Json::array();

@@ -203,7 +203,10 @@ size_t Subscription::queue_messages(const Entry& entry, const LogFeed& log_feed,
 // The message is the one at the position.
 bool Subscription::queue_delivery(Position& position, const Entry& entry, StoredMessage message,
                                   uint8_t flags, const LogFeed& log_feed, ReplyBatch& batch) {
-  if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0)) {
+  // `apply` only passes an order whose key it does not take, so it must not wait for that value.
+  const bool is_left_out = only_ && !only_->takes(message.key);
+  if (!with_data_ || is_left_out ||
+      (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0)) {
     message.data = {};
     message.blob = {};
   }

@@ -199,13 +199,26 @@ void describe_newest(const KnownMessage& message, const TopicOwner& term,
     value.withheld = "a take-over has left its key out";
 }
 
+// Whether it is from before a fence, and after that fence's good seq.
+bool is_revoked(MessageName name, const KnownMessage& message, const Controller& controller,
+                const Parts& parts) {
+  if (message.index > Index()) return state::is_distrusted(controller, message.index, name.second);
+  // A transaction lies in one entry, and its last message is judged by itself.
+  if (message.unknown_from) return false;
+  // Without its index, only the manifest's version shows that it is a successor's.
+  return std::ranges::any_of(controller.keys, [&](const ControllerKey& key) {
+    const auto last = parts.version_marks.last_seq_before(name.first, key.first_version);
+    return key.starts_after && name.second > key.good_state_until &&
+           name.second <= last.value_or(name.second);
+  });
+}
+
 // Why the source's own value no longer counts, if that is so.
 std::optional<std::string> why_void(MessageName name, const KnownMessage& message,
                                     const Parts& parts) {
   const Controller* controller = parts.settings.controller(name.first);
-  // Without its index, a message counts as being from before every fence.
   const Index index = std::max(message.index, Index(1));
-  if (controller && state::is_distrusted(*controller, index, name.second))
+  if (controller && is_revoked(name, message, *controller, parts))
     return "it is void, since its controller has been revoked";
   const state::Table& table = parts.keeper.table(name.first);
   if (!controller || !state::keeps_topic(*controller, table, message.topic) ||

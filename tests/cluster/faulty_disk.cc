@@ -26,6 +26,7 @@ enum Mode : char {
   kSteady = 'm',     // every write takes a millisecond
   kCrawling = 'c',   // every write takes two seconds
   kBlocking = 'b',   // asynchronous writes hang even before they are accepted
+  kNoSync = 'y',     // fsync hangs, and so does a save of `apply`'s cursor
   kUnaligned = 'u',  // direct writes are refused; an asynchronous one sets the second byte
 };
 
@@ -92,6 +93,12 @@ bool wait_for_device(int fd) {
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   static const auto real = next<decltype(pwrite)>("pwrite");
   return wait_for_disk(fd) ? real(fd, bytes, size, offset) : -1;
+}
+
+extern "C" int fsync(int fd) {
+  static const auto real = next<int(int)>("fsync");
+  hang_while(kNoSync);
+  return real(fd);
 }
 
 extern "C" int accept4(int fd, sockaddr* address, socklen_t* size, int flags) {
