@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "cli/approve.h"
+#include "client/stored_keys.h"
 #include "command/json.h"
 #include "command/message_line.h"
 #include "command/node_status.h"
@@ -87,7 +88,7 @@ Result<std::multimap<std::string, std::string>> approvals_by_key(
 
 // Transactions that each fit into a request and into an entry.
 std::vector<client::Message> batch_deletions(
-    const std::string& topic, const std::vector<Delivery>& keys,
+    const std::string& topic, std::span<const Delivery> keys,
     const std::multimap<std::string, std::string>& approvals) {
   // In an entry, an approved deletion has its key once more, up to six signatures and a proof.
   constexpr size_t kApprovalBytes = 2 * KiB;
@@ -119,9 +120,17 @@ Result<> delete_prefix(PublishOptions options, const std::string& prefix) {
   TRY(source);
   const auto approvals = approvals_by_key(std::exchange(options.approvals, {}));
   TRY(approvals);
-  std::vector<client::Message> batches = batch_deletions(
-      options.topic, client::list(options.socket, options.topic, prefix, {*source}).values,
-      *approvals);
+  client::Snapshot stored = client::list_stored(options.socket, options.topic, prefix, {*source});
+  if (!stored.warning.empty()) warn(printable(stored.warning));
+  // A withheld key that nobody has thought to approve must not hold up the others, so it goes last.
+  const client::Snapshot in_force =
+      approvals->empty() ? stored : client::list(options.socket, options.topic, prefix, {*source});
+  const auto rest = std::ranges::stable_partition(stored.values, [&](const Delivery& each) {
+    return in_force.find(each.message.key) || approvals->contains(each.message.key);
+  });
+  std::vector<client::Message> batches =
+      batch_deletions(options.topic, {stored.values.begin(), rest.begin()}, *approvals);
+  std::ranges::move(batch_deletions(options.topic, rest, *approvals), std::back_inserter(batches));
   if (batches.empty()) {
     warn("this controller has no key with that prefix");
     if (options.json) print_line(R"({"found":false})");

@@ -7,6 +7,7 @@
 #include "client/env.h"
 #include "client/open_value.h"
 #include "client/state_keys.h"
+#include "client/stored_keys.h"
 
 namespace toruscast::client {
 namespace {
@@ -84,6 +85,11 @@ const Delivery* Snapshot::find(std::string_view key) const {
 Snapshot list(const std::string& socket, const std::string& topic, const std::string& prefix,
               const ReadOptions& options) {
   return read_keys(socket, {.topic = topic, .prefix = prefix}, options);
+}
+
+Snapshot list_stored(const std::string& socket, const std::string& topic, const std::string& prefix,
+                     const ReadOptions& options) {
+  return read_keys(socket, {.topic = topic, .prefix = prefix, .names_withheld = {true}}, options);
 }
 
 Snapshot get_many(const std::string& socket, const std::string& topic,

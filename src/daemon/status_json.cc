@@ -130,15 +130,25 @@ void add_withheld(Json& kept, const Core& core, const Controller& controller) {
   state::Keeper& keeper = core.keeper();
   const state::Table& table = keeper.table(controller.source);
   for (const auto& [topic, since] : table.topics()) {
-    const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
-    if (slots.empty() || !state::keeps_topic(controller, table, topic)) continue;
-    if (is_deposed(controller.source, topic, core.reads())) continue;
+    if (!state::keeps_topic(controller, table, topic)) continue;
+    std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
+    if (slots.empty() || is_deposed(controller.source, topic, core.reads())) continue;
+    // No client can replace or delete a reserved key by name, and no program holds one.
+    std::optional<std::string> example;
+    std::erase_if(slots, [&](const state::Slot& slot) {
+      std::optional<std::string> key = table.rows().at(slot).key;
+      if (!key && !example && keeper.is_at_hand(controller.source, slot)) {
+        const std::optional<Bytes> bytes = keeper.read(controller.source, slot);
+        if (const auto value = bytes ? state::decode_value(*bytes) : std::nullopt)
+          key = value->message.key;
+      }
+      if (key && is_reserved_key(*key)) return true;
+      if (!example) example = key;
+      return false;
+    });
+    if (slots.empty()) continue;
     std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
-    const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
-                                           ? keeper.read(controller.source, slots.front())
-                                           : std::nullopt;
-    if (const auto value = bytes ? state::decode_value(*bytes) : std::nullopt)
-      what += fmt::format(", such as `{}`", value->message.key);
+    if (example) what += fmt::format(", such as `{}`", *example);
     kept["withheld"][topic] = {{"keys", slots.size()},
                                {"reason", state::explain_withholding(controller, what)}};
   }

@@ -197,6 +197,13 @@ Result<> SnapshotRequest::send_row(const request::ReadKeys& request, Source sour
     message.key = *row.key;
   }
   if (!is_wanted(request, message.key)) return {};
+  if (request.names_withheld.value && !request.with_data) {
+    replies.queue(reply::Delivery{.source = source,
+                                  .seq = row.seq,
+                                  .message = {.topic = message.topic, .key = message.key},
+                                  .flags = {reply::Delivery::kState}});
+    return {};
+  }
   if (const Controller& controller = controller_of(source, parts); is_withheld(controller, row)) {
     if (is_in_force_anywhere(slot, parts)) return {};
     warning_ = state::explain_withholding(controller, fmt::format("the key `{}`", message.key));

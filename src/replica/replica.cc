@@ -106,14 +106,14 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
     manifests_ = std::make_unique<reconfig::ManifestService>(settings_, *options_.manifests, disk_,
                                                              quorum_options_.has_lost_disk);
   }
-  version_marks_file_ = std::make_unique<results::RecordFile>(
-      disk_, version_marks_, settings_,
-      results::RecordFile::Options{"version-marks", 0, /*syncs_per_s=*/1});
+  results::RecordFile::Options of_marks{"version-marks", 0, /*syncs_per_s=*/1};
   results::RecordFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
   if (options_.manifests) {
-    of_trims.former_ids =
+    of_marks.former_ids = of_trims.former_ids =
         former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
   }
+  version_marks_file_ =
+      std::make_unique<results::RecordFile>(disk_, version_marks_, settings_, of_marks);
   unsettled_trims_file_ =
       std::make_unique<results::RecordFile>(disk_, unsettled_trims_, settings_, of_trims);
   // Release 0.2.0 wrote no such file, so one that says nothing is damaged, or is another node's.

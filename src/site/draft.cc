@@ -185,7 +185,8 @@ class Drafter {
           std::span<const ManifestPtr> earlier)
       : inventory_(inventory),
         records_(records),
-        before_(earlier.empty() ? nullptr : earlier.back().get()) {
+        before_(earlier.empty() ? nullptr : earlier.back().get()),
+        listed_hosts_(inventory.hosts.begin(), inventory.hosts.end()) {
     if (before_) hosts_before_ = hosts_of(*before_);
     note_used_keys(earlier);
   }
@@ -233,6 +234,10 @@ class Drafter {
     std::map<std::string_view, NodeKeyBytes> kept;  // by host, since the ids may change
     for (NodeId node; node.value < hosts_before_.size(); ++node)
       kept[hosts_before_[node.value]] = before_->node_keys[node];
+    std::set<NodeKeyBytes> of_renamed;  // or of hosts that have left
+    for (const auto& [host, key] : kept) {
+      if (!listed_hosts_.contains(host)) of_renamed.insert(key);
+    }
     std::map<NodeKeyBytes, std::string_view> offered;
     for (NodeId node; node.value < inventory_.hosts.size(); ++node) {
       const std::string& host = inventory_.hosts[node.value];
@@ -241,6 +246,7 @@ class Drafter {
         return fail("keys/{}.toml and keys/{}.toml have the same node key; make one on each host",
                     offered[*key], host);
       }
+      if (key && !kept.contains(host) && of_renamed.contains(*key)) kept[host] = *key;
       if (!key || used_node_keys_.contains(*key)) {
         key = kept.contains(host) ? kept[host] : new_node_key(node);
       } else {
@@ -262,8 +268,13 @@ class Drafter {
     const std::string& offered = records_[policy.node.value].signing;
     if (!offered.empty() && used_signing_keys_.insert(offered).second) return offered;
     const ControllerRecord* old = before_ ? before_->controller(policy.source) : nullptr;
-    if (old && hosts_before_[old->policy.node.value] == inventory_.hosts[policy.node.value])
-      return old->policy.signing_key;
+    if (old) {
+      const std::string& old_host = hosts_before_[old->policy.node.value];
+      const bool is_renamed = !listed_hosts_.contains(old_host) && !offered.empty() &&
+                              offered == old->policy.signing_key;
+      if (is_renamed || old_host == inventory_.hosts[policy.node.value])
+        return old->policy.signing_key;
+    }
     const SigningKeyPair pair = generate_signing_key(inventory_.signing_algorithm);
     draft_.new_keys.push_back({policy.node, true, pair.secret_key});
     return pair.public_key;
@@ -291,6 +302,7 @@ class Drafter {
   const Inventory& inventory_;
   const std::span<const KeyRecord> records_;
   const Manifest* const before_;  // null for a new cluster
+  const std::set<std::string_view> listed_hosts_;
   std::vector<std::string> hosts_before_;
   std::set<NodeKeyBytes> used_node_keys_;
   std::set<std::string> used_signing_keys_;

@@ -140,9 +140,15 @@ Verdict StandbyService::may_acknowledge(Ticket ticket, Seq seq, Time now) {
 
 // Nothing settles here before this node has every version that is in force.
 bool StandbyService::has_dropped(std::string_view topic, Seq seq) const {
-  const ManifestVersion version = parts_.settings.controller(parts_.own)->state_dropped_in(topic);
-  return version > ManifestVersion() && seq <= parts_.quorum.settled_seq(parts_.own) &&
-         seq <= parts_.last_seq_before(version).value_or(seq);
+  const Controller& own = *parts_.settings.controller(parts_.own);
+  const ManifestVersion version = own.state_dropped_in(topic);
+  if (version == ManifestVersion() || seq > parts_.quorum.settled_seq(parts_.own) ||
+      seq > parts_.last_seq_before(version).value_or(seq))
+    return false;
+  // After a reimage that bound is too high. Any key that is kept shows that the drop was earlier.
+  const state::Table& table = parts_.keeper.table(parts_.own);
+  const auto oldest = table.changed_after(topic, Seq(), 1);
+  return oldest.empty() || oldest.front().first > seq || !state::keeps_topic(own, table, topic);
 }
 
 Verdict StandbyService::may_acknowledge(Membership& membership, Seq seq, Time now) {

@@ -254,8 +254,8 @@ std::optional<Refusal> StateDigester::check_room_in_table(std::span<const Messag
   if (fits(rows.size(), most, limit)) return std::nullopt;
   return Refusal{
       Refusal::kInvalid,
-      fmt::format("this controller would keep {} keys{}, and its max_state_keys is {}; delete "
-                  "some, or raise that limit",
+      fmt::format("this controller would keep {} keys{}, and max_state_keys allows {} keys; "
+                  "delete some, or raise that limit",
                   most, approvals.empty() ? "" : ", with one for each key's approvals",
                   settings_.max_state_keys)};
 }

@@ -2,6 +2,7 @@
 // docs/reference/client-protocol.md.
 #pragma once
 
+#include "wire/codec.h"
 #include "wire/entry.h"
 
 namespace toruscast {
@@ -28,8 +29,11 @@ struct ReadKeys {
   Source source;
   bool with_data = false;
   std::string_view prefix;
-  std::vector<std::string_view> keys;  // if there are any, only these
-  auto fields() { return std::tie(topic, names_source, source, with_data, prefix, keys); }
+  std::vector<std::string_view> keys;   // if there are any, only these
+  Extension<1, bool> names_withheld{};  // Without data, it also gives the keys that are withheld.
+  auto fields() {
+    return std::tie(topic, names_source, source, with_data, prefix, keys, names_withheld);
+  }
 };
 
 }  // namespace request

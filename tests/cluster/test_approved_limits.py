@@ -24,6 +24,16 @@ class Limits(ApprovalTest):
             self.owner.command("delete", TOPIC, "--prefix", "old-", *approvals)
             self.assertEqual(self.read(), {})
 
+    def test_a_withheld_key_without_approvals_fails_that_command_but_holds_up_no_other(self) -> None:
+        self.owner.publish(b"from before", topic=TOPIC, key="old-a")
+        change_manifest(self, self.policy())
+        self.put("old-b", b"approved")
+        delete = ("delete", TOPIC, "--prefix", "old-")
+        self.assert_fails(self.owner.try_command(*delete, *self.approve("--delete", "old-b")), "old-a")
+        self.assertEqual(self.owner.command("list", TOPIC), b"")
+        self.owner.command(*delete, *self.approve("--delete", "old-a"))
+        self.assertEqual(self.read(), {})
+
     def test_a_take_back_counts_the_records_with_which_it_clears_its_old_keys(self) -> None:
         begin_again(self, setting(max_state_keys=8))
         for key in "abcdef":

@@ -9,7 +9,7 @@ from faults import start, stop
 from harness import BIN, run, succeed
 from manifests import (change_manifest, controller_setting, edit_inventory, manifest_version, push, setting, sign,
                        without_controller)
-from test_site import SiteTest
+from test_site import SiteTest, receipt_line
 
 
 def topics(*more):
@@ -150,6 +150,17 @@ class Offline(SigningTest):
         self.assertEqual(len(self.shown()), 3)
         record.write_text(old)
         self.assertEqual(len(self.shown(topics("jobs"))), 2)
+
+    def test_a_renamed_host_keeps_the_keys_that_its_record_names(self):
+        def rename(inventory):
+            inventory.update(epoch=2, hosts="login,cn[1-8]")
+            inventory["controller"][0].update(host="login", receipt=receipt_line(0).split('"')[1])
+
+        (self.site / "keys/cn0.toml").rename(self.site / "keys/login.toml")
+        record = (self.site / "keys/login.toml").read_text()
+        succeed("toruscast", "init", edit_inventory(self.site, rename), "--stopped")
+        self.assertEqual(list(self.site.glob("hosts/login/*.key")), [])
+        self.assertEqual((self.site / "keys/login.toml").read_text(), record)
 
     def test_a_new_source_does_not_inherit_the_signing_key_of_its_hosts_last_one(self):
         def key_in(lines):
