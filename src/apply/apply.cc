@@ -60,7 +60,8 @@ class Applier {
         unsaved_results_(cursor, reporter_),
         trials_(options, cursor.path(), reporter_, held) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, held, cursor, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, revocation_check_, held,
+                               cursor, topic);
   }
 
   Result<> run() {
@@ -263,9 +264,12 @@ class Applier {
   }
 
   void start_waiting_runs(bool only_orders) try {
-    if (may_start() && queue_.has_waiting_order()) revocation_check_.refresh();
     const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
-    while (Run* run = may_start() ? queue_.take_next(held_after, only_orders) : nullptr) {
+    const auto take_next = [&] {
+      if (may_start() && queue_.has_waiting_order()) revocation_check_.refresh();
+      return may_start() ? queue_.take_next(held_after, only_orders) : nullptr;
+    };
+    while (Run* run = take_next()) {
       if (!run->is_order()) launch_orders();  // The choice of a value may take long.
       run->is_order() ? start(*run) : ask_about_state([&] { start(*run); });
     }

@@ -224,10 +224,16 @@ ApplyPlan::Loss ApplyPlan::loss_in_gap(const StreamDescription& stream, Seq firs
     if (last <= cursor_.places.at(stream.source).no_orders_on(topic).seq) continue;
     if (sends_orders(stream, topic) && last > its.state_until) return Loss::kOrders;
     if (its.kind == kRetired && first > its.last_seq) continue;
-    if (its.kind == kRetired && !is_state_anywhere(topic)) return Loss::kOrders;
+    const bool was_state = std::ranges::count(description_.retired_as_state.value,
+                                              std::pair(topic, stream.source)) > 0;
+    if (its.kind == kRetired && !was_state && !is_state_anywhere(topic)) return Loss::kOrders;
     if (its.kind == kOrdered || is_ending(stream, topic)) loss = Loss::kOldOrders;
   }
   return loss;
+}
+
+bool ApplyPlan::has_never_owned(const std::string& topic, Source source) const {
+  return std::ranges::count(description_.never_owners.value, std::pair(topic, source)) > 0;
 }
 
 bool ApplyPlan::is_inherited(const std::string& topic, Source source,
@@ -269,16 +275,13 @@ bool ApplyPlan::may_be_withheld(Source source, Seq seq, bool only_if_certain) co
   });
 }
 
-bool ApplyPlan::is_revoked(Source source, Seq seq) const {
-  return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& each) {
-    return each.source == source && seq <= each.last_seq;
-  });
-}
-
-bool ApplyPlan::is_void(const std::string& topic, Source source, const HeldValue& value) const {
-  // Once another source owns the topic, the node can no longer be asked for the value itself.
-  const bool is_deposed = owner(topic) && owner(topic)->source != source;
-  if (may_be_withheld(source, value.seq, /*only_if_certain=*/!is_deposed)) return true;
+bool ApplyPlan::is_void(const std::string& topic, Source source, const HeldValue& value,
+                        Index given_under) const {
+  // Once another source owns the topic, the node can no longer be asked for the value itself. An
+  // upper bound must then do, but not for a revocation that the value has already outlasted.
+  const bool goes_by_bound =
+      owner(topic) && owner(topic)->source != source && revocation(source).fence > given_under;
+  if (may_be_withheld(source, value.seq, /*only_if_certain=*/!goes_by_bound)) return true;
   // The keys of a topic with standbys outlive their source's part in it.
   if (owner(topic) || !knows(source)) return false;
   const TopicRole& its = role(stream(source), topic);

@@ -3,6 +3,7 @@
 
 #include "apply/apply.h"
 #include "apply/cursor_file.h"
+#include "apply/revocation_check.h"
 #include "wire/apply_frames.h"
 #include "wire/key_requests.h"
 
@@ -51,6 +52,8 @@ class ApplyPlan {
 
   // Null unless the topic has standbys. Only its owner's keys are then taken.
   const TopicOwner* owner(const std::string& topic) const { return description_.owner_of(topic); }
+  // Whether the source is known to be a standby that has never owned the topic.
+  bool has_never_owned(const std::string& topic, Source source) const;
   // Whether the topic's owner has inherited that value of the source, unless its key has changed.
   bool is_inherited(const std::string& topic, Source source, const HeldValue& value) const;
   // The source's latest fence, if it has kept the topic since before that.
@@ -58,11 +61,12 @@ class ApplyPlan {
   // The seqs among which a revocation withholds values of the topic.
   std::vector<WithheldValues> withheld(Source source, const std::string& topic) const;
   bool may_be_withheld(Source source, Seq seq, bool only_if_certain = false) const;
-  // Whether that message may be from before a revocation of its source, whatever the good seq.
-  bool is_revoked(Source source, Seq seq) const;
+  RevocationStep revocation(Source source) const { return revocation_step(description_, source); }
   // Whether the node's description shows that the value has gone with its topic, or that a
-  // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known.
-  bool is_void(const std::string& topic, Source source, const HeldValue& value) const;
+  // revocation withholds it or is bound to. `value.kept_from` is 0 if that is not known. The node
+  // has given the value while `given_under` was the source's latest fence.
+  bool is_void(const std::string& topic, Source source, const HeldValue& value,
+               Index given_under) const;
   bool takes_state(const StreamDescription& stream, const std::string& topic) const;
   // Whether the node has too little of the stream to tell if the source keeps the topic.
   bool is_undecided(const StreamDescription& stream, const std::string& topic) const;

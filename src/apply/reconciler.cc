@@ -70,10 +70,10 @@ void Reconciler::refresh(std::optional<Source> only) {
 void Reconciler::note_revocation(const StreamDescription& stream) {
   const std::optional<Index> fence = plan_.fence(stream.source, topic_);
   const Revocation now{plan_.role(stream, topic_).withheld, fence,
-                       fence && stream.newest.index > *fence};
+                       fence && stream.newest.index > *fence, plan_.revocation(stream.source)};
   const Revocation before = std::exchange(revocations_[stream.source], now);
   if (now.withheld != before.withheld && !now.withheld.empty()) warn(now.withheld);
-  if (now != before && listed_.contains(stream.source)) listed_.at(stream.source).reset();
+  if (now != before) note_gap(stream.source);
   // Until the fence all values are withheld, and a good one must not be taken from a canary.
   if (!fence || !stream.is_ready || stream.newest.index < *fence) return;
   try {
@@ -158,7 +158,10 @@ bool Reconciler::has_values(Source source) const {
   if (plan_.takes_state(stream, topic_)) return true;
   const TopicOwner* owner = plan_.owner(topic_);
   if (!owner) return false;
-  if (!owner->obstacle.empty()) return plan_.role(stream, topic_).kind == TopicRole::kState;
+  if (!owner->obstacle.empty()) {
+    return plan_.role(stream, topic_).kind == TopicRole::kState &&
+           !plan_.has_never_owned(topic_, source);
+  }
   return plan_.knows(owner->source) && plan_.takes_state(plan_.stream(owner->source), topic_) &&
          std::ranges::count(owner->inherits_after, source, &std::pair<Source, Seq>::first) > 0;
 }
@@ -174,7 +177,12 @@ Seq Reconciler::holds_orders_after(Source source) const {
   // planted: a-revocation-frees-orders-from-values
   if (plan_.has_last_orders(topic_) && plan_.has_last_order_in_hand(topic_))
     return OwedValues::kNone;
-  if (!accounted_.contains(source) && has_values(source)) return {};
+  // Until a fence the node gives no value, although it may give good ones afterwards.
+  const RevocationStep step = revocation_check_.step(source);
+  const RevocationStep noted =
+      revocations_.contains(source) ? revocations_.at(source).step : RevocationStep();
+  const bool is_accounted = accounted_.contains(source) && step == noted && !step.awaits_fence;
+  if (!is_accounted && has_values(source)) return {};
   return owed_.contains(source) ? owed_.at(source).first() : OwedValues::kNone;
 }
 
@@ -205,6 +213,7 @@ void Reconciler::list_changes(Source source) try {
       listed && listing.forgotten > std::max(*listed, forgotten_[source]);
   if (has_missed_deletions)
     listing = client::list_keys(options_.socket, topic_, source, Seq(), options_.only);
+  revocation_check_.outdate();
   const auto& changes = listing.keys;
   if (!listed || has_missed_deletions) note_missing_keys(source, changes);
   forgotten_[source] = listing.forgotten;
@@ -380,8 +389,9 @@ void Reconciler::report_orphans(Source source) {
 
 void Reconciler::note_record(const Delivery& record) {
   const Source source(record.source);
-  const std::optional<Digest> slot = trials_.note_record(
-      record, plan_.role(plan_.stream(source), topic_).kept_from, dates_[source]);
+  const std::optional<Digest> slot =
+      trials_.note_record(record, plan_.role(plan_.stream(source), topic_).kept_from,
+                          plan_.revocation(source).fence, dates_[source]);
   if (!slot) return;
   keys_.try_emplace(*slot);
   note_change(*slot);
@@ -651,6 +661,7 @@ client::SlotAnswer Reconciler::ask_for(const Digest& slot, Source source) const 
 
 // The source has dropped its state, or the node withholds it.
 void Reconciler::note_no_answer(const Digest& slot, Source source) {
+  revocation_check_.outdate();
   set_aside(slot, source);
   unanswered_[source].push_back(slot);
   stop_retrying(keys_.at(slot), source);

@@ -24,11 +24,13 @@ namespace toruscast::cli {
 class Reconciler {
  public:
   Reconciler(const ApplyOptions& options, ApplyPlan& plan, client::Reporter& reporter,
-             Trials& trials, HeldKeys& held, CursorFile& cursor, std::string topic)
+             Trials& trials, RevocationCheck& revocation_check, HeldKeys& held, CursorFile& cursor,
+             std::string topic)
       : options_(options),
         plan_(plan),
         reporter_(reporter),
         trials_(trials),
+        revocation_check_(revocation_check),
         held_(held),
         cursor_(cursor),
         topic_(std::move(topic)) {}
@@ -47,6 +49,7 @@ class Reconciler {
   // The log lacks messages of the source, which may have changed any key.
   void note_gap(Source source);
   // The source's orders after this seq wait, since an earlier value has yet to be handed over.
+  // The RevocationCheck must have been refreshed.
   Seq holds_orders_after(Source source) const;
   // Whether `apply` can read further in the log without running any order first.
   void set_reads_on(bool reads_on) { reads_on_ = reads_on; }
@@ -77,7 +80,7 @@ class Reconciler {
     std::map<Source, Seq> lacks_since;
     Duration backoff{};  // after the last failure, or zero if the key has changed since
     Index kept_from;     // of the value that was last chosen
-    std::optional<Rejection> rejected;  // if the last run has failed
+    std::optional<Rejection> rejected;   // if the last run has failed
     std::optional<Rejection> contested;  // if its last turn has found rival values
     // Those whose newest message has come while this process watched, and after the last success.
     std::set<Source> with_news;
@@ -95,6 +98,7 @@ class Reconciler {
     std::string withheld;
     std::optional<Index> fence;
     bool has_successor = false;
+    RevocationStep step;
     bool operator==(const Revocation&) const = default;
   };
 
@@ -142,6 +146,7 @@ class Reconciler {
   ApplyPlan& plan_;
   client::Reporter& reporter_;
   Trials& trials_;
+  RevocationCheck& revocation_check_;
   HeldKeys& held_;
   CursorFile& cursor_;
   const std::string topic_;

@@ -11,17 +11,27 @@ constexpr Duration kRevocationsStaleAfter = 100ms;
 
 }  // namespace
 
+RevocationStep revocation_step(const reply::Streams& description, Source source) {
+  RevocationStep step;
+  for (const auto& [revoked, fence] : description.fences.value) {
+    if (revoked == source) step.fence = fence;
+  }
+  for (const WithheldValues& range : description.withheld.value)
+    step.awaits_fence |= range.source == source && range.last_seq == Seq(UINT64_MAX);
+  return step;
+}
+
 void RevocationCheck::refresh() {
   const Time now = client::env().now();
   if (now < stale_at_) return;
-  const reply::Streams description = client::describe_topics(socket_, {});
+  reply::Streams description = client::describe_topics(socket_, {});
   for (const auto& [source, fence] : description.fences.value) {
     if (successors_.contains(source) && successors_.at(source).fence == fence) continue;
     successors_.erase(source);
     if (const auto first = client::find_entry(socket_, {source, fence + 1}))
       successors_[source] = {fence, first->first_seq};
   }
-  ranges_ = description.withheld.value;
+  description_ = std::move(description);
   stale_at_ = now + kRevocationsStaleAfter;
 }
 
@@ -29,7 +39,7 @@ bool RevocationCheck::withholds(MessageName order) const {
   const auto successor = successors_.find(order.first);
   const bool is_past_fence =
       successor != successors_.end() && order.second >= successor->second.first_seq;
-  return std::ranges::any_of(ranges_, [&](const WithheldValues& range) {
+  return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& range) {
     return range.source == order.first && range.after < order.second &&
            order.second <= range.last_seq && (range.is_exact || !is_past_fence);
   });

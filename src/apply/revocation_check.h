@@ -9,6 +9,15 @@
 
 namespace toruscast::cli {
 
+// How far a source's latest revocation has come.
+struct RevocationStep {
+  Index fence;  // 0 if it has none
+  bool awaits_fence = false;
+
+  bool operator==(const RevocationStep&) const = default;
+};
+RevocationStep revocation_step(const reply::Streams& description, Source source);
+
 class RevocationCheck {
  public:
   explicit RevocationCheck(std::string socket) : socket_(std::move(socket)) {}
@@ -16,7 +25,10 @@ class RevocationCheck {
   // Call it before orders start. It asks the node, unless it has just done so, and throws if the
   // node does not answer.
   void refresh();
+  // The node has answered about state, perhaps under a revocation. The next refresh() must ask.
+  void outdate() { stale_at_ = {}; }
   bool withholds(MessageName order) const;
+  RevocationStep step(Source source) const { return revocation_step(description_, source); }
 
  private:
   // No logged message from `first_seq` on is from before that fence.
@@ -27,7 +39,7 @@ class RevocationCheck {
 
   std::string socket_;
   Time stale_at_;
-  std::vector<WithheldValues> ranges_;
+  reply::Streams description_;
   std::map<Source, Successor> successors_;
 };
 

@@ -79,7 +79,7 @@ bool Trials::is_target(const rollout::Trial& trial) {
   return addressee(as_bytes(trial.targets), node_->epoch, node_->id) == Addressee::kThisNode;
 }
 
-std::optional<Digest> Trials::note_record(const Delivery& record, Index kept_from,
+std::optional<Digest> Trials::note_record(const Delivery& record, Index kept_from, Index fence,
                                           const rollout::ListingDates& dates) {
   const std::optional<rollout::Record> decoded = rollout::Record::decode(record.message.data);
   if (!decoded) return std::nullopt;
@@ -93,6 +93,7 @@ std::optional<Digest> Trials::note_record(const Delivery& record, Index kept_fro
     offer.trial.phase = rollout::Trial::kWithdrawn;
   key.participant.on_record(std::move(offer), now());
   if (key.participant.offer().source.value == record.source) {
+    key.fence = fence;
     const Seq earliest = key.start ? key.start->copy : Seq();
     key.kept_as = {std::max(earliest, std::min(decoded->kept_as(), Seq(record.seq))), kept_from};
   }
@@ -132,9 +133,11 @@ void Trials::note_plan(const std::string& topic, const ApplyPlan& plan) {
   for (auto& [slot, key] : keys_) {
     if (key.name.topic != topic) continue;
     const rollout::Offer& offer = key.participant.offer();
+    const bool is_revoked = plan.revocation(offer.source) != RevocationStep{key.fence};
+    if (is_revoked) key.participant.decline();
+    const HeldValue record{offer.record, key.kept_as.kept_from};
     if (offer.record > Seq() &&
-        (plan.is_revoked(offer.source, offer.record) ||
-         plan.is_void(topic, offer.source, {offer.record, key.kept_as.kept_from})))
+        (is_revoked || plan.is_void(topic, offer.source, record, key.fence)))
       withdraw(key);
     if (!may_give_up_way_back(key)) continue;
     const Source source(key.undo->earlier.source);
@@ -142,7 +145,7 @@ void Trials::note_plan(const std::string& topic, const ApplyPlan& plan) {
     const HeldKeys::Key* accepted = held_.accepted(slot);
     if (accepted && accepted->source == source && accepted->value.seq == value.seq)
       value = accepted->value;
-    if (plan.is_void(topic, source, value)) give_up_way_back(key);
+    if (plan.is_void(topic, source, value, key.undo->fence.value)) give_up_way_back(key);
   }
   tidy_up();
 }
@@ -236,6 +239,7 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standin
             earlier.value_or(std::nullopt)
                 .value_or(Delivery{
                     .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
+  undo.fence.value = key.fence;
   undo.is_approved.value = client::needs_approvals(options_.socket, key.name.topic);
   const Result<> saved = earlier ? save_undo(cursor_, undo) : fail("{}", earlier.error());
   if (!saved) {

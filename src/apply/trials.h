@@ -31,7 +31,7 @@ class Trials {
   // Whether that is the slot of a record that must be read as soon as it changes.
   bool awaits_record(const Digest& record_slot) const;
   // Returns the key's slot if it needs a turn, to try a value.
-  std::optional<Digest> note_record(const client::Delivery& record, Index kept_from,
+  std::optional<Digest> note_record(const client::Delivery& record, Index kept_from, Index fence,
                                     const rollout::ListingDates& dates);
   // For a topic that has standbys. The trials of its earlier owners are over.
   void note_owner(const std::string& topic, Source owner);
@@ -79,6 +79,7 @@ class Trials {
     std::optional<Undo> undo;    // as on the disk
     std::optional<Start> start;  // of the last trial
     HeldValue kept_as;           // what the value on trial has become, once the record says so
+    Index fence;                 // the source's latest when its record was read
     Exit last_failure;
     std::string outlasted_verdict;  // the last under which the node still gave the way back
   };

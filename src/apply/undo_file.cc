@@ -37,7 +37,7 @@ Digest checksum_of(const client::ValueFile& value) {
 void undo_fields(auto&& io, auto& undo, auto& value_checksum) {
   auto& message = undo.earlier.message;
   io(undo.trial, undo.is_done, undo.earlier.source, undo.earlier.seq, message.topic, message.key,
-     message.expires_unix_ms, message.data, value_checksum, undo.is_approved);
+     message.expires_unix_ms, message.data, value_checksum, undo.is_approved, undo.fence);
 }
 
 Result<Undo> load(const fs::path& file) try {

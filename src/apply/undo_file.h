@@ -20,6 +20,7 @@ struct Undo {
   // and nobody has approved its deletion, so it stays the way back even if the node comes to
   // withhold it.
   Extension<1, bool> is_approved{};
+  Extension<2, Index> fence{};  // the source's latest when the trial began, or 0
 
   client::Delivery no_value() const {
     return {.source = earlier.source,

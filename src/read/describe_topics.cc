@@ -76,6 +76,20 @@ void describe_withheld_values(const Controller& controller, const StreamDescript
   }
 }
 
+// Each owner but the first has a term record among its rows.
+bool has_never_owned(std::string_view topic, Source source, const Parts& parts) {
+  const auto group = parts.settings.standby_groups.find(topic);
+  const state::Table& table = parts.keeper.table(source);
+  return group != parts.settings.standby_groups.end() && group->second.first_owner != source &&
+         table.is_proven() && table.changed_after(topic, Seq(), 1).empty();
+}
+
+bool was_last_state(std::string_view topic, const Controller& controller) {
+  const auto changes = controller.topic_changes.find(topic);
+  return changes != controller.topic_changes.end() &&
+         changes->second.back().before != TopicRight::kOrdered;
+}
+
 StreamDescription describe_log(Source source, const Log& log) {
   const EntryPtr newest = log.newest(source);
   return {.source = source,
@@ -128,6 +142,12 @@ reply::Streams describe_topics(const request::DescribeTopics& request, const Sta
       stream.roles.push_back(role_of(topic, controller, parts));
       if (const auto found = disguised.find(topic); found != disguised.end())
         stream.roles.back().withheld = found->second;
+      if (!request.wants_owners.value) continue;
+      const uint8_t kind = stream.roles.back().kind;
+      if (kind == TopicRole::kState && has_never_owned(topic, source, parts))
+        reply.never_owners.value.emplace_back(topic, source);
+      if (kind == TopicRole::kRetired && was_last_state(topic, controller))
+        reply.retired_as_state.value.emplace_back(topic, source);
     }
     if (request.wants_owners.value && controller.fence() > Index())
       reply.fences.value.emplace_back(source, controller.fence());

@@ -273,8 +273,8 @@ Duration age_of_answer(const Question& question, const Status& status, const Set
   return age;
 }
 
-// A refusal makes `apply` wait for the whole topic. So withheld keys cause one only where no
-// controller has anything else to hand over.
+// A refusal makes `apply` wait for the whole topic, and hold the source's orders. So withheld keys
+// are only left out, and an unusable table is refused only if no other controller has the topic.
 Result<std::vector<std::pair<Seq, Slot>>> list_keys(const KeyRange& range, const Status& status,
                                                     const Settings& settings,
                                                     const Keeper& keeper) {
@@ -288,10 +288,6 @@ Result<std::vector<std::pair<Seq, Slot>>> list_keys(const KeyRange& range, const
   if (found->revoked) return {};
   const Controller& controller = controller_of(settings, range.source);
   const Table& table = keeper.table(range.source);
-  if (!is_shared && !table.changed_after(range.topic, Seq(), 1).empty() &&
-      changed_in_force(controller, table, range.topic, Seq(), 1).empty()) {
-    return fail("{}", explain_withholding(controller, "all its keys of this topic"));
-  }
   return changed_in_force(controller, table, range.topic, range.after, range.count);
 }
 

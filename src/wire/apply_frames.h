@@ -112,13 +112,21 @@ struct Streams {
   Extension<3, std::vector<std::pair<Source, Index>>>
       fences{};  // the latest of each revoked source
   Extension<4, std::vector<WithheldValues>> withheld{};
+  using TopicsOfSources = std::vector<std::pair<std::string, Source>>;
+  // The standbys that have never owned their topic, and so have published none of its values.
+  Extension<5, TopicsOfSources> never_owners{};
+  // The topics that were state, and not ordered, when their source gave them up.
+  Extension<6, TopicsOfSources> retired_as_state{};
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
     const auto found = std::ranges::find(owners.value, topic, &TopicOwner::topic);
     return found == owners.value.end() ? nullptr : &*found;
   }
-  auto fields() { return std::tie(streams, configured_topics, owners, dropped, fences, withheld); }
+  auto fields() {
+    return std::tie(streams, configured_topics, owners, dropped, fences, withheld, never_owners,
+                    retired_as_state);
+  }
 };
 struct CursorRegistered {
   static constexpr uint8_t kType = 16;

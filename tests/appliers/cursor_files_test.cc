@@ -100,5 +100,18 @@ TEST_F(CursorFiles, AndSoDoesTheEndOfADoubt) {
   EXPECT_GT(cursor.places.at(kSource).in_doubt_until, Seq(3));
 }
 
+// A node that was seeded or renumbered may put the end of a revocation's range far too late.
+TEST_F(CursorFiles, AnUpperBoundVoidsNoValueThatHasOutlastedItsRevocation) {
+  CursorFile cursor = open_cursor();
+  ApplyPlan plan(options, cursor);
+  reply::Streams description{{{.source = kSource, .roles = {{.kind = TopicRole::kState}}}}};
+  description.owners.value = {{.topic = "launch", .source = Source(4)}};
+  description.fences.value = {{kSource, Index(7)}};
+  description.withheld.value = {{kSource, Seq(), Seq(200'000)}};
+  plan.renew(description, /*is_same_daemon=*/false);
+  EXPECT_FALSE(plan.is_void("launch", kSource, {Seq(100'020)}, /*given_under=*/Index(7)));
+  EXPECT_TRUE(plan.is_void("launch", kSource, {Seq(20)}, /*given_under=*/Index()));
+}
+
 }  // namespace
 }  // namespace toruscast::cli

@@ -2,8 +2,9 @@
 
 import unittest
 
-from faults import wait_status, wipe
-from harness import PATIENCE_S, message_line, succeed, wait_until
+from faults import start, stop, wait_status, wipe
+from harness import PATIENCE_S, message_line, run, succeed, wait_until
+from manifests import sign
 from rekeying import KeysTest
 from test_orders import until_there_is
 from test_site import INVENTORY
@@ -94,6 +95,59 @@ class Orders(RevocationTest):
         self.wait_for("successor")
         self.assertEqual(self.notes.read_text().split(), ["slow", "good", "successor"])
         self.assertIn(b"exit code 77", self.controller.try_command("applied", planted, "--nodes", 8).stdout)
+
+
+class OrdersAndValuesTest(RevocationTest):
+    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["launch"]\n'
+
+    def start_apply(self):
+        return self.spawn("apply", "--socket", self.node.socket, "--topic", "policy", "--topic", "launch",
+                          "--cursor", self.dir / "cursor",
+                          "--", "sh", "-c", f'echo "$TORUSCAST_KEY" >>{self.notes}; sh')
+
+
+class OrdersAndValues(OrdersAndValuesTest):
+    def test_a_good_order_waits_for_its_table_until_the_fence(self):
+        self.start_apply()
+        self.controller.publish(until_there_is(self.dir / "go"), key="slow")
+        self.wait_for("slow")
+        self.put("table")
+        good = self.controller.publish(b":", "--wait", "all", key="needs-it")["seq"]
+        neighbours = [self.nodes[1], self.nodes[2]]
+        stop([self.controller, *neighbours])
+        change = sign(self, options=("--revoke", "cn0", "--good-state-until", good))
+        push = ("toruscast", "config", "push", change, "--timeout", 1, "--socket", self.other.socket)
+        wait_until(lambda: b"its fence waits" in run(*push).stderr, "it is stopping")
+        wait_until(lambda: b"withholds all" in self.node.try_command("get", "policy", "table").stderr, "the node knows")
+        (self.dir / "go").touch()
+        self.other.publish(b":", "--wait", "early", key="theirs")
+        self.wait_for("theirs")
+        start(neighbours)
+        self.wait_for("needs-it")
+        self.assertEqual(self.notes.read_text().split(), ["slow", "theirs", "table", "needs-it"])
+
+    def test_a_successors_order_does_not_wait_for_a_topic_whose_keys_are_all_withheld(self):
+        good = self.controller.publish(b":", key="good")["seq"]
+        self.put("planted")
+        self.revoke(good)
+        self.push(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.controller.publish(b":", key="successor")
+        self.start_apply()
+        self.wait_for("successor")
+        self.assertEqual(self.notes.read_text().split(), ["good", "successor"])
+
+
+class StandbysOrders(OrdersAndValuesTest):
+    INVENTORY = OrdersAndValuesTest.INVENTORY + 'standby_topics = ["policy"]\n'
+
+    def test_they_run_while_the_topic_has_no_owner(self):
+        self.put("table")
+        self.revoke(0)
+        self.other.publish(b":", key="theirs")
+        self.start_apply()
+        self.wait_for("theirs")
 
 
 class Takeover(RevocationTest):

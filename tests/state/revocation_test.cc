@@ -109,7 +109,7 @@ TEST_F(Revoked, NoneOfItsStateIsHandedOver) {
     EXPECT_THAT(get(key), HasSubstr("source 1 was revoked"));
     EXPECT_EQ(get(key, /*wants_certain_absence=*/false), "absent");
   }
-  EXPECT_THAT(listed_seqs().error(), HasSubstr("source 1 was revoked"));
+  EXPECT_EQ(listed_seqs().value(), std::vector<uint64_t>());
   EXPECT_EQ(withheld(), 3);
 }
 
