@@ -9,8 +9,9 @@ import sys
 import unittest
 from pathlib import Path
 
+from faults import begin_again
 from harness import PATIENCE_S, ClusterTest, Node, wait_until
-from manifests import change_manifest, controller_setting
+from manifests import controller_setting, setting
 from relay import LIST_KEYS, Relay
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -35,7 +36,7 @@ class RelayThatHoldsTheSecondPage(Relay):
 
 class PagedListing(ClusterTest):
     def test_a_deletion_that_the_node_forgets_between_two_pages_is_reported(self) -> None:
-        change_manifest(self, controller_setting(0, state_topics=["policy"]))
+        begin_again(self, setting(max_state_keys=4096), controller_setting(0, state_topics=["policy"]))
         reader, held = self.nodes[8], self.dir / "held"
         held.mkdir()
         publisher = self.enterContext(toruscast.Publisher(self.nodes[0].socket))
