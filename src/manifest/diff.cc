@@ -250,7 +250,8 @@ std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
     for (const std::string& topic : topics_losing_approvals(policy.source, versions, after)) {
       out.say(
           "forget its approvals of the topic {}, and so WITHHOLD the other keepers' values until "
-          "each is published again. Have their files and approvals at hand",
+          "each is published again, unless it has never published there. Have their files and "
+          "approvals at hand",
           topic);
     }
   }

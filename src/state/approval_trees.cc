@@ -42,7 +42,12 @@ ManifestVersion last_loss(const Controller& controller, const Table& table,
                           ManifestVersion table_version, const ApprovedTopics::Term& term) {
   ManifestVersion loss;
   for (const ManifestVersion drop : drops_of(controller, term)) {
-    if (drop <= table_version) loss = drop;
+    // Only its own stamp says whether the tree had any ranks. A repeated stamp does not say so yet,
+    // and that of a controller which has been revoked since is not believed.
+    const bool was_empty = !table.has_dropped_a_tree() && table.at() > Index() &&
+                           table.manifest() >= drop && !controller.is_being_revoked() &&
+                           !is_revoked_stamp(controller, drop);
+    if (drop <= table_version && !was_empty) loss = drop;
   }
   const auto kept = table.topics().find(term.policy.topic);
   for (const ControllerKey& key : controller.keys) {

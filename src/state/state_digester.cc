@@ -166,9 +166,10 @@ DroppedTopics StateDigester::dropped_after(const Stamp& earlier, const Topics& k
     last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
   }
   std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
-  const size_t approved = std::ranges::count_if(kept, [this](const auto& each) {
-    return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
-  });
+  const size_t approved =
+      roots_.count(kDroppedTreeId) + std::ranges::count_if(kept, [this](const auto& each) {
+        return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
+      });
   while (!dropped.empty() && dropped.size() + kept.size() + approved > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }
@@ -326,7 +327,7 @@ Bytes StateDigester::stamp() const {
     if (chosen_under_ < controller_.terms_since) stamp.repeated_from = chosen_under_;
     return encode_stamp(stamp, claims_);
   }
-  if (draft_->topics().empty() && dropped_.empty() && claims_.empty()) return {};
+  if (draft_->topics().empty() && dropped_.empty() && claims_.empty() && roots_.empty()) return {};
   return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_, {}, roots_}, claims_);
 }
 

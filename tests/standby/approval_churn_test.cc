@@ -93,6 +93,21 @@ class ApprovalChurn : public Approvals, public testing::WithParamInterface<uint6
     world.run_for(20s);
   }
 
+  // The controller may be down meanwhile, and may then lose its disk.
+  void lose_topic(Source source) {
+    const NodeId host = world.host(source);
+    if (random.one_in(2)) world.kill(host);
+    take_topic_from(source);
+    for (int start = 0; start < 2; ++start) {
+      world.run_for(1s);
+      if (world.machine(host).running()) world.kill(host);
+      if (random.one_in(2)) world.machine(host).wipe_disk();
+      world.machine(host).start();
+      world.run_for(3s);
+      world.publish(source);
+    }
+  }
+
   // Every node answers for every key, and gives those that no fault has put in doubt.
   void expect_all_in_force() {
     for (const std::string& key : keys) {
@@ -241,12 +256,14 @@ TEST_P(ApprovalChurn, NoKeeperServesAnOlderValueOnceAnotherHasGone) {
       const Source leaver = others.back();
       others.pop_back();
       may_have_dropped_keys = true;
-      // A removed controller's tree stays, so it takes no other's value out of force.
+      // A removed controller's tree stays, and an empty one is no loss.
+      const bool loses_ranks =
+          kind != 4 && std::ranges::count(changes, leaver, &Change::source) > 0;
       std::erase_if(in_force, [&](const auto& each) {
-        return kind != 4 || changes[each.second].source == leaver;
+        return loses_ranks || changes[each.second].source == leaver;
       });
       ASSERT_TRUE(kind != 4 || world.remove(leaver));
-      if (kind == 5) take_topic_from(leaver);
+      if (kind == 5) lose_topic(leaver);
       if (kind == 6) revoke_and_replace(leaver);
       if (kind == 6) others.clear();  // The world signs no change after a revocation.
       world.run_for(2s);
