@@ -54,10 +54,7 @@ def thieves_change_nothing(record: Record) -> Findings:
 
 @promise
 def approved_changes_go_on(record: Record) -> Findings:
-    """After each episode an approved change is acknowledged, and every node answers for every key.
-
-    After a take-over it answers before any key has been published again.
-    """
+    """After each episode an approved change is acknowledged. Then, and after a take-over, every key can be read."""
     for calm in record["approvals_went_on"]:
         outcomes = {change["outcome"] for change in during(record["change"], calm) if not change["flaw"]}
         yield None if "acknowledged" in outcomes else f"approved changes were {sorted(outcomes)} by {calm['t']}"
