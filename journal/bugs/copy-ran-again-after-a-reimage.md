@@ -17,6 +17,6 @@ We did not let the window in memory grow with the log, because a record takes ov
 
 **What is left.** A new cursor cannot know of an order that the log has trimmed. The archive holds at most 256 files, which is 16 million orders.
 
-**Cost.** A host that was down when an order came, and then begins a new cursor, does not run that order's copy either.
+**Cost.** A host that was down when an order came, and then begins a new cursor, does not run that order's copy either. The first order with an id waits for the node to read its whole log once. With 102,000 orders and 200 MB of log in memory, on a busy machine, a new cursor's first order took 0.18 and 0.27 s, where release 0.4.0 took 0.02 and 0.07 s. A long log on disk was not measured.
 
 **Test.** `sim --apply` now erases or restores a host between an order and its copy, and holds every cursor to what earlier ones have run. Without the fix, seeds 8, 13 and 15 are among those that fail. `CursorFiles` in `tests/appliers/cursor_files_test.cc` covers the archive.

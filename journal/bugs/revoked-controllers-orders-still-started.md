@@ -12,5 +12,6 @@ Once a successor has published, the node knows only an upper bound for the range
 **What is left.** Orders need no quorum, so a node that has yet to learn of the revocation runs what it has. Subscribers still get these orders.
 
 **Cost.** If no good seq is named, or the sentinels cannot confirm it, the controller's honest orders that have yet to start fail too.
+The question to the daemon adds about 0.4 ms to a lone job. On a busy machine the medians from publish to program were 6.0, 5.7 and 6.2 ms before, and 6.3, 6.0 and 6.7 ms after. A backlog of 2,000 orders took 5.6 to 8.8 s before, and 6.8 to 7.5 s after.
 
 **Test.** `Orders` in `tests/cluster/test_apply_in_a_revocation.py`. `sim --apply` also requires that no `apply` which starts after a fence begins an order from before it.
