@@ -224,7 +224,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (total_.history > 0 && most >= size) {
-    waiting_[id].waits_for_young = !store_.evict_next();
+    waiting_[id].waits_for_young = !store_.evict_next(BlobStore::Rival::kBlob);
     try_at_ = waiting_[id].waits_for_young ? now_ + kRetryInterval : now_;
   } else {
     refuse(id,
@@ -269,7 +269,7 @@ void Allocator::review(uint64_t free_bytes) {
   const bool lacks_room = is_short || total_.all - total_.unnamed > half;
   evict_at_ = lacks_room ? std::min(evict_at_, now_ + kRetryInterval) : Time::max();
   if (now_ < evict_at_) return;
-  if (store_.evict_next()) {
+  if (store_.evict_next(BlobStore::Rival::kOtherFiles)) {
     review_at_ = {};
   } else if (is_short && unpromised) {
     refuse(*unpromised, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "

@@ -10,6 +10,11 @@ constexpr Duration kRefusalPause = 2s;
 // Looking through the wanted blobs takes a small part of the time, however many there are.
 constexpr Duration kScanPausePerBlob = 10us;
 
+// All disks may have run short together. The nodes must then not wait for each other.
+bool is_still_dropped(const Blob& blob) {
+  return blob.was_displaced && blob.phase == Blob::kAbsent && blob.ticket == 0;
+}
+
 }  // namespace
 
 BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& disk, BlobHost& host,
@@ -73,7 +78,7 @@ bool BlobService::take(Port port, const BlobStatus& status) {
     BlobStatus answer{.id = status.id};
     const Blob* blob = store_.find(status.id);
     if (blob && blob->phase == Blob::kStored) answer.holding = BlobStatus::kAll;
-    if (!blob && origins_.contains(status.id.source) &&
+    if ((!blob || is_still_dropped(*blob)) && origins_.contains(status.id.source) &&
         store_.is_gone(status.id.source, status.seq)) {
       answer.holding = BlobStatus::kGone;
     }
@@ -427,6 +432,10 @@ Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
                       .marks = transfer.picker.marks(),
                       .gone_ports = {gone_ports(transfer, blob)}};
     for (ChunkNumber& mark : status.marks) mark = std::min(mark, transfer.released.value_or(mark));
+    if (is_still_dropped(blob)) {
+      status.holding = BlobStatus::kGone;
+      status.marks.clear();
+    }
     send(port, status);
   }
   while (links_.has_room(port)) {

@@ -75,7 +75,7 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   if (!first) return false;
   const BlobId id = first->first;
   bound_seqs(blobs_.at(id), last_seq(id.source));
-  evict(id);
+  evict(id, Rival::kOtherFiles);
   discard(id);  // Before start(), a file that no message names would otherwise stay.
   // Until now the disk may have had no room even for this.
   disk_.save_floor(id.source, floors_[id.source].saved);
@@ -112,7 +112,10 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
     if (is_young(blob)) blob.young_until = now + kLeastRetention;
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
-  for (auto& [source, floor] : floors_) floor.seq = std::min(floor.seq, last_seq(source));
+  for (auto& [source, floor] : floors_) {
+    floor.seq = std::min(floor.seq, last_seq(source));
+    floor.for_good = std::min(floor.for_good, floor.seq);
+  }
   for (auto& [source, time] : offered_at_) time = now;
   for (auto& [source, stream] : streams_) stream.last_missed = stream.newest;
   has_started_ = true;
@@ -163,7 +166,10 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
   if (!key && !blob.is_named() && blob.phase != Blob::kStored && seq <= floors_[id.source].seq) {
     note_missed(id.source, seq);
     blob.ticket = 0;
-    return update(found);
+    if (seq <= floors_[id.source].for_good) return update(found);
+    blob.was_displaced = true;
+  } else if (seq > blob.last_seq) {
+    blob.was_displaced = false;
   }
   if (blob.first_seq == Seq() || seq < blob.first_seq) blob.first_seq = seq;
   if (seq > blob.known_seq) blob.young_until = now_ + kLeastRetention;
@@ -341,16 +347,20 @@ void BlobStore::give_up(BlobId id) {
 }
 
 // This is the only way in which a stored blob that a message names is deleted for good.
-void BlobStore::evict(BlobId id) {
+void BlobStore::evict(BlobId id, Rival rival) {
   INVARIANT(blobs_.at(id).is_history());
+  const Seq for_good = floors_[id.source].for_good;
   forget(id);
+  if (rival == Rival::kOtherFiles) floors_[id.source].for_good = for_good;
 }
 
 void BlobStore::forget(BlobId id) {
   const auto found = blobs_.find(id);
   Blob& blob = found->second;
   Floor& floor = floors_[id.source];
-  floor.seq = std::max(floor.seq, blob.known_seq > Seq() ? blob.known_seq : blob.last_seq);
+  floor.for_good =
+      std::max(floor.for_good, blob.known_seq > Seq() ? blob.known_seq : blob.last_seq);
+  floor.seq = std::max(floor.seq, floor.for_good);
   // Otherwise a start would find the message without its file, and wait for it in vain.
   if (blob.phase == Blob::kStored) save_floor(id.source);
   if (blob.phase != Blob::kStored) note_missed(id.source, blob.last_seq);
@@ -364,10 +374,10 @@ bool BlobStore::is_young(const Blob& blob) const {
   return blob.phase == Blob::kStored && now_ < blob.young_until;
 }
 
-bool BlobStore::evict_next() {
+bool BlobStore::evict_next(Rival rival) {
   const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
   if (!first || is_young(first->second)) return false;
-  evict(first->first);
+  evict(first->first, rival);
   return true;
 }
 
@@ -408,6 +418,12 @@ Seq BlobStore::floor(Source source) const {
 
 bool BlobStore::is_gone(Source source, Seq seq) const {
   return seq > Seq() && (seq <= floor(source) || host_.has_trimmed(source, seq));
+}
+
+bool BlobStore::is_gone_for_good(Source source, Seq seq) const {
+  const auto found = floors_.find(source);
+  return seq > Seq() && ((found != floors_.end() && seq <= found->second.for_good) ||
+                         host_.has_trimmed(source, seq));
 }
 
 void BlobStore::step(Time now) {

@@ -62,6 +62,7 @@ struct Blob {
   bool is_suspect = false;   // it is stored, but must be verified before this node vouches for it
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
+  bool was_displaced = false;  // other files have taken its room once, and a reader wants it back
   // An earlier run has left its files unfinished, and they have yet to be searched for chunks.
   bool is_left_over = false;
   // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
@@ -116,7 +117,7 @@ class BlobStore {
   // Before all else: a complete blob that the disk has, an unfinished one, and a saved floor.
   void restore(const FoundBlob& found);
   void restore_unfinished(const BlobId& id);
-  void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
+  void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor, floor}; }
   // For a log that has no room to open, once all messages and all state have been noted. It deletes
   // the first blob that may give way, and waits for that. False if history takes no more than
   // `spare_bytes`, or if all of it is young.
@@ -152,8 +153,9 @@ class BlobStore {
   void give_up(BlobId id);
 
   // Deletes the first history to give way, which no lapsed blob is. False if there is none, or if
-  // that is young.
-  bool evict_next();
+  // that is young. What gives way to other files is fetched again if a reader asks for it.
+  enum class Rival : uint8_t { kBlob, kOtherFiles };
+  bool evict_next(Rival rival);
   // Whether it is stored, and its readers have not had their time, which passes only while the node
   // runs. No lack of room deletes such a blob, since all disks may be running low together.
   bool is_young(const Blob& blob) const;
@@ -169,8 +171,11 @@ class BlobStore {
   Blob* find(const BlobId& id);
   // Those that are offered, lacking or suspect.
   const std::set<BlobId>& pending() const { return pending_; }
-  // Whether a blob of that message which is not here never will be.
+  // Whether a blob of that message which is not here has been dropped, so that no neighbour should
+  // wait for it.
   bool is_gone(Source source, Seq seq) const;
+  // And whether it never will be here again.
+  bool is_gone_for_good(Source source, Seq seq) const;
   // The seq of the source's last message that has been noted.
   Seq newest(Source source) const;
   // Whether this node's word on the blob's offer would be true once the blob is stored. After the
@@ -188,6 +193,7 @@ class BlobStore {
   struct Floor {
     Seq seq;
     Seq saved;
+    Seq for_good;  // it leaves out what has given way to other files in this run
   };
 
   struct Stream {
@@ -203,7 +209,7 @@ class BlobStore {
   void update(Blobs::iterator blob);
   void remove_files(const BlobId& id, const Blob& blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
-  void evict(BlobId id);
+  void evict(BlobId id, Rival rival = Rival::kBlob);
   void forget(BlobId id);
   void lapse_offers();
   void trim_history();

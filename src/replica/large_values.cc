@@ -92,7 +92,7 @@ read::ValueAvailability LargeValues::find_value(const Entry& entry, Seq seq, con
   using enum read::ValueAvailability::Kind;
   const blobs::BlobId id{entry.source(), ref};
   const blobs::Blob* blob = store_.find(id);
-  if ((!blob || !blob->is_named()) && !store_.is_gone(id.source, seq)) {
+  if ((!blob || !blob->is_named()) && !store_.is_gone_for_good(id.source, seq)) {
     note_message(id, entry.index(), seq, std::nullopt);
     blob = store_.find(id);
   }

@@ -311,6 +311,50 @@ TEST(LowDisk, GivesUpThePiecesOfAnOrderAndFetchesItOnceThereIsRoom) {
   EXPECT_TRUE(torus.run(1min, [&] { return torus[4].holds(id_of(order)); }));
 }
 
+// Other files take the order's room on these nodes and then go, and a reader on each asks for it.
+void displace_and_ask(Torus& torus, const Value& order, const std::vector<uint32_t>& nodes) {
+  ASSERT_EQ(torus.publish(0, order), "");
+  torus.run(1s);
+  for (const uint32_t node : nodes) squeeze(torus[node], MiB);
+  torus.run(2 * kLeastRetention);
+  for (const uint32_t node : nodes) {
+    ASSERT_EQ(torus[node].disk.used(), 0);
+    squeeze(torus[node], 100 * MiB);
+    torus[node].store->note_message(id_of(order), Seq(1), std::nullopt, /*is_revoked=*/false);
+  }
+}
+
+TEST(LowDisk, FetchesAnOrderAgainThatHasGivenWayToOtherFiles) {
+  Torus torus("3x3");
+  const Value order(4 * MiB, 1);
+  displace_and_ask(torus, order, {3, 4, 5});
+  EXPECT_TRUE(torus.run(5s, [&] { return torus.all_hold(id_of(order)); }));
+}
+
+TEST(LowDisk, WaitsForNoOrderThatHasGivenWayOnEveryNode) {
+  Torus torus("3x3");
+  displace_and_ask(torus, Value(4 * MiB, 1), {0, 1, 2, 3, 4, 5, 6, 7, 8});
+  torus.run(2s);
+  for (Member& member : torus.members) {
+    EXPECT_TRUE(member.store->blobs().empty());
+    EXPECT_TRUE(member.store->is_gone_for_good(Source(0), Seq(1)));
+  }
+}
+
+// See journal/bugs/full-disk-cost-waiting-orders.md.
+TEST(KnownIssue, AnOrderThatHasGivenWayIsFetchedAgainAfterARestart) {
+  Torus torus("3x3");
+  ASSERT_EQ(torus.publish(0, Value(4 * MiB, 1)), "");
+  torus.run(1s);
+  squeeze(torus[4], MiB);
+  torus.run(2 * kLeastRetention);
+  squeeze(torus[4], 100 * MiB);
+  torus.kill(4);
+  torus.start(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(torus[4].store->is_gone_for_good(Source(0), Seq(1))),
+                          "is_gone_for_good");
+}
+
 TEST(LowDisk, RefusesAPublishWhoseUploadIsUnfinished) {
   Torus torus("3x3");
   const auto outgoing = torus[0].outbox->begin(8 * MiB, {}, /*must_settle=*/false, torus.now);
