@@ -17,9 +17,11 @@ The pages are dropped 5 s after the last such read. Until then they are clean, s
 
 ## Reading only what is needed (`Store::is_at_hand_in_stream`)
 
-A subscriber wants every source, so the log still reads ahead along the file for it. A neighbour wants some sources, and of the others every n-th digest. For it the log reads ahead along that one source, in its stride. The sentinels' positions need one record each.
+A subscriber wants every source, so the log still reads ahead along the file for it. A neighbour wants some sources, and of the others every n-th digest. For it the log can read ahead along that one source, in its stride. The sentinels' positions need one record each.
 
 All requests share one queue of 1 MiB, or 256 KiB while commits are slow. The trials showed why: unbounded, exact reads put the neighbours 10 s behind. Bytes that the kernel still has take no room in that queue. A record counts as there only if no request for any part of it is still under way, since its first and last blocks may have come with other records.
+
+**Our first version always read like that, and lost messages.** A model that had not written it gave the neighbours disks of 150 operations a second. A return then took 30 s in place of 2.8, and under load the node fell past retention. No fixed rule fits both disks: one operation is worth 13 KB on the first, and a megabyte on the second. So `ReadOrder` reads whole stretches, as before, and tries single records only while those come at less than twice the load. It goes back at once if the disk then moves much less. That is a feedback loop, which we would rather not have; both disks are in its tests. Our first measure for it counted only the reads, and gave up good trials while the commits were making up for lost time.
 
 Digests in the index would spare the votes all reads. That needs a new format, and was not needed for these cases.
 
@@ -29,7 +31,7 @@ The balancer now also acts while the disk or the cores hold the node up. [An ear
 
 ## Results
 
-Each row is three runs of each version in turn, with three cases side by side on 32 cores. The load is 3,000 orders of 2 KB a second, and the logs last about 12 s, or 30 s for the return. The hypervisor took a tenth of the cores in most runs, and the rig gave no verdict for five runs for that reason. Their figures are counted here.
+These are of the version before `ReadOrder`. Each row is three runs of each version in turn, with three cases side by side on 32 cores. The load is 3,000 orders of 2 KB a second, and the logs last about 12 s, or 30 s for the return. The hypervisor took a tenth of the cores in most runs, and the rig gave no verdict for five runs for that reason. Their figures are counted here.
 
 | case | 0.4.0 | now |
 |---|---|---|

@@ -10,7 +10,7 @@
 
 - The values go in the order of the log, and are asked of the disk ahead of time (`keeper_saving.cc`).
 - A chore's files are all written before the first is synced.
-- The log does not wait while what it holds back fits into 64 KiB for each unsaved value. The manual has always given each key that much beyond `retain_bytes`. On a nearly full disk it still waits.
+- The log does not wait while what it holds back fits into 64 KiB for each unsaved value. The manual has always given each key that much beyond `retain_bytes`. The disk must have that room twice, since the files come before the segments go. Our first version forgot that, and `test_value_own_offer.py` ran out of disk.
 - A round no longer waits for all of its values, or each deletion would hold the log back for three such waits.
 
 Faster saving alone could not have been enough. In that case three quarters of the values outlive the log, so writing them twice and reading them once takes more than the disk has. A log that lasts a few seconds longer saves hardly any.

@@ -247,6 +247,7 @@ bool SegmentedLog::is_roll_due(WallTime now) const {
 
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   now = clock_.from_callers(now);
+  reader_.note_turn(now, committed_bytes_);
   if (committing_ || !writer_) return nullptr;
   note_wait_for_state(now);
   rewrite_piece();
@@ -338,6 +339,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
 std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   if (!manager_ || doing_chore_) return nullptr;
   now = clock_.from_callers(now);
+  reader_.note_turn(now, committed_bytes_);
   // Until a later group follows it, recovery may take the opening for torn and go back to the
   // segments before it. So they stay as they are, and no file follows it.
   const bool wants_next =

@@ -155,13 +155,21 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
   return count;
 }
 
+// The room that the unsaved values have beyond the log's limit. The log may use it only if the disk
+// has it twice, since the files come before the segments go.
+uint64_t SegmentedLog::lent_by_state() const {
+  const uint64_t bytes = options_.unsaved_values ? options_.unsaved_values() * kMaxDataBytes : 0;
+  const bool is_short =
+      room_bytes_ && retention_.is_near_end_of_room(disk_bytes() + 2 * bytes, *room_bytes_);
+  return is_short ? 0 : bytes;
+}
+
 // It looks a segment ahead, because a trim that is missed is made up only when the next one begins.
 // A single commit can double a log that is smaller than the backlog, so to hold up deliveries would
 // not keep such a log to its limit. It waits only if its disk is nearly full.
 void SegmentedLog::note_wait_for_state(WallTime now) {
-  const bool is_short_of_room =
-      room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_);
-  const bool may_wait = disk_bytes() > kLogBacklogBytes || is_short_of_room;
+  const bool may_wait = disk_bytes() > kLogBacklogBytes ||
+                        (room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_));
   const size_t due = may_wait ? retention_.next_surplus(segments_, now) : 0;
   // To ask about every source takes longer than the rest of a small commit. While the same segments
   // are due, the answer seldom turns bad, and the trim itself asks again.
@@ -171,9 +179,8 @@ void SegmentedLog::note_wait_for_state(WallTime now) {
   if (std::exchange(last_state_check_, question) == question && !waits_for_state_) return;
   uint64_t held_back_bytes = 0;
   for (size_t i = without_unsaved_state(due); i < due; ++i) held_back_bytes += segments_[i].bytes;
-  const bool may_borrow = held_back_bytes > 0 && !is_short_of_room && options_.unsaved_values;
-  const uint64_t lent_bytes = may_borrow ? options_.unsaved_values() * kMaxDataBytes : 0;
-  const bool waited = std::exchange(waits_for_state_, held_back_bytes > lent_bytes);
+  const bool waited =
+      std::exchange(waits_for_state_, held_back_bytes > 0 && held_back_bytes > lent_by_state());
   // Those who found the log congested look again after a commit.
   if (waited && !waits_for_state_) wake_readers(streams_.begin()->first);
 }

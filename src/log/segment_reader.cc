@@ -103,14 +103,29 @@ bool SegmentReader::read_ahead(const Segments& segments, Location location) {
   return open_file && ask_once(*open_file, blocks_of(segments, location), /*is_needed=*/false);
 }
 
-// The stretch ends on a whole request, so that the requests stay large as a reader moves on.
-void SegmentReader::read_ahead_in_file(const Segments& segments, Location location) {
-  constexpr uint32_t kRequestBytes = kRequestBlocks * kBlockBytes;
-  uint32_t end = location.offset / kRequestBytes * kRequestBytes + kReadAheadBlocks * kBlockBytes;
-  if (durable_end_ && durable_end_->segment == location.segment)
-    end = std::min(end, durable_end_->offset);
-  if (end > location.offset)
-    read_ahead(segments, {location.segment, location.offset, end - location.offset});
+// The stretch is of whole requests, so that they stay large wherever the readers are.
+bool SegmentReader::read_ahead_in_file(const Segments& segments, Location location) {
+  OpenFile* open_file = open(location.segment);
+  if (!open_file) return true;
+  const Blocks record = blocks_of(segments, location);
+  const bool is_last = durable_end_ && durable_end_->segment == location.segment;
+  const uint32_t bytes = is_last ? durable_end_->offset : segment(segments, location.segment).bytes;
+  const auto last = static_cast<uint32_t>(round_up_to_block(bytes) / kBlockBytes);
+  const uint32_t first = record.first / kRequestBlocks * kRequestBlocks;
+  const uint32_t needed = (record.end + kRequestBlocks - 1) / kRequestBlocks * kRequestBlocks;
+  if (!ask_once(*open_file, {first, std::min(needed, last)}, /*is_needed=*/true)) return false;
+  ask_once(*open_file, {needed, std::min(first + kReadAheadBlocks, last)}, /*is_needed=*/false);
+  return true;
+}
+
+bool SegmentReader::is_at_hand_in_file(const Segments& segments, Location location) {
+  return read_ahead_in_file(segments, location) ? is_at_hand(segments, location)
+                                                : is_out_of_patience();
+}
+
+void SegmentReader::note_turn(WallTime now, uint64_t written_bytes) {
+  note_arrivals();
+  order_.note_turn(now, !under_way_.empty(), arrived_blocks_ * kBlockBytes, written_bytes);
 }
 
 bool SegmentReader::ask_once(OpenFile& open, Blocks blocks, bool is_needed) {
@@ -137,7 +152,7 @@ void SegmentReader::ask(OpenFile& open, Blocks blocks) {
 
 // The oldest request's last byte is asked for again, in case it has come and gone unseen. On some
 // kernels, Debian 12's among them, looking for it starts no read.
-bool SegmentReader::has_room(bool is_needed) {
+void SegmentReader::note_arrivals() {
   for (; !under_way_.empty(); under_way_.pop_front()) {
     const auto& [file, blocks] = under_way_.front();
     if (const uint64_t last = (blocks.end - 1) * kBlockBytes; !file->is_cached(last)) {
@@ -145,7 +160,12 @@ bool SegmentReader::has_room(bool is_needed) {
       break;
     }
     blocks_under_way_ -= blocks.end - blocks.first;
+    arrived_blocks_ += blocks.end - blocks.first;
   }
+}
+
+bool SegmentReader::has_room(bool is_needed) {
+  note_arrivals();
   const size_t blocks = giving_way_ ? kFewestBlocks : kReadAheadBlocks;
   if (is_needed)
     return blocks_under_way_ < blocks + kFewestBlocks && under_way_.size() < kMostRequests;

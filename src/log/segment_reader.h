@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "log/entry_index.h"
+#include "log/read_order.h"
 #include "log/segment.h"
 
 namespace toruscast {
@@ -22,8 +23,13 @@ class SegmentReader {
   bool is_at_hand(const Segments& segments, Location location);
   // Asks for these bytes too. False if enough is under way.
   bool read_ahead(const Segments& segments, Location location);
-  // Asks for the record and all that follows it in its file, for a reader of every source.
-  void read_ahead_in_file(const Segments& segments, Location location);
+  // The same two, but they ask for the stretch of the file that begins about there.
+  bool is_at_hand_in_file(const Segments& segments, Location location);
+  bool read_ahead_in_file(const Segments& segments, Location location);
+
+  // Call it in each turn, with the bytes that have been committed so far.
+  void note_turn(WallTime now, uint64_t written_bytes);
+  const ReadOrder& order() const { return order_; }
 
   // After a read has failed: false if that was only because the file cannot be opened just now.
   bool is_damage(SegmentNumber number);
@@ -58,6 +64,7 @@ class SegmentReader {
   // False unless all of them have now been asked for.
   bool ask_once(OpenFile& open, Blocks blocks, bool is_needed);
   void ask(OpenFile& open, Blocks blocks);
+  void note_arrivals();
   bool has_room(bool is_needed);
   void forget_requests_of_closed_files();
   // Counts a question whose answer is no. True if a read is to be let through all the same.
@@ -69,6 +76,8 @@ class SegmentReader {
   Bytes buffer_;
   std::deque<Request> under_way_;  // oldest first
   size_t blocks_under_way_ = 0;
+  uint64_t arrived_blocks_ = 0;
+  ReadOrder order_;
   std::optional<Location> durable_end_;
   uint64_t reads_ = 0;
   uint32_t misses_ = 0;

@@ -74,11 +74,11 @@ EntryPtr SegmentedLog::read(Source source, Index index) {
 bool SegmentedLog::is_at_hand(Source source, Index index) {
   const std::optional<Place> place = try_find(source, index);
   if (!place || !place->on_disk) return place.has_value();
-  reader_.read_ahead_in_file(segments_, *place->on_disk);
-  return reader_.is_at_hand(segments_, *place->on_disk);
+  return reader_.is_at_hand_in_file(segments_, *place->on_disk);
 }
 
 bool SegmentedLog::is_at_hand_in_stream(Source source, Index index, int stride) {
+  if (!reader_.order().reads_single_records()) return is_at_hand(source, index);
   const std::optional<Place> place = try_find(source, index);
   if (!place || !place->on_disk) return place.has_value();
   if (reader_.is_at_hand(segments_, *place->on_disk)) return true;

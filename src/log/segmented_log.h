@@ -210,6 +210,7 @@ class SegmentedLog final : public Log {
 
   void note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes);
   uint64_t spare_bytes_to_free(uint64_t own_bytes) const;
+  uint64_t lent_by_state() const;
   void note_wait_for_state(WallTime now);
   bool is_disk_full() const;
   void note_durable(Location end);

@@ -76,7 +76,7 @@ class Store {
   // sources that were logged after it: ask again soon.
   virtual bool is_at_hand(Source, Index) = 0;
   // The same for a reader of this source alone, who will go on in steps of `stride` entries, or
-  // wants no more if that is 0. No other entry is fetched.
+  // wants no more if that is 0. A slow disk is then spared the other entries.
   virtual bool is_at_hand_in_stream(Source source, Index index, int /*stride*/) {
     return is_at_hand(source, index);
   }

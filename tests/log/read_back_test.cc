@@ -23,6 +23,7 @@ class QueuedDisk final : public ForwardingDisk {
   Seconds occupy(Seconds time) { return free_at = std::max(free_at, now) + time; }
 
   double bytes_per_s = 1e9;
+  Seconds seek_time{};  // of each read
   Seconds now{};
   Seconds free_at{};
   std::map<uint64_t, Seconds> cached_at;  // by block
@@ -37,8 +38,10 @@ class QueuedDisk final : public ForwardingDisk {
       return std::views::iota(offset / kBlockBytes, (offset + size - 1) / kBlockBytes + 1);
     }
     void prefetch(uint64_t offset, uint64_t size) override {
+      bool is_new = true;
       for (const uint64_t block : blocks(offset, size)) {
         if (disk.cached_at.contains(block)) continue;
+        if (std::exchange(is_new, false)) disk.occupy(disk.seek_time);
         disk.cached_at[block] = disk.occupy(Seconds(kBlockBytes / disk.bytes_per_s));
         disk.bytes_read += kBlockBytes;
       }
@@ -133,6 +136,29 @@ class ReadBack : public LogTest, public testing::WithParamInterface<double> {
     return lag() <= Seconds(0.2);
   }
 
+  // The neighbour has missed 8 s. It takes two of the sources from this node, and every eighth vote
+  // of the others. Returns the bytes of those entries.
+  uint64_t supply_a_neighbour(Seconds patience) {
+    has_subscriber = false;
+    run(8s);
+    const Index end = log->next(cursors.back().source);
+    std::vector<Index> next(kSources, Index(1));
+    uint64_t needed_bytes = 0;
+    for (const Seconds until = queued.now + patience; queued.now < until; turn()) {
+      for (uint32_t i = 0; i < kSources; ++i) {
+        const Source source = cursors[i].source;
+        const int stride = i < 2 ? 1 : 8;
+        for (; next[i] < end && log->is_at_hand_in_stream(source, next[i], stride);
+             next[i] = next[i] + stride) {
+          needed_bytes += log->read(source, next[i])->bytes().size();
+        }
+      }
+      if (std::ranges::min(next) >= end) return needed_bytes;
+    }
+    ADD_FAILURE() << "the neighbour has not caught up in " << patience.count() << " s";
+    return needed_bytes;
+  }
+
   QueuedDisk queued{disk};
   std::vector<Cursor> cursors;
   bool has_subscriber = true;
@@ -169,26 +195,18 @@ TEST_P(ReadBack, TheKernelsCacheIsLeftToOthersOnceNoReaderIsBehind) {
   EXPECT_TRUE(queued.cached_at.empty());
 }
 
-// It supplies two of the sources to a neighbour that returns, and every eighth vote of the others.
 TEST_P(ReadBack, ANeighbourCostsLittleMoreThanTheEntriesThatItNeeds) {
-  has_subscriber = false;
-  run(8s);
-  const Index end = log->next(cursors.back().source);
-  std::vector<Index> next(kSources, Index(1));
-  uint64_t needed_bytes = 0;
-  for (int turns = 0; std::ranges::min(next) < end; ++turns) {
-    ASSERT_LT(turns, 2000);
-    for (uint32_t i = 0; i < kSources; ++i) {
-      const Source source = cursors[i].source;
-      const int stride = i < 2 ? 1 : 8;
-      for (; next[i] < end && log->is_at_hand_in_stream(source, next[i], stride);
-           next[i] = next[i] + stride) {
-        needed_bytes += log->read(source, next[i])->bytes().size();
-      }
-    }
-    turn();
-  }
+  const uint64_t needed_bytes = supply_a_neighbour(20s);
   EXPECT_LT(queued.bytes_read, 2 * needed_bytes);
+  EXPECT_EQ(queued.blocking_reads, 0);
+}
+
+// One operation takes as long as a megabyte, as on a spinning disk. The 8 s of load have 375
+// stretches of the size that the log asks for, and the neighbour needs 650 single records.
+TEST_P(ReadBack, ANeighbourCostsFewOperationsOnADiskThatIsShortOfThose) {
+  queued.bytes_per_s = 100e6 * GetParam();
+  queued.seek_time = 7ms;
+  supply_a_neighbour(3.5s);
   EXPECT_EQ(queued.blocking_reads, 0);
 }
 
