@@ -39,6 +39,7 @@ Result<bool> BlobCopy::try_to_advance(uint64_t uncounted_bytes, Time now) {
   }
   if (outgoing_->phase == Outgoing::kUploading && !written_) {
     written_ = std::make_shared<std::optional<blobs::BlobDisk::Write>>();
+    copied_version_ = blob ? blob->stored_version : 0;
     parts_.disk->copy(original_, outgoing_->id,
                       [written = written_](auto outcome) { *written = std::move(outcome); });
   }
@@ -46,7 +47,9 @@ Result<bool> BlobCopy::try_to_advance(uint64_t uncounted_bytes, Time now) {
     const blobs::BlobDisk::Write& outcome = **written_;
     if (!outcome.error.empty()) return fail("a large value cannot be copied: {}", outcome.error);
     if (!outcome.is_authentic) {
-      if (is_here) parts_.store->discard(original_);
+      // The original may have been fetched again since the disk has read it.
+      if (parts_.store->is_still_stored(original_, copied_version_))
+        parts_.store->discard(original_);
       return fail("a large value of source {} is damaged here, and is being fetched again",
                   original_.source);
     }

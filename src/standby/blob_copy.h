@@ -37,6 +37,7 @@ class BlobCopy {
   std::shared_ptr<blobs::Outgoing> outgoing_;
   std::shared_ptr<const blobs::Outgoing> sent_;
   std::shared_ptr<std::optional<blobs::BlobDisk::Write>> written_;  // null until the disk is asked
+  uint64_t copied_version_ = 0;  // the original's `stored_version` at that time
   bool is_over_limit_ = false;
   std::string error_;
   Time retry_at_;
