@@ -107,6 +107,7 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
                                                              quorum_options_.has_lost_disk);
   }
   results::RecordFile::Options of_marks{"version-marks", 0, /*syncs_per_s=*/1};
+  of_marks.counts_from_any_node = true;
   results::RecordFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
   if (options_.manifests) {
     of_marks.former_ids = of_trims.former_ids =

@@ -18,15 +18,15 @@ Digest owner_digest(const Settings& settings, uint64_t epoch, NodeId node) {
   return sha256(FixedBuffer<44>(settings.cluster, epoch, node).bytes());
 }
 
-Digest checksum(const Digest& owner, ByteSpan records) {
-  return sha256(FixedBuffer<64>(owner, sha256(records)).bytes());
+Digest checksum(const Digest& owner, const Digest& of_records) {
+  return sha256(FixedBuffer<64>(owner, of_records).bytes());
 }
 
 // A batch is the format's number, the checksum, the records, and zeros to the end of the block.
 Bytes encode_batch(const Digest& owner, ByteSpan records) {
   Bytes bytes;
   bytes.reserve(batch_bytes(records));
-  Writer{bytes}(kFormat, checksum(owner, records), records);
+  Writer{bytes}(kFormat, checksum(owner, sha256(records)), records);
   return bytes;
 }
 
@@ -78,8 +78,19 @@ RecordFile::RecordFile(Disk& disk, RecordStore& store, const Settings& settings,
     Digest hash{};
     ByteSpan records;
     in(format, hash, records);
-    const auto has_written = [&](const Digest& owner) { return hash == checksum(owner, records); };
-    if (!in.ok() || format != kFormat || std::ranges::none_of(owners, has_written)) return;
+    if (!in.ok() || format != kFormat) return;
+    const auto has_written = [&, of_records = sha256(records)](const Digest& owner) {
+      return hash == checksum(owner, of_records);
+    };
+    const auto has_node_written = [&](uint32_t node) {
+      return has_written(owner_digest(settings, settings.epoch, NodeId(node)));
+    };
+    if (std::ranges::none_of(owners, has_written) &&
+        !(options_.counts_from_any_node &&
+          std::ranges::any_of(std::views::iota(0u, settings.shape.nodes()), has_node_written)))
+      return;
+    // Such a file is written again under this node's present id, so that it can be passed on.
+    if (options_.counts_from_any_node && !has_written(owner_)) saved_version_ = UINT64_MAX;
     store.replay(records);
     offset += batch_bytes(records);
   }

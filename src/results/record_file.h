@@ -24,6 +24,8 @@ class RecordFile {
     // The epoch and id that this host had before each renumbering, if its file of then still
     // counts.
     std::vector<std::pair<uint64_t, NodeId>> former_ids;
+    // Its records hold for every node, so a file that was seeded from another node counts too.
+    bool counts_from_any_node = false;
   };
 
   static Options for_results() { return {"results", kMaxFileBytes, 10}; }

@@ -11,7 +11,7 @@ from test_renumbering import RenumberingTest
 
 
 class Retry(RenumberingTest):
-    def test_also_after_a_renumbering_and_a_reimage(self) -> None:
+    def test_also_after_a_renumbering_seeding_and_a_reimage(self) -> None:
         controller = self.nodes[0]
 
         def restart_with_a_short_log(nodes: list) -> None:
@@ -44,6 +44,13 @@ class Retry(RenumberingTest):
         for node in self.nodes:
             self.push(node)
         restart_with_a_short_log(self.nodes)
+        self.assertEqual(put("table", "--id", "replaced"), replaced)
+
+        donor = self.nodes[13]
+        donor.wait_ready()
+        stop([controller, donor], signal.SIGTERM)
+        (controller.data / "version-marks").write_bytes((donor.data / "version-marks").read_bytes())  # as in seeding
+        restart_with_a_short_log([controller, donor])
         self.assertEqual(put("table", "--id", "replaced"), replaced)
 
         stop([controller])

@@ -1,7 +1,7 @@
 // A takeover's copy of a large value. See journal/confirming-large-values.md.
 #include "standby/table_copy.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/blobs/torus.h"
 #include "tests/state/rig.h"
@@ -85,6 +85,28 @@ TEST_F(LargeValueCopy, IsMadeAgainIfTheNodesNoLongerConfirmIt) {
   torus.log_message(id, /*key=*/1);
   ASSERT_TRUE(ends(Seq(2)));
   EXPECT_GE(holders(), sentinel_quorum(torus.shape));
+}
+
+TEST(BlobCopy, DoesNotDiscardAnOriginalThatWasFetchedAgainSinceItReadTheDamage) {
+  blobs::Torus torus{"3x3"};
+  const blobs::Value value{MiB, 1};
+  const blobs::BlobId original{state::kKeeping, value.ref};
+  blobs::Member& member = torus[0];
+  ASSERT_EQ(torus.publish(state::kKeeping.value, value, /*key=*/1), "");
+  ASSERT_TRUE(torus.run(1min, [&] { return member.holds(original); }));
+  member.disk.files.at(original).data[0] ^= 1;
+  BlobCopy copy({&*member.store, &*member.outbox, &member.disk}, original, {2});
+  // The disk first makes the copy's file, and then fills it.
+  for (int job = 0; job < 2; ++job) {
+    ASSERT_EQ(copy.advance(0, torus.now), false);
+    torus.run(1s);
+  }
+  member.store->discard(original);
+  ASSERT_TRUE(torus.run(1min, [&] { return member.holds(original); }));
+  const Result<bool> outcome = copy.advance(0, torus.now);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error(), testing::HasSubstr("damaged"));
+  EXPECT_EQ(member.store->find(original)->phase, blobs::Blob::kStored);
 }
 
 }  // namespace
