@@ -6,8 +6,8 @@
 
 **Cause.** keep-routes counted on each start of `apply` to hand the table over. It does not for one that has expired, or that a second controller has published too.
 
-**Fix.** install-routes leaves a copy of what it has installed, which any later try at that table removes. If a restart of `apply` has not mended the loss, keep-routes installs that copy.
+**Fix.** install-routes leaves a copy of what it has installed, which any later try at that table removes. If a restart of `apply` has not mended the loss, keep-routes installs that copy, provided that `get` still gives that very message. The first version did not ask, and a second model showed that it put a revoked controller's routes back after an operator had removed them.
 
 **Cost.** If the copy of an expired table cannot be installed either, only the unit's log says so.
 
-**Test.** `test_a_table_that_has_expired_since_it_was_installed_comes_back_too` in `tests/cluster/test_kept_routes.py`.
+**Test.** `test_a_table_that_has_expired_since_it_was_installed_comes_back_too` and `RevokedRoutes` in `tests/cluster/test_kept_routes.py`.

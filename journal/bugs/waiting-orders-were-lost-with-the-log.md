@@ -10,6 +10,8 @@
 
 The files are not synced, since the log still has an order when its file is written. Each has a checksum that covers the cursor's secret. One file for all orders lost, because it would need compaction, and a large value must be a file of its own anyway.
 
-**Cost.** Up to 4 GiB beside the cursor. `apply` starts nothing while it copies a large value. An `apply` that is away for longer than retention still has a gap, and its waiting orders go with that.
+A second model found two faults in the first version. It copied large values at once and spared only 64 MiB, so on a shared disk the daemon refused later values. A large value is now copied once the node has deleted it, and the copies take a quarter of the free room at most. It also threw a saved order away under `--accept-gaps`, if the log had turned over during the stop.
+
+**Cost.** Up to 4 GiB beside the cursor. `apply` starts nothing while it copies a large value. An `apply` that is away for longer than retention still has a gap, and runs its saved orders only with `--accept-gaps`.
 
 **Test.** `TrimmedJobs` in `tests/cluster/test_waits_across_restarts.py`.

@@ -313,7 +313,9 @@ bool OrderReader::is_job(const client::Message& order) const {
 bool OrderReader::recover_waiting_orders(const reply::Gap& gap) {
   const Source source = gap.source;
   Place& place = cursor_.places.at(source);
-  const bool is_same_stream = proven_.contains(source) && !gap.is_of_earlier_epoch.value;
+  // With --accept-gaps the operator takes the stream for the cursor's, though nothing shows that.
+  const bool is_same_stream =
+      (proven_.contains(source) || options_.accept_gaps) && !gap.is_of_earlier_epoch.value;
   for (auto seq = first_to_run_again(source, gap.first); is_same_stream && seq && *seq <= gap.last;
        seq = first_to_run_again(source, *seq + 1)) {
     if (queue_.is_full()) return false;

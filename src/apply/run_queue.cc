@@ -1,5 +1,7 @@
 #include "apply/run_queue.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -18,6 +20,13 @@ constexpr size_t kMostWaitingFiles = 256;
 // So many fit beside the most jobs, if `apply` may not have more than the usual 1,024 open.
 constexpr size_t kFewWaitingFiles = 60;
 constexpr size_t kOwnFiles = 64;
+
+// A copy of a large value takes much room, and so is put off until the node has deleted its file.
+bool is_kept_by_node(const RunQueue::Run& order) {
+  struct stat about {};
+  const auto& file = order.delivery.message.file;
+  return file && ::fstat(file->fd(), &about) == 0 && about.st_nlink > 0;
+}
 
 // Finds the held orders in one pass over the runs that wait.
 class HeldOrders {
@@ -172,7 +181,7 @@ void RunQueue::save_waiting_orders(bool is_last) {
   const auto save = [&](const Run& run) {
     if (!run.is_order()) return;
     waiting_at_last_save_.insert(run.name());
-    if (is_last || before.contains(run.name())) files_.save(run);
+    if (is_last || (before.contains(run.name()) && !is_kept_by_node(run))) files_.save(run);
   };
   for (const RunPtr& run : waiting_) save(*run);
   for (const auto& [id, run] : set_aside_) save(run);

@@ -20,6 +20,8 @@ constexpr std::string_view kSuccessesExtension = ".after";
 constexpr uint64_t kMostSavedBytes = 4096 * uint64_t{MiB};
 // `apply` stops if it cannot save its cursor, which is on the same disk.
 constexpr uint64_t kSparedDiskBytes = 64 * MiB;
+// The daemon's log may be on that disk too, and needs the room more.
+constexpr uint64_t kSparedPerSavedByte = 3;
 
 struct SavedOrder {
   client::Message message;
@@ -95,8 +97,9 @@ Result<> WaitingOrderFiles::write(const Run& order, uint64_t bytes) const try {
   std::filesystem::create_directory(folder_);
   if (total_bytes_ + bytes > kMostSavedBytes)
     return fail("the orders in {} would exceed 4 GiB", folder_.string());
-  if (std::filesystem::space(folder_).available < bytes + kSparedDiskBytes)
-    return fail("the disk of {} is nearly full", folder_.string());
+  const uint64_t free_bytes = std::filesystem::space(folder_).available;
+  if (free_bytes < bytes + std::max(kSparedDiskBytes, kSparedPerSavedByte * (total_bytes_ + bytes)))
+    return fail("the disk of {} is short of room", folder_.string());
   const client::Message& message = order.delivery.message;
   if (message.file) {
     const std::filesystem::path path = file_of(order.name(), kValueExtension);

@@ -178,8 +178,10 @@ std::optional<ResultStore::OrderStatus> ResultStore::status_of(const Order& orde
     const Outcome outcome = status.result.outcome;
     const bool takes_it = applier.certainly_takes(order.key, key);
     const bool may_be_dropped = outcome == Outcome::kForgotten && !status.was_passed_over;
-    if (is_unanimous && (!takes_it || may_be_dropped)) continue;
     const auto history = applier.histories.find(order.source);
+    const bool holds_it =
+        history != applier.histories.end() && history->second.orders.holds(order.seq);
+    if (is_unanimous && !holds_it && (!takes_it || may_be_dropped)) continue;
     const bool came_later = outcome > Outcome::kExpired && !may_be_dropped &&
                             history != applier.histories.end() &&
                             order.seq <= history->second.joined_after;

@@ -278,8 +278,12 @@ bool ResultStore::is_unanimous(const ApplierName& name, const Report& report) co
   return std::ranges::all_of(appliers_of(name.topic), [&](const auto& each) {
     if (each.first == name) return true;
     const Finished* finished = each.second.find(id_of(report));
-    return finished ? finished->result.outcome == Outcome::kSucceeded
-                    : !each.second.only.takes(*report.key_text);
+    if (finished) return finished->result.outcome == Outcome::kSucceeded;
+    // One that has left owes no result, but it may have given one that has been dropped.
+    const auto history = each.second.histories.find(report.source);
+    const bool may_be_dropped =
+        history != each.second.histories.end() && report.seq <= history->second.forgotten;
+    return (each.second.has_left && !may_be_dropped) || !each.second.only.takes(*report.key_text);
   });
 }
 

@@ -171,7 +171,7 @@ class ResultStore final : public RecordStore {
     bool is_of_this_run : 1 = true;
     bool has_expired_since : 1 = false;  // This run has passed the message over.
     bool will_retry : 1 = false;
-    // Each other applier had either succeeded on the message or left its key out, and none has
+    // Each other applier had succeeded on the message, left its key out or stopped, and none has
     // failed on it since. That holds even when the node no longer knows the key or their filters.
     bool is_unanimous : 1 = false;
   };

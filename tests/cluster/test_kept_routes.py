@@ -6,13 +6,15 @@ import time
 import unittest
 
 import test_routes
+from faults import stop
 from harness import BIN, PATIENCE_S, ClusterTest, message_line, wait_until
+from manifests import push, sign
 from test_units import ROOT, UNITS
 
 TABLE = {"10.8.0.0/16": "10.1.0.1", "10.9.0.0/16": "10.1.0.2"}
 
 
-class KeptRoutes(ClusterTest):
+class KeptRoutesTest(ClusterTest):
     SHAPE = "3"
     CONTROLLERS = (0,)
 
@@ -42,6 +44,8 @@ class KeptRoutes(ClusterTest):
         done = self.nodes[0].try_command("applied", "--topic", "routes", "--key", "table", "--nodes", "[2]", "--json")
         return json.loads(done.stdout)["results"][0]["outcome"]
 
+
+class KeptRoutes(KeptRoutesTest):
     def test_they_come_back_however_they_have_gone(self):
         for commands in (["link set eth0 down", "link set eth0 up"], ["route delete 10.9.0.0/16 table 7"],
                          ["address flush dev eth0", "address add 10.1.0.100/16 dev eth0"]):
@@ -80,6 +84,20 @@ class KeptRoutes(ClusterTest):
         self.assertEqual(self.unit.wait(PATIENCE_S), 0)
         self.assertEqual(self.node.status()["appliers"], [])
         self.assertNotIn("installing the tables again", self.machine.log.read_text())
+
+
+class RevokedRoutes(KeptRoutesTest):
+    CONTROLLERS = (0, 1)
+    SHAPE = "3x3"
+
+    def test_a_revoked_controllers_table_is_not_put_back(self):
+        stop([self.nodes[0]])
+        push(self.nodes[1], sign(self, options=["--revoke", 0]))
+        wait_until(lambda: b"revoked" in self.node.try_command("get", "routes", "table").stderr, "it is withheld")
+        self.machine.ip("route", "flush", "proto", "177")
+        wait_until(lambda: "installing the tables again" in self.machine.log.read_text(), "the loss is noticed")
+        time.sleep(6)  # That is three more rounds, and no event shows that nothing is put back.
+        self.assertEqual(self.machine.routes(), {})
 
 
 class NamedProtocols(test_routes.ScriptTest):

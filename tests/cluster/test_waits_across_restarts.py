@@ -140,6 +140,27 @@ class TrimmedJobs(RestartsTest):
 
         self.assertIsNone(self.hold_two_jobs_past_a_restart(kill).poll())
 
+    def test_a_saved_one_runs_although_the_log_has_turned_over_during_the_stop(self):
+        self.begin_with_a_short_log()
+        self.start_installer()
+        apply = self.start_apply()
+        self.send(message_line(b":", key="job", to="8", after=[self.slow_table()]))
+        self.wait_until_read()
+        self.end(apply)
+        self.send(*(message_line(b"", to="7") for _ in range(40)))
+        self.trim(40)
+        self.start_apply("--accept-gaps")
+        self.assert_released("job")
+
+    def test_a_large_value_is_not_copied_while_the_node_has_it(self):
+        self.start_installer()
+        self.start_apply()
+        table = self.slow_table()
+        self.nodes[0].publish(b": " + b"x" * 100_000, "--to", 8, "--after", table)
+        self.send(message_line(b":", to="8", after=[table]))
+        wait_until((self.dir / "cursor.waiting" / "0-3").exists, "the small job after it is saved")
+        self.assertFalse((self.dir / "cursor.waiting" / "0-2.value").exists())
+
     def test_a_damaged_copy_is_a_gap(self):
         def end_and_damage(apply):
             self.end(apply)

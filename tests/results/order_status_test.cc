@@ -117,6 +117,8 @@ TEST_F(OrderStatus, AFailureStandsWhenItsProgramStops) {
 }
 
 TEST_F(OrderStatus, AnotherPrefixesGapsAndFloodsChangeNoResult) {
+  connect({"launch", "/earlier"});
+  store->disconnect({"launch", "/earlier"}, kLeftForGood, now);
   connect(kFirst, 1, {.prefixes = {"a/"}});
   connect(kSecond, 1, {.prefixes = {"b/"}});
   report(kFirst, 1, kSucceeded, "a/job");
