@@ -27,7 +27,7 @@ Digests in the index would spare the votes all reads. That needs a new format, a
 
 ## Sharing the lag (`LagBalancer`)
 
-The balancer now also acts while the disk or the cores hold the node up. [An earlier trial](cheaper-when-behind.md) rejected that, because a starved block then took 32% of the load in place of 44%. But a gap follows the worst stream, and not the mean. We chose safety.
+The balancer now also acts while the disk or the cores hold the node up. [An earlier trial](cheaper-when-behind.md) rejected that, because a starved block then took 32% of the load in place of 44%. But a gap follows the worst stream, and not the mean. We chose safety, but only from a sixteenth of the logs on. Our first version acted from 2 s on, and a model that had not written it showed a modest controller 13 s late beside a storm, on logs that were nowhere near a trim.
 
 ## Results
 

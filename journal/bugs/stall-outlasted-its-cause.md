@@ -8,4 +8,4 @@
 
 **Fix and cost.** See [reading back](../reading-back.md).
 
-**Tests.** `ReadBack` in tests/log, whose cases fail without the fix, and `SlowNode` in tests/sim.
+**Tests.** `ReadBack` in tests/log, whose cases fail without the fix, and `SlowCommits` in tests/sim.

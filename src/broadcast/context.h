@@ -35,8 +35,7 @@ struct Context {
   }
 
   bool is_congested() const { return links.is_congested(now); }
-  // Whether its links, its disk or its cores keep it from taking all that it is offered.
-  bool is_short_of_capacity() const { return is_congested() || is_held_up(); }
+  // Whether its disk or its cores keep it from taking all that it is offered.
   bool is_held_up() const { return now < waits_for_disk_until || lag.is_behind(); }
   bool can_send(Port port) const { return links.has_room(port); }
   // Whether the neighbour has begun its work on the stream at the same version as this node. Until

@@ -95,10 +95,13 @@ bool LagBalancer::must_wait() {
   // A controller needs its neighbours, so they keep it waiting only to avoid a loss.
   const bool goes_first =
       controller_.weight > furthest.weight || context_.settings.port_to(controller_.node);
+  // A slow disk or a lack of cores holds the light sources up only to avoid a gap.
+  const bool is_short = context_.is_congested() ||
+                        (context_.is_held_up() && furthest.retention_used >= kHarmlessPart);
   return (!goes_first || furthest.retention_used > kEndangeredPart) &&
          is_further_behind(furthest, {.lag = lag(), .retention_used = retention_used_},
                            kLagTolerance) &&
-         context_.is_short_of_capacity() && !context_.can_afford(allowance_);
+         is_short && !context_.can_afford(allowance_);
 }
 
 }  // namespace toruscast

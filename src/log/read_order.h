@@ -42,8 +42,10 @@ class ReadOrder {
   static constexpr uint64_t kEnoughReadsPerWrite = 2;
   // The stretches are then timed again, since a stall of the disk may have spoilt their sample.
   static constexpr int kSingleSamples = 12;
-  // After single records have proved slower, so many samples pass before their next trial.
-  static constexpr int kSamplesBetweenTrials = 40;
+  // After a trial has failed, so many samples pass before the next. One sample can mislead, so the
+  // pause begins short, and doubles with each failure.
+  static constexpr int kShortestPause = 2;
+  static constexpr int kLongestPause = 64;
 
   // The writes count too, because they and the reads take each other's time by turns.
   void judge(const Sample& sample) {
@@ -57,9 +59,10 @@ class ReadOrder {
         single_samples_left_ = kSingleSamples;
     } else if (per_s(sample.written + sample.read) < least_bytes_per_s_) {
       single_samples_left_ = 0;
-      samples_until_trial_ = kSamplesBetweenTrials;
+      samples_until_trial_ = std::exchange(pause_, std::min(2 * pause_, kLongestPause));
     } else {
       --single_samples_left_;
+      pause_ = std::max(pause_ / 2, kShortestPause);
     }
   }
 
@@ -71,6 +74,7 @@ class ReadOrder {
   double least_bytes_per_s_ = 0;  // that the disk must move in a trial
   int single_samples_left_ = 0;
   int samples_until_trial_ = 0;
+  int pause_ = kShortestPause;
 };
 
 }  // namespace toruscast

@@ -64,7 +64,12 @@ TEST_F(SlowNode, FallsBehindOnAllSourcesAlike) {
 }
 
 // A commit takes a second or two, so the lags swing, and their mean difference counts.
-TEST_F(SlowNode, FallsBehindOnAllSourcesAlikeIfItsDiskIsSlow) {
+class SlowCommits : public SlowNode, public testing::WithParamInterface<uint64_t> {
+ protected:
+  SlowCommits() : SlowNode("4x4x3", {.segment_bytes = 4 * MiB, .retain_bytes = GetParam() * MiB}) {}
+};
+
+TEST_P(SlowCommits, HoldsALightSourceBackOnlyIfTheBusyOneMayFallPastRetention) {
   slow.set_extra_sync_time(1s);
   int64_t sum_ms = 0;
   for (int i = 0; i < 2500; ++i, world.run_for(kGap)) {
@@ -72,8 +77,10 @@ TEST_F(SlowNode, FallsBehindOnAllSourcesAlikeIfItsDiskIsSlow) {
     if (i >= 1500) sum_ms += lag_ms(kBusy) - lag_ms(kLight);
   }
   EXPECT_GT(lag_ms(kBusy), 5000);
-  EXPECT_LT(sum_ms / 1000, 3000);
+  EXPECT_EQ(sum_ms / 1000 < 4000, GetParam() < 1000) << sum_ms / 1000;
 }
+
+INSTANTIATE_TEST_SUITE_P(RetainedMib, SlowCommits, testing::Values(96, 8192));
 
 TEST_F(SlowNode, FallsNoFurtherBehindOnASourceThatIsQuietAfterABurst) {
   set_rate(kSlowBytesPerS);
