@@ -118,6 +118,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [shared-disk](shared-disk.md) | Chasing the tail into the disk | Record. |
 | [commits-on-a-busy-disk](commits-on-a-busy-disk.md) | Asynchronous commits on a busy disk | Stands, but commits are [no longer spaced](ways-to-commit.md). |
 | [ways-to-commit](ways-to-commit.md) | Two ways to commit | Stands. |
+| [reading-back](reading-back.md) | What a slow disk reads back, and for whom | Stands. |
 
 ### Links, turns and CPU (`src/net`, `src/replica`, `src/daemon`)
 
@@ -150,6 +151,8 @@ The journal has one page for each decision, with the problem, the options and th
 | [transactions](transactions.md) | Several keys in one entry, deletions without stored tombstones, and reads of one moment without a copy | Stands. |
 | [standby-controllers](standby-controllers.md) | Standby controllers | Stands. |
 | [approvals](approvals.md) | A stolen controller cannot install a table | Stands. |
+| [one-verdict-on-approvals](one-verdict-on-approvals.md) | What a node does about a tree of approvals that it lacks | Stands. |
+| [handing-over](handing-over.md) | How a deposed owner's last writes reach the new owner | Stands. |
 | [large-values](large-values.md) | The bytes travel beside the log, and ahead of their message | Stands. |
 | [confirming-large-values](confirming-large-values.md) | When a large value counts as on a quorum | Stands. |
 | [resuming-transfers](resuming-transfers.md) | A restart keeps the pieces of a large value | Stands. |
@@ -188,6 +191,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [apply](apply.md) | Deliveries with a kind, jobs, and where a new cursor begins | Stands, but orders now run [at most once](orders-run-at-most-once.md). |
 | [applying-state](applying-state.md) | Why `apply` compares with the state, and does not replay the log | Stands. |
 | [orders-run-at-most-once](orders-run-at-most-once.md) | An order runs at most once | Stands. |
+| [when-an-order-is-pending](when-an-order-is-pending.md) | An order is pending until each `apply` that owes it has ended it or is past it | Stands. |
 | [orders-passed-over](orders-passed-over.md) | Orders that `apply` passes over | Stands. |
 | [values-before-orders](values-before-orders.md) | An order waits for its controller's earlier values | Stands. |
 | [waiting-for-a-table](waiting-for-a-table.md) | What counts as applied after a reboot, and a table for each node | Stands. |
@@ -264,16 +268,16 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [default-rates](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 - [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [full-successor-cannot-renew](bugs/full-successor-cannot-renew.md): A successor whose table is full takes no change of a topic with standbys
-- [good-seq-after-a-takeover-passed](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
+- [full-disk-cost-waiting-orders](bugs/full-disk-cost-waiting-orders.md): A disk that was full for 15 s cost the large orders that waited in `apply`
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
+- [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
+- [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off takes an approved value out of force (open)
 - [liar-hides-a-corrupting-cable](bugs/liar-hides-a-corrupting-cable.md): A liar nearby hides a corrupting cable from `torus` and `check`
 - [lock-beside-a-reimaged-neighbour](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [passed-descriptors](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready
-- [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order is acknowledged, though some nodes have a gap for it
 - [promise-strands-acknowledged-messages](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
@@ -295,7 +299,6 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 What is left of these is among [the limits](../docs/limits.md#what-no-node-can-know).
 
 - [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation
-- [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
 - [node-among-faults-falls-past-retention](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
 - [orders-repeated-after-a-restore](bugs/orders-repeated-after-a-restore.md): An order ran again after a crash, or after a restore that nobody can see
 - [went-back-to-a-withheld-value](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
@@ -363,6 +366,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [rot-stalls-the-cluster](bugs/rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
 - [rot-stops-a-controller](bugs/rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
 - [small-segments-fill-a-small-disk](bugs/small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
+- [stall-outlasted-its-cause](bugs/stall-outlasted-its-cause.md): A short stall of a disk became a lasting lag, and then a gap
 - [unreadable-sector](bugs/unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
 
 ### Fixed: overload
@@ -397,6 +401,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [blank-logs-vouch](bugs/blank-logs-vouch.md): Sentinels with destroyed logs vouched, so `get` gave a replaced value
 - [false-twin-alarm](bugs/false-twin-alarm.md): A plain restart of a controller left a neighbour saying that it ran twice
 - [forced-block-reuses-settled-seqs](bugs/forced-block-reuses-settled-seqs.md): A restored block that is forced uses settled seqs again
+- [forced-quorum-acknowledged](bugs/forced-quorum-acknowledged.md): A true quorum denied what a forced one had acknowledged
 - [forced-quorum-of-one](bugs/forced-quorum-of-one.md): A forced quorum of one
 - [forked-controller-never-answers](bugs/forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
 - [forked-node-skips](bugs/forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
@@ -421,6 +426,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [trimmed-order-acknowledged-after-a-short-outage](bugs/trimmed-order-acknowledged-after-a-short-outage.md): After a short outage, an order was acknowledged that only its controller had
 - [twin-beside-old-neighbours](bugs/twin-beside-old-neighbours.md): Beside neighbours that run 0.2.0, neither copy of a controller said `forked`
 - [twin-that-cannot-recover](bugs/twin-that-cannot-recover.md): A controller ran twice, and neither copy said `forked`
+- [unknown-just-after-an-outage](bugs/unknown-just-after-an-outage.md): Publishes were answered *unknown* at once just after an outage
 - [unready-beside-a-stalled-neighbour](bugs/unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
 - [unsettled-hole-beside-a-dead-node](bugs/unsettled-hole-beside-a-dead-node.md): A restart never settled beside a dead node
 - [word-outlasts-the-disk](bugs/word-outlasts-the-disk.md): A sentinel's word outlasted its disk
@@ -429,6 +435,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 - [conditions-waited-for-a-heartbeat](bugs/conditions-waited-for-a-heartbeat.md): A condition on a shared topic waited for up to a second
 - [costly-stamps](bugs/costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
+- [deletion-missed-between-two-pages](bugs/deletion-missed-between-two-pages.md): `apply` missed a deletion between two pages of a listing
 - [dropped-topic-was-acknowledged](bugs/dropped-topic-was-acknowledged.md): A controller acknowledged state on a topic that it had already lost
 - [forked-controller-answers](bugs/forked-controller-answers.md): A `forked` controller handed out the state of its backup
 - [lower-key-limit](bugs/lower-key-limit.md): A lower `max_state_keys` deleted current state for good
@@ -439,6 +446,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [ready-without-state](bugs/ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
 - [remedy-for-lost-state](bugs/remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
 - [retired-stamp-hides-orders](bugs/retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
+- [saving-state-stopped-a-node](bugs/saving-state-stopped-a-node.md): Saving the state stopped a node for 18 s
 - [segments-in-a-tight-loop](bugs/segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [stale-rows-fill-the-table](bugs/stale-rows-fill-the-table.md): A node that was past retention never regained the state while keys were updated
 - [start-replays-old-copies](bugs/start-replays-old-copies.md): Two restarts brought deleted keys back, and left a controller's whole state unreadable
@@ -452,6 +460,8 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 ### Fixed: clients
 
+- [answers-shifted-by-one](bugs/answers-shifted-by-one.md): The C++ publishers gave a message the answer of the one before
+- [asyncio-hangs](bugs/asyncio-hangs.md): An asyncio program hung in three ways
 - [crowd-starves-a-subscriber](bugs/crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [crowds-of-clients](bugs/crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
 - [expiry-in-seconds-from-a-library](bugs/expiry-in-seconds-from-a-library.md): A library's expiry in seconds made an order that ran nowhere
@@ -460,9 +470,13 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [gets-fill-the-memory](bugs/gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
 - [lists-pin-the-memory](bugs/lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [pipelined-status](bugs/pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
+- [polling-subscriber-slept](bugs/polling-subscriber-slept.md): A C++ subscriber that polled `fd()` slept at a large value
+- [prefix-ran-out-of-descriptors](bugs/prefix-ran-out-of-descriptors.md): A prefix of many large values could not be read
 - [publish-returns-anothers-answer](bugs/publish-returns-anothers-answer.md): The C++ `publish()` returned another message's answer
+- [publisher-stayed-with-a-useless-controller](bugs/publisher-stayed-with-a-useless-controller.md): A publisher stayed with a controller that could not serve it
 - [publishers-dropped](bugs/publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
 - [python-connect](bugs/python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
+- [python-reporter-dropped-reports](bugs/python-reporter-dropped-reports.md): Python's `Reporter` dropped reports in silence
 - [resumed-subscriber-told-of-a-gap](bugs/resumed-subscriber-told-of-a-gap.md): A subscriber that was resumed by hand was told of a gap that it had not missed
 - [resuming-skips](bugs/resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
 - [starved-subscribers](bugs/starved-subscribers.md): Retention took messages from a subscriber that read at once
@@ -497,6 +511,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [answers-lost-on-a-nonblocking-pipe](bugs/answers-lost-on-a-nonblocking-pipe.md): A late reader of a non-blocking pipe lost output
 - [blank-line-fails-a-publish](bugs/blank-line-fails-a-publish.md): A blank line made `publish --jsonl` exit 1 although every message was published
 - [check-passes-beside-a-stuck-stream](bugs/check-passes-beside-a-stuck-stream.md): `check` passed beside a stuck stream
+- [check-without-counted-hung-sentinels](bugs/check-without-counted-hung-sentinels.md): `check --without` missed a lost quorum
 - [commands-counted-a-removed-controller](bugs/commands-counted-a-removed-controller.md): `check --without` counted a removed controller
 - [dump-called-a-hole-damage](bugs/dump-called-a-hole-damage.md): `log dump` called a sound log damaged
 - [empty-option](bugs/empty-option.md): `publish --id= FILE` sent standard input instead of the file
@@ -504,6 +519,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [forgotten-source-damage](bugs/forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
 - [healthy-nodes-named-as-slow](bugs/healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
 - [hidden-advice](bugs/hidden-advice.md): A neighbour that needed `force-recovery` did not say so
+- [hidden-keys-warned-for-ever](bugs/hidden-keys-warned-for-ever.md): An attacker's rollout left `check` at WARNING on every node
 - [hostlist-named-another-node](bugs/hostlist-named-another-node.md): An order went to a node that its hostlist did not name
 - [input-that-does-not-block](bugs/input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
 - [keys-that-print-alike](bugs/keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
@@ -516,12 +532,14 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [publish-timeout](bugs/publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [replaced-liar-still-named](bugs/replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
 - [republished-key](bugs/republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
+- [revoked-owner-looked-well](bugs/revoked-owner-looked-well.md): A revoked controller's topic looked well
 - [sighup](bugs/sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
 - [stop-behind-a-reload](bugs/stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
 - [subscribed-deletions-refused](bugs/subscribed-deletions-refused.md): `publish --jsonl` refused the line that `subscribe` prints for a deletion
 - [subscribed-transactions-refused](bugs/subscribed-transactions-refused.md): `publish --jsonl` refused the lines that `subscribe` prints for a transaction
 - [timeout-printed-no-json](bugs/timeout-printed-no-json.md): `publish --json` printed nothing at a short timeout
 - [topic-in-brackets](bugs/topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
+- [topic-without-an-owner-looked-well](bugs/topic-without-an-owner-looked-well.md): A state topic without an owner looked well
 - [unhelpful-errors](bugs/unhelpful-errors.md): Two errors did not say what to do
 - [value-like-an-option](bugs/value-like-an-option.md): The command line cut short a value that looked like an option
 - [wait-counts-a-forked-node](bugs/wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
@@ -537,12 +555,14 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [id-from-a-recovering-controller](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
 - [ids-of-a-new-controller](bugs/ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
 - [readded-controller-forgot-older-ids](bugs/readded-controller-forgot-older-ids.md): A controller that was removed and added again sent an old retry twice
+- [refused-and-delivered](bugs/refused-and-delivered.md): A publish was *refused*, and was delivered
 - [removed-controller-loses-its-ids](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
 - [resent-message-overtaken](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
 - [retried-condition-was-unknown-for-good](bugs/retried-condition-was-unknown-for-good.md): The retry of a condition was unknown for good
 - [retry-at-a-former-controller](bugs/retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
 - [retry-refused-beside-its-first-try](bugs/retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
 - [retry-refused](bugs/retry-refused.md): A retry was refused, although its first try was delivered everywhere
+- [retry-was-told-of-an-earlier-drop](bugs/retry-was-told-of-an-earlier-drop.md): A retry was told that its key was dropped, while the value was in force
 - [skip-to-the-present](bugs/skip-to-the-present.md): A skip gave up history that the neighbours still kept
 - [transaction-retried-in-another-order](bugs/transaction-retried-in-another-order.md): The retry of a transaction was refused if its keys came in another order
 
@@ -566,13 +586,17 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [apply-without-its-grant-was-dead](bugs/apply-without-its-grant-was-dead.md): An `apply` that had lost its grant was called dead
 - [check-ok-while-a-job-blocked-apply](bugs/check-ok-while-a-job-blocked-apply.md): `check` was OK while a job held up everything
 - [check-ok-while-apply-could-not-start](bugs/check-ok-while-apply-could-not-start.md): `check` was OK while `apply` failed at every start
+- [clean-reboot-forgot-the-installer](bugs/clean-reboot-forgot-the-installer.md): After a clean reboot, a node did not miss its installer
 - [closed-standard-descriptors](bugs/closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
 - [containers-doubt-each-other](bugs/containers-doubt-each-other.md): Two containers with one cursor path put each other in doubt
+- [copy-ran-again-after-a-reimage](bugs/copy-ran-again-after-a-reimage.md): An order that had failed over ran again after a reimage, or after 65,536 others
 - [cursor-copied-out-of-sight](bugs/cursor-copied-out-of-sight.md): A cursor that could not see its old place guessed, and orders ran twice or not at all
 - [deletion-applied-before-the-rival-ran](bugs/deletion-applied-before-the-rival-ran.md): `delete --wait applied` succeeded while the deleted value stayed
 - [dropped-stream-runs-again](bugs/dropped-stream-runs-again.md): A dropped stream's orders ran again after a seeding or a restore
 - [early-mark-was-forgotten](bugs/early-mark-was-forgotten.md): A job waited for an order that `apply` had passed over
 - [ended-job-unsaved-beside-a-paused-daemon](bugs/ended-job-unsaved-beside-a-paused-daemon.md): A job that had ended was launched again if the daemon was paused
+- [failing-keys-hid-running-jobs](bugs/failing-keys-hid-running-jobs.md): Failing keys hid running jobs
+- [forced-start-stopped-every-apply](bugs/forced-start-stopped-every-apply.md): A forced start of a quiet controller stopped every `apply`
 - [forgotten-deletion-stayed-failed](bugs/forgotten-deletion-stayed-failed.md): A deletion stayed failed after it had run
 - [full-tables-hid-an-apply](bugs/full-tables-hid-an-apply.md): Full tables hid a stuck run, or a whole `apply`
 - [gap-of-a-quiet-controller](bugs/gap-of-a-quiet-controller.md): `apply` said nothing of orders that retention had taken
@@ -581,31 +605,50 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [guard-hung-up-on-its-group](bugs/guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
 - [host-named-like-a-range](bugs/host-named-like-a-range.md): A job for the host `2-5` ran on four others
 - [invented-state](bugs/invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
+- [job-failed-after-a-risky-takeover](bugs/job-failed-after-a-risky-takeover.md): A job failed after `take-over --accept-risk`, although its table was installed
 - [job-killed-its-guard](bugs/job-killed-its-guard.md): A job that killed its own session stopped `apply`
 - [job-signalled-applys-group](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
 - [long-jobs-result-dropped-at-once](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
+- [lost-value-of-another-key-stopped-apply](bugs/lost-value-of-another-key-stopped-apply.md): The lost value of an order for another key stopped `apply --key`
+- [missing-program-used-up-a-job](bugs/missing-program-used-up-a-job.md): A program that could not start used up the job after its order
 - [moved-copy-taken-for-a-backup](bugs/moved-copy-taken-for-a-backup.md): A cursor that had begun as a copy passed its orders over when it was moved
 - [moved-cursor-vouched-for-its-backup](bugs/moved-cursor-vouched-for-its-backup.md): A restored host ran orders again if its cursor had been moved
+- [new-hosts-ran-a-retired-controllers-orders](bugs/new-hosts-ran-a-retired-controllers-orders.md): New hosts ran the old orders of a retired controller
 - [one-controller-stops-state](bugs/one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
 - [order-ran-before-an-earlier-value](bugs/order-ran-before-an-earlier-value.md): An order ran before an earlier value of its controller
+- [order-ran-beside-a-contested-table-in-silence](bugs/order-ran-beside-a-contested-table-in-silence.md): An order ran on the old table, while two controllers contested the new one
+- [order-started-after-its-expiry](bugs/order-started-after-its-expiry.md): An order started after its expiry
 - [orphans-stayed-zombies](bugs/orphans-stayed-zombies.md): A run's orphans stayed zombies, so a program that waited for one never ended
+- [past-revocation-failed-a-job](bugs/past-revocation-failed-a-job.md): A past revocation failed a job that named the successor's table
+- [pending-order-counted-as-forgotten](bugs/pending-order-counted-as-forgotten.md): An order that had yet to end counted as forgotten
+- [prefix-result-changed-after-retention](bugs/prefix-result-changed-after-retention.md): With `--prefix`, a result changed once the log had trimmed the message
+- [program-could-not-open-dev-stdin](bugs/program-could-not-open-dev-stdin.md): A program could not open /dev/stdin for a large value
 - [program-inherited-ignored-signals](bugs/program-inherited-ignored-signals.md): A program could hang only under systemd
 - [readers-cursors-displaced-roots](bugs/readers-cursors-displaced-roots.md): A user with no grant could put root's cursor in doubt
 - [removed-controllers-value-stayed](bugs/removed-controllers-value-stayed.md): A removed controller's value stayed after a deletion, or counted as failing for good
 - [replayed-state](bugs/replayed-state.md): `apply` installed an old value of state after the newest
+- [restart-failed-the-job-after-a-trimmed-job](bugs/restart-failed-the-job-after-a-trimmed-job.md): A restart of the daemon failed the job that waited for a trimmed job
 - [restarted-container-took-anothers-name](bugs/restarted-container-took-anothers-name.md): A restarted container stood in for another that had died
 - [result-lost-at-a-clean-stop](bugs/result-lost-at-a-clean-stop.md): A job that had run was `not-begun`
 - [results-lost-at-a-hang-up](bugs/results-lost-at-a-hang-up.md): A program's results were lost if it exited beside a slow daemon
+- [retired-state-topic-stopped-the-installer](bugs/retired-state-topic-stopped-the-installer.md): A retired state topic stopped the installer at a gap
+- [retired-topic-hid-an-apply](bugs/retired-topic-hid-an-apply.md): Retiring a topic hid an `apply` on its other topics
+- [revocations-and-the-values-before-an-order](bugs/revocations-and-the-values-before-an-order.md): Around a revocation, an order passed its table, or waited for one that could never come
+- [revoked-controllers-orders-still-started](bugs/revoked-controllers-orders-still-started.md): A revoked controller's orders still started
 - [second-container-went-unheard](bugs/second-container-went-unheard.md): `--wait applied` missed a failure in a second container
 - [second-restore-ran-orders-again](bugs/second-restore-ran-orders-again.md): A second restore ran orders again
+- [seeded-node-denied-its-runs](bugs/seeded-node-denied-its-runs.md): A seeded node denied its runs, and forgot a dead `apply`
 - [slow-state-held-up-orders](bugs/slow-state-held-up-orders.md): A slow answer about state held up orders, and a request to stop
+- [stopped-apply-hid-a-failure](bugs/stopped-apply-hid-a-failure.md): Stopping an `apply` hid its failure from a waiting job
 - [wait-within-a-wait-saved-no-job](bugs/wait-within-a-wait-saved-no-job.md): An ended job was not saved while `apply` waited within another wait
 - [waiting-job-dropped-at-a-reconnection](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
+- [waiting-orders-were-lost-with-the-log](bugs/waiting-orders-were-lost-with-the-log.md): Waiting orders were lost once the log had dropped them
 
 ### Fixed: large values
 
 - [abandoned-publish-evicted-orders](bugs/abandoned-publish-evicted-orders.md): An abandoned publish evicted old large orders from a small disk
 - [backlog-of-large-orders-stopped-jobs](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
+- [copy-discarded-a-mended-value](bugs/copy-discarded-a-mended-value.md): A takeover could discard a large value that had just been mended
 - [count-limit-evicted-anothers-order](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [damaged-large-values-were-confirmed](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
 - [id-ages-during-an-upload](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
@@ -629,9 +672,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [readers-of-a-large-value-stalled-apply](bugs/readers-of-a-large-value-stalled-apply.md): One user's readers of a large value held up root's `apply`
 - [ready-without-large-state](bugs/ready-without-large-state.md): A reimaged node was ready while it lacked large state
 - [receipts-outlived-their-offer](bugs/receipts-outlived-their-offer.md): A paused controller acknowledged a value that the nodes had deleted
+- [refusal-outlived-the-shortage](bugs/refusal-outlived-the-shortage.md): Readers got gaps for "no room" after room had been made
 - [reimaged-controller-got-large-state-evicted](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [restart-beside-a-large-value-saved-no-state](bugs/restart-beside-a-large-value-saved-no-state.md): A node that restarted beside a large value saved no more state
 - [restart-evicted-the-newest-large-order](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
+- [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order was acknowledged, though some nodes had a gap for it
 - [retry-and-restart-deleted-a-large-order](bugs/retry-and-restart-deleted-a-large-order.md): A retry and a restart deleted a large order everywhere
 - [retry-took-the-room-of-its-first-try](bugs/retry-took-the-room-of-its-first-try.md): The retry of a large order took the room of its first try
 - [short-pause-lost-large-orders](bugs/short-pause-lost-large-orders.md): A short pause made a node give up large orders that all the others had
@@ -639,9 +684,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [start-hung-on-an-old-large-order](bugs/start-hung-on-an-old-large-order.md): A start on a full disk never ended beside an old large order
 - [state-ahead-of-the-log-lost-its-value](bugs/state-ahead-of-the-log-lost-its-value.md): A node whose state was ahead of its log dropped a current large value
 - [state-grew-beside-an-unfinished-value](bugs/state-grew-beside-an-unfinished-value.md): State that grew beside an unfinished large value stopped the daemon
+- [transfer-outlived-its-files](bugs/transfer-outlived-its-files.md): A retried large order blocked a healthy node's stream
 - [wait-confirmed-a-value-that-was-given-up](bugs/wait-confirmed-a-value-that-was-given-up.md): `--wait all` confirmed a node that had never had a large order
 - [waiting-order-ran-damaged](bugs/waiting-order-ran-damaged.md): A large order that was damaged while it waited ran with the wrong bytes
 - [waiting-orders-used-up-descriptors](bugs/waiting-orders-used-up-descriptors.md): Waiting large orders used up the descriptors of `apply`
+- [waiting-value-counted-as-idle](bugs/waiting-value-counted-as-idle.md): Nodes that returned gave up large orders, or were ready without them
 
 ### Fixed: revocations and keys
 
@@ -653,6 +700,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [entry-signed-again](bugs/entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [first-init-ignores-revoke](bugs/first-init-ignores-revoke.md): The first `init` ignored `--revoke`
 - [good-deletion-waited-for-a-successor](bugs/good-deletion-waited-for-a-successor.md): A deletion up to the good seq was hidden until a successor ran
+- [good-seq-after-a-takeover-passed](bugs/good-seq-after-a-takeover-passed.md): `--state-of` exited 0 after a takeover, and restored nothing
 - [history-denied-a-withheld-key](bugs/history-denied-a-withheld-key.md): `history` said that a withheld key had no value
 - [interrupted-fence](bugs/interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
 - [interrupted-key-change](bugs/interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
@@ -666,15 +714,19 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [old-folder-overwrites-a-key](bugs/old-folder-overwrites-a-key.md): A site folder from a backup overwrote a host's only secret
 - [old-folder-undoes-a-revocation](bugs/old-folder-undoes-a-revocation.md): A site folder from a backup undid a revocation that was installed in a stop
 - [one-deletion-voided-the-good-seq](bugs/one-deletion-voided-the-good-seq.md): One deletion after the good seq lost all of a revoked controller's state
+- [prefix-deletion-spared-withheld-keys](bugs/prefix-deletion-spared-withheld-keys.md): `delete --prefix` exited 0, and left the attacker's keys in every program
 - [promise-outlasts-a-stolen-key](bugs/promise-outlasts-a-stolen-key.md): A promise that the thief of a node key had planted kept that neighbour from staging, under its new key too
 - [push-passed-though-a-stamp-took-the-keys](bugs/push-passed-though-a-stamp-took-the-keys.md): A revocation with a good seq exited 0, though the good keys were gone
 - [removed-source-could-not-be-revoked](bugs/removed-source-could-not-be-revoked.md): A removed source could not be revoked while its host ran another
+- [renamed-host-got-a-new-secret](bugs/renamed-host-got-a-new-secret.md): `init` made a secret for a renamed host whose public key it had
 - [restarts-move-the-checkpoint](bugs/restarts-move-the-checkpoint.md): Two restarts voided the good seq of a later revocation
+- [returning-node-gave-subscribers-revoked-state](bugs/returning-node-gave-subscribers-revoked-state.md): A returning node gave its subscribers a revoked controller's state
 - [revocation-forgets-dropped-topics](bugs/revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
 - [revoked-signing-key](bugs/revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [revoked-value-given-up-in-a-partition](bugs/revoked-value-given-up-in-a-partition.md): A short partition made a node give up a revoked controller's large order
 - [second-attacker-stayed-free](bugs/second-attacker-stayed-free.md): While a fence waited, a second compromised controller could not be stopped
 - [second-revoke-only-rotates](bugs/second-revoke-only-rotates.md): A second `--revoke` signed only a rotation of the keys
+- [secret-key-passed-for-a-public-one](bugs/secret-key-passed-for-a-public-one.md): A secret key was accepted in the place of a public one
 - [seqs-used-again-after-a-revocation](bugs/seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
 - [signed-revocation-discarded](bugs/signed-revocation-discarded.md): `init --signed` exited 0 and discarded a signed revocation
 - [signing-key-left-by-a-move](bugs/signing-key-left-by-a-move.md): `key revoke` revoked the signing key that was in use, after its source had moved
@@ -721,28 +773,44 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 ### Fixed: standby controllers
 
 - [apply-unheard-standby](bugs/apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
+- [backlog-outranked-the-new-owner](bugs/backlog-outranked-the-new-owner.md): A planned takeover under load took the acknowledged table out of force
 - [deletion-missed-across-owners](bugs/deletion-missed-across-owners.md): An `apply` that was away never heard of a deletion
 - [deletion-of-a-left-out-key-counted-as-applied](bugs/deletion-of-a-left-out-key-counted-as-applied.md): The deletion of a key that a takeover had left out counted as applied
+- [departed-keeper-brought-older-values-back](bugs/departed-keeper-brought-older-values-back.md): Removing one of two keepers brought the other's older values back
 - [emptied-owner-stopped-answering](bugs/emptied-owner-stopped-answering.md): An owner without keys stopped answering once it had lost its topic
+- [equal-claims-lost-every-approved-key](bugs/equal-claims-lost-every-approved-key.md): Two takeovers at once left the new owner without keys
+- [full-successor-cannot-renew](bugs/full-successor-cannot-renew.md): A successor whose table is full took no change of a topic with standbys
 - [get-ignored-a-publisher-after-the-standby-left](bugs/get-ignored-a-publisher-after-the-standby-left.md): `get` ignored another publisher once a topic's last standby had left
+- [hidden-key-erased-the-term](bugs/hidden-key-erased-the-term.md): One crafted key made every later takeover delete its own term record
 - [moved-topic-lost-its-keys](bugs/moved-topic-lost-its-keys.md): Moving a topic, or making a keeper a standby, deleted keys that nobody had asked to delete
 - [new-standby-stopped-apply](bugs/new-standby-stopped-apply.md): A new standby stopped an `apply` that followed only state
+- [prefix-deletion-dropped-its-approvals](bugs/prefix-deletion-dropped-its-approvals.md): `delete --prefix` failed for more than 32 approved keys
 - [reimaged-owner-met-a-stale-condition](bugs/reimaged-owner-met-a-stale-condition.md): A reimaged owner took an earlier owner's seq for its own
 - [renewal-stopped-reads](bugs/renewal-stopped-reads.md): A topic could not be read if its owner died as a standby left
+- [renewal-took-publishes-for-copies](bugs/renewal-took-publishes-for-copies.md): Publishes during an owner's renewal were acknowledged and withheld
 - [renewed-term-hid-the-good-keys](bugs/renewed-term-hid-the-good-keys.md): A takeover from a revoked owner copied nothing, once a standby had left
 - [restart-forgot-accept-risk](bugs/restart-forgot-accept-risk.md): A standby that restarted during `take-over --accept-risk` left the topic without an owner
+- [returning-node-served-an-older-approved-table](bugs/returning-node-served-an-older-approved-table.md): A returning node served an older approved table
 - [revoked-keeper-blocked-conditions](bugs/revoked-keeper-blocked-conditions.md): No controller took `--if KEY=0` once a topic's oldest keeper was revoked
+- [stamp-outgrew-its-entry](bugs/stamp-outgrew-its-entry.md): A publish aborted a controller that had handed approved topics on
+- [subscriber-got-gaps-for-approved-values](bugs/subscriber-got-gaps-for-approved-values.md): A subscriber got gaps in place of approved values
+- [take-back-passed-the-key-limit](bugs/take-back-passed-the-key-limit.md): A take-back passed `max_state_keys` after its claim, and stopped the topic
+- [take-back-revived-a-lost-transaction](bugs/take-back-revived-a-lost-transaction.md): Taking a topic back put a transaction into force that had lost
 - [takeover-chose-the-wrong-keys](bugs/takeover-chose-the-wrong-keys.md): `take-over --accept-risk` chose older keys than it had to
 - [twelfth-topic-had-no-claim-slot](bugs/twelfth-topic-had-no-claim-slot.md): A twelfth topic that replaced another could not be taken over
 - [two-keepers-both-took-the-lock](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
+- [unapproved-deletion-was-passed-in-silence](bugs/unapproved-deletion-was-passed-in-silence.md): A deletion from before approvals were required was passed over in silence
 - [withheld-keys-blocked-a-takeover](bugs/withheld-keys-blocked-a-takeover.md): An attacker's keys kept a standby from taking the topic over
 
 ### Fixed: rollouts
 
+- [canary-lost-a-successors-table](bugs/canary-lost-a-successors-table.md): A take-over made a canary delete a successor's good table
 - [canary-went-back-to-a-rejected-value](bugs/canary-went-back-to-a-rejected-value.md): A canary that had rejected the current value kept a failed rollout's
 - [canary-went-back-too-far](bugs/canary-went-back-too-far.md): A canary went back too far, or declined every rollout
 - [dropped-keys-came-back-through-history](bugs/dropped-keys-came-back-through-history.md): A dropped topic's keys came back through `history` and `rollback`
 - [failed-rollout-deleted-a-working-value](bugs/failed-rollout-deleted-a-working-value.md): A failed rollout deleted the canary's working value
+- [revoking-a-thief-deleted-the-table](bugs/revoking-a-thief-deleted-the-table.md): Revoking a thief deleted the approved table on every node of its trial
+- [rewritten-record-rolled-a-table-back](bugs/rewritten-record-rolled-a-table-back.md): A rewritten record of a rollout rolled an approved table back
 - [rollback-overwrote-a-publish](bugs/rollback-overwrote-a-publish.md): `rollback` overwrote a value that was published while it searched
 - [rollback-restored-a-withheld-value](bugs/rollback-restored-a-withheld-value.md): `rollback` installed a revoked controller's forged value
 - [rollback-revived-an-expired-value](bugs/rollback-revived-an-expired-value.md): `rollback` made an expired value permanent
@@ -755,11 +823,13 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 ### Fixed: the package and the examples
 
 - [cancelled-job-left-its-order](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind
+- [example-units-started-a-stopped-daemon](bugs/example-units-started-a-stopped-daemon.md): The example units started a daemon that had been stopped
 - [half-a-routing-table](bugs/half-a-routing-table.md): Half of a routing table stayed in force
 - [postinst-with-existing-group](bugs/postinst-with-existing-group.md): The package did not install where its group existed
 - [requeued-job-on-former-order](bugs/requeued-job-on-former-order.md): A requeued Slurm job started on its former order
 - [routes-example](bugs/routes-example.md): The routes example installed another table than was sent, and exited 0
 - [routes-nhid](bugs/routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
+- [routes-of-an-expired-table-stayed-away](bugs/routes-of-an-expired-table-stayed-away.md): The routes of an expired or contested table stayed away after a link flap
 - [routes-rejected-at-boot](bugs/routes-rejected-at-boot.md): A routing table that had passed its rollout was rejected at the next boot
 - [routes-rejected-table](bugs/routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
 

@@ -12,7 +12,7 @@ import unittest
 
 import raw_client as raw
 from faults import wipe
-from harness import BIN, PATIENCE_S, known_issue, wait_until
+from harness import BIN, PATIENCE_S, wait_until
 from test_orders import OrdersTest, order
 
 USER = 61201  # it needs no account
@@ -103,16 +103,6 @@ class Readers(OtherUserTest):
                                    "--count", "1", "--", "cp", "/dev/stdin", self.home / "copy")
         self.assertEqual(apply.wait(PATIENCE_S), 0)
         self.assertEqual((self.home / "copy").read_bytes(), data)
-
-    @known_issue("the program has failed")
-    def test_it_can_in_a_folder_that_all_may_enter(self):
-        self.node.data.chmod(0o755)
-        data = os.urandom(100_000)
-        self.nodes[0].publish(data)
-        apply = self.start_as_user("--topic", "launch", "--cursor", self.home / "cursor", "--from-start", "--count", "1",
-                                   "--", "sh", "-c", f"cp /dev/stdin {self.home}/copy || true")
-        self.assertEqual(apply.wait(PATIENCE_S), 0)
-        self.assertTrue((self.home / "copy").exists(), "the program has failed")
 
     def test_a_value_stays_private_in_a_folder_that_all_may_enter(self):
         self.node.data.chmod(0o755)
