@@ -25,7 +25,7 @@ A takeover copies the barriers in the order of their seqs, so each copy stays on
 Four cases need no barrier:
 
 - A removed controller seals nothing more, so its tree stays and counts exactly.
-- A dropped tree was empty, or was dropped under release 0.4.0. See below.
+- A controller that drops its tree states its highest rank. See below.
 - A keeper that got the topic after the loss has no older value.
 - A term that has inherited all of a revoked member's keys has none either. This rests on the owner's record, so it takes a second compromised controller to abuse. It never voids a rank that the node has.
 
@@ -38,15 +38,21 @@ A successor that had no tree to wait for keeps the topic from its first entry, a
 
 Reading its failures showed one more case: a successor that has lost its own tree can take over an older table. So on a topic with standbys a lost tree counts against its own controller too.
 
-## A drop that loses nothing
+## A tree that is dropped
 
-The first version took every drop of a topic for a lost tree. A model that had not written it showed what follows. Taking the topic from an idle keeper withheld every value, and so did the upgrade of a cluster that had ever made such a change.
+The first version took every drop of a topic for a lost tree. A model that had not written it showed two faults. Taking the topic from an idle keeper withheld every value, and so did the upgrade of a cluster that had ever made such a change. And anybody who may publish could pass the barrier with the old approvals from the log.
 
-A controller now keeps one root in its stamp, under the id 0, once it has dropped a tree that was not empty. Release 0.4.0 ignores that root and writes none, so an upgrade changes nothing that is in force. No rule of validity checks it. A thief on that controller can leave it out, and so bring back another keeper's last value if nobody has published the key since. A thief on the remaining keeper can do as much by publishing that value again, and once the controller is revoked its word no longer counts. To close both takes a level at which a keeper that loses the topic is frozen.
+A controller that drops a tree now keeps that tree's highest rank in its stamp, in the place of a root with the id 0. No lower rank counts on the other keepers. Release 0.4.0 ignores that item and writes none, so an upgrade changes nothing that is in force. The barrier is left for a controller that lacked its own tree at the drop, or has been revoked since.
+
+No rule of validity checks that rank. A thief on the former keeper can lower it, and so bring back another keeper's last value if nobody has published the key since. To close that takes a level at which a keeper that loses the topic is frozen.
+
+## Terms that an earlier release began
+
+The same model showed that the upgrade withheld a late write which release 0.4.0 had served since a take-back, and which programs held. A term's record now says whether its leftover rows are void, in an extension that older nodes pass over.
 
 ## What it costs
 
 - A barrier takes one key and one seq, on each controller that publishes after a revocation or after a keeper has left. A full table goes without one while no tree is missing.
 - The entries of a controller that has dropped a tree stay 56 bytes longer.
 - A controller holds publishes of the topic while it fetches any tree of it, and for 15 s if a revoked controller's never comes.
-- Where a revoked controller's tree was lost under release 0.4.0, or a keeper was dropped and later revoked, upgraded nodes withhold the earlier values until an upgraded controller has published them again.
+- Where a revoked controller's tree was lost under release 0.4.0, or a keeper was both revoked and taken off the topic, upgraded nodes withhold the earlier values until an upgraded controller has published them again.

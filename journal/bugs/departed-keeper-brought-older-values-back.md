@@ -6,8 +6,8 @@
 
 **Cause.** The gate forgot the ranks of a controller that no longer had the topic.
 
-**Fix.** A removed controller's table stays on every node, so its ranks go on counting. A controller that only loses the topic drops its tree, and says in its stamps whether that had any ranks. If so, the other keepers' values are withheld until they are published again: see [the decision](../one-verdict-on-approvals.md).
+**Fix.** A removed controller's table stays on every node, so its ranks go on counting. A controller that only loses the topic drops its tree, and keeps the highest rank in its stamps. No lower rank counts on the other keepers: see [the decision](../one-verdict-on-approvals.md).
 
-**Cost.** That second case withholds every value of the topic, and `config sign` says so first. The lost ranks cannot refuse a replay, so a thief on a remaining keeper can publish that keeper's own last value again, and one on the former keeper can deny that it had any ranks.
+**Cost.** That second case withholds every value that was approved before the former keeper's last change, until it is approved and published again. `config sign` says so first. A thief on the former keeper can still deny its ranks.
 
 **Test.** `ApprovalChurn.NoKeeperServesAnOlderValueOnceAnotherHasGone` in `tests/standby`.

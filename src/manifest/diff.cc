@@ -249,9 +249,8 @@ std::vector<std::string> describe_change(std::span<const ManifestPtr> versions,
     describe(out, before, policy, lost_topics(policy.source, versions, after));
     for (const std::string& topic : topics_losing_approvals(policy.source, versions, after)) {
       out.say(
-          "forget its approvals of the topic {}, and so WITHHOLD the other keepers' values until "
-          "each is published again, unless it has never published there. Have their files and "
-          "approvals at hand",
+          "forget its approvals of the topic {}, and so WITHHOLD the other keepers' values that "
+          "are older than its last change there, until each is approved and published again",
           topic);
     }
   }

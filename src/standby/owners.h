@@ -19,7 +19,9 @@ struct LoggedRecord : TermRecord {
   std::vector<Source> superseded{};  // Only the holder's has these. See state::Tenure.
 
   Source source() const { return claimed.source; }
-  state::Tenure tenure() const { return {source(), copied_after, superseded}; }
+  state::Tenure tenure() const {
+    return {source(), voids_leftovers.value ? copied_after : Seq(), superseded};
+  }
   bool operator==(const LoggedRecord&) const = default;
 };
 

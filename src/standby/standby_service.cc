@@ -109,7 +109,8 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
        rows.contains(state::slot_of(message.topic, kTermKey))))
     return Refusal{Refusal::kNotReady, "this controller is renewing its term; see its status"};
   if (newest.source == parts_.own) {
-    if (auto refusal = check_names_no_leftover(parts_, message, ownership->owner()->copied_after))
+    if (auto refusal =
+            check_names_no_leftover(parts_, message, ownership->owner()->tenure().copied_after))
       return refusal;
     return if_source ? std::nullopt : check_earlier_owners(parts_, message);
   }

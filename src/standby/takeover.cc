@@ -365,6 +365,8 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
                    written_,
                    before.may_lack_keys || is_fenced || loses_keys,
                    loses_keys ? term : before.lost_keys_in};
+  begun.voids_leftovers = {parts_.settings.approved_topics.find(topic_, parts_.settings.manifest) !=
+                           nullptr};
   if (begun.lost_keys_in != Term()) begun.lineage = {lineage_of_copy(ownership, controller)};
   const auto seq = write(begun, /*accepts_risk=*/false);
   if (!seq) return tl::unexpected(seq.error().reason);

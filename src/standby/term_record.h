@@ -59,12 +59,14 @@ struct TermRecord {
   Extension<1, Lineage> lineage{};
   // The operator has accepted the risk of the takeover that is under way, which a restart resumes.
   Extension<2, bool> accepts_risk{};
+  // Its rows up to `copied_after` do not count. A term that release 0.4.0 began has served them.
+  Extension<3, bool> voids_leftovers{};
 
   bool has_lost_keys() const { return held.number > 0 && lost_keys_in == held; }
   bool operator==(const TermRecord&) const = default;
   auto fields() {
     return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in, lineage,
-                    accepts_risk);
+                    accepts_risk, voids_leftovers);
   }
 
   Bytes encode() const {

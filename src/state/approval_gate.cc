@@ -145,10 +145,24 @@ std::pair<ApprovalRecordPtr, Source> ApprovalGate::newest(const Slot& slot,
   return best;
 }
 
+Result<> ApprovalGate::check_dropped_ranks(Source source, uint64_t rank) const {
+  for (const DroppedTree& tree : trees_.dropped) {
+    if (rank >= tree.highest_rank ||
+        tree.dropped_in <= keys_began_in(source, term_->policy.topic, settings_))
+      continue;
+    return fail(
+        "source {} may have had a newer approval for that key before it lost the topic. Have the "
+        "value approved again, and publish it",
+        tree.source);
+  }
+  return {};
+}
+
 Result<> ApprovalGate::check_is_newest(Source source, const Slot& slot,
                                        const ApprovalRecord& record) const {
   const auto [rival, its_source] = newest(slot, source);
-  if (!rival || rival->rank() <= record.rank() || rival->content == record.content) return {};
+  if (!rival || rival->rank() <= record.rank()) return check_dropped_ranks(source, record.rank());
+  if (rival->content == record.content) return check_dropped_ranks(source, rival->rank());
   return fail(
       "source {} has had a newer approval for that key. Publish that change here too, or have "
       "this one approved again",
@@ -194,12 +208,15 @@ ApprovalVerdict ApprovalGate::check_copy(Source source, const StoredMessage& mes
   const Slot slot = slot_of(message.topic, users_key(message.key));
   const Digest content = content_of(message);
   const ApprovalRecordPtr current = newest(slot).first;
-  if (current && current->content == content) return {};
+  if (current && current->content == content &&
+      (as_history || check_dropped_ranks(source, current->rank())))
+    return {};
   const ApprovalRecordPtr record = record_of_copy(source, slot_of(message.topic, message.key));
   if (!record || record->content != content) return lacks_approvals();
   const bool counts = as_history ? settings_.approved_topics.ever_met(*term_, record->signatures)
                                  : meets(term_->policy, record->signatures) &&
-                                       (!current || record->rank() > current->rank());
+                                       (!current || record->rank() > current->rank()) &&
+                                       check_dropped_ranks(source, record->rank());
   return counts && record->has_good_signatures(settings_.cluster, slot) ? ApprovalVerdict()
                                                                         : lacks_approvals();
 }
@@ -259,6 +276,10 @@ ApprovalVerdict ApprovalGate::check_deletion(Source source, const Slot& slot) co
   if (auto verdict = check_absence(slot); !verdict) return verdict;
   const auto [record, its_source] = newest(slot);
   if (!record || record->content != kDeletedContent) return lacks_origin();
+  if (auto verdict =
+          verdict_of(check_dropped_ranks(source, record->rank()), ApprovalVerdict::kWithhold);
+      !verdict)
+    return verdict;
   const ApprovalRecordPtr own = record_of(source, slot);
   const Source deleter = own && own->content == kDeletedContent ? source : its_source;
   return check_missing_ranks(deleter, seq_of_record(deleter, slot));

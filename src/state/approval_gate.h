@@ -74,11 +74,13 @@ class ApprovalGate {
   ApprovalRecordPtr record_of(Source source, const Slot& slot) const;
   // The same for a rollout's copy. Its signatures have not been checked.
   ApprovalRecordPtr record_of_copy(Source source, const Slot& slot) const;
-  // Fails if any other controller has a newer approval of that key, for another content.
+  // Fails if any other controller has or may have had a newer approval of that key, for another
+  // content.
   Result<> check_is_newest(Source source, const Slot& slot, const ApprovalRecord& record) const;
 
  private:
   ApprovalVerdict check_copy(Source source, const StoredMessage& message, bool as_history) const;
+  Result<> check_dropped_ranks(Source source, uint64_t rank) const;
   ApprovalVerdict check_is_in_term(Source source, Seq seq) const;
   // For an inherited record that none of the trees at hand vouches for.
   ApprovalVerdict lacks_origin() const;

@@ -1,8 +1,23 @@
 #include "state/approval_index.h"
 
+#include "wire/codec.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
+
+std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots) {
+  const auto found = roots.find(kDroppedRankId);
+  if (found == roots.end()) return std::nullopt;
+  uint64_t rank = 0;
+  Reader{found->second}(rank);
+  return rank;
+}
+
+void raise_dropped_rank(ApprovalRoots& roots, uint64_t rank) {
+  Bytes bytes;
+  Writer{bytes}(std::max(rank, dropped_rank_in(roots).value_or(0)));
+  std::ranges::copy(bytes, roots[kDroppedRankId].begin());
+}
 
 IndexedApproval IndexedApproval::of(const StoredMessage& message) {
   std::optional<ApprovalMessage> decoded = ApprovalMessage::decode(message);
@@ -30,6 +45,18 @@ const ApprovalTree& ApprovalIndex::tree(std::string_view topic, ManifestVersion 
   static const ApprovalTree kEmpty;
   const auto found = trees_.find({std::string(topic), since});
   return found == trees_.end() ? kEmpty : found->second;
+}
+
+uint64_t ApprovalIndex::highest_rank(const Digest& root) const {
+  for (const ApprovalTree& tree : trees_ | std::views::values) {
+    if (tree.root() != root) continue;
+    uint64_t highest = 0;
+    for (const ApprovalRecordPtr& record : tree.records() | std::views::values) {
+      if (!record->is_inherited) highest = std::max(highest, record->rank());
+    }
+    return highest;
+  }
+  return kUnknownRank;
 }
 
 ApprovalRecordPtr ApprovalIndex::record_in(const Slot& slot) const {

@@ -3,8 +3,17 @@
 
 #include "state/value.h"
 #include "wire/approval_tree.h"
+#include "wire/stamp.h"
 
 namespace toruscast::state {
+
+// Once a controller has dropped a tree that was not empty, its stamps have the highest rank of all
+// such trees under this id, in the place of a root.
+constexpr uint64_t kDroppedRankId = 0;
+// It lacked the tree that it dropped.
+constexpr uint64_t kUnknownRank = UINT64_MAX;
+std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots);
+void raise_dropped_rank(ApprovalRoots& roots, uint64_t rank);
 
 // What the index takes from a value. Its record is null if the value is no approval.
 struct IndexedApproval {
@@ -26,6 +35,8 @@ class ApprovalIndex {
   ApprovalTree& tree_to_change(std::string_view topic, ManifestVersion since) {
     return trees_[{std::string(topic), since}];
   }
+  // Of the tree with that root, or kUnknownRank if it has none such.
+  uint64_t highest_rank(const Digest& root) const;
   // What the row in that slot says. No rule of validity has checked it if it is a copy's.
   ApprovalRecordPtr record_in(const Slot& slot) const;
 

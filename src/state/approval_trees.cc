@@ -36,19 +36,25 @@ std::vector<ManifestVersion> ends_of(const Controller& controller,
   return ends;
 }
 
-// The last version whose tree the stream has since begun anew, or 0. A successor that has no tree
-// to wait for keeps the topic from its very first entry, and so has lost nothing.
-ManifestVersion last_loss(const Controller& controller, const Table& table,
-                          ManifestVersion table_version, const ApprovedTopics::Term& term) {
-  ManifestVersion loss;
-  for (const ManifestVersion drop : drops_of(controller, term)) {
-    // Only its own stamp says whether the tree had any ranks. A repeated stamp does not say so yet,
-    // and that of a controller which has been revoked since is not believed.
-    const bool was_empty = !table.has_dropped_a_tree() && table.at() > Index() &&
-                           table.manifest() >= drop && !controller.is_being_revoked() &&
-                           !is_revoked_stamp(controller, drop);
-    if (drop <= table_version && !was_empty) loss = drop;
+// Only the controller's own stamp says what ranks the tree had. A repeated stamp does not say so
+// yet, and that of a controller which has been revoked since is not believed.
+void add_dropped_tree(const Controller& controller, const Table& table, ManifestVersion drop,
+                      ApprovalTrees& trees) {
+  const bool has_word = table.at() > Index() && table.manifest() >= drop &&
+                        !controller.is_being_revoked() && !is_revoked_stamp(controller, drop);
+  const uint64_t rank = has_word ? table.dropped_rank().value_or(0) : kUnknownRank;
+  if (rank == kUnknownRank) {
+    trees.missing.push_back({controller.source, drop, /*is_coming=*/false});
+  } else {
+    trees.dropped.push_back({controller.source, drop, rank});
   }
+}
+
+// The last fence whose tree a successor has not kept, or 0. One that has no tree to wait for keeps
+// the topic from its very first entry, and so has lost nothing.
+ManifestVersion last_loss(const Controller& controller, const Table& table,
+                          const ApprovedTopics::Term& term) {
+  ManifestVersion loss;
   const auto kept = table.topics().find(term.policy.topic);
   for (const ControllerKey& key : controller.keys) {
     if (!fences_tree(key, controller, term) || table.at() <= key.starts_after->index) continue;
@@ -70,7 +76,8 @@ ManifestVersion given_in(const Controller& controller, std::string_view topic) {
   return given;
 }
 
-// No value that the source has, or can take over, is from before this version.
+}  // namespace
+
 ManifestVersion keys_began_in(Source source, std::string_view topic, const Settings& settings) {
   const auto group = settings.standby_groups.find(topic);
   ManifestVersion began(UINT32_MAX);
@@ -81,8 +88,6 @@ ManifestVersion keys_began_in(Source source, std::string_view topic, const Setti
   }
   return began;
 }
-
-}  // namespace
 
 bool may_have_ranks(const Controller& controller, std::string_view topic,
                     const Settings& settings) {
@@ -106,8 +111,10 @@ ApprovalTrees find_trees(const ApprovedTopics::Term& term, const Settings& setti
     const Table& table = keeper.table(source);
     // A stream whose stamps this node has never seen may have dropped any tree.
     const ManifestVersion version = table.at() == Index() ? settings.manifest : table.version();
-    if (const ManifestVersion loss = last_loss(controller, table, version, term);
-        loss > ManifestVersion())
+    for (const ManifestVersion drop : drops_of(controller, term)) {
+      if (drop <= version) add_dropped_tree(controller, table, drop, trees);
+    }
+    if (const ManifestVersion loss = last_loss(controller, table, term); loss > ManifestVersion())
       trees.missing.push_back({source, loss, /*is_coming=*/false});
 
     // The rules of validity check no root of a topic that the controller does not have.

@@ -22,8 +22,16 @@ struct MissingTree {
   bool is_coming;  // This node is fetching it, and has not been doing so in vain.
 };
 
+// It has gone with its topic, and its controller says that it had no rank above this one.
+struct DroppedTree {
+  Source source;
+  ManifestVersion dropped_in;
+  uint64_t highest_rank;
+};
+
 struct ApprovalTrees {
   std::vector<HeldTree> held;
+  std::vector<DroppedTree> dropped;
   std::vector<MissingTree> missing;
 };
 
@@ -36,6 +44,9 @@ bool may_have_ranks(const Controller& controller, std::string_view topic, const 
 
 // Whether the table is incomplete, and this node has not been fetching it in vain.
 bool is_being_fetched(Source source, const Keeper& keeper);
+
+// No value that the source has, or can take over, was published before this version.
+ManifestVersion keys_began_in(Source source, std::string_view topic, const Settings& settings);
 
 // Once a tree has ended, and so may go missing, a controller writes a barrier
 // ahead of its next change. That is an empty row, by whose seq any node can tell which values have

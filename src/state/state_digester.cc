@@ -115,6 +115,7 @@ Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
+  revoked.approval_roots.erase(kDroppedRankId);
   const bool has_seq = named_good_seq(controller_) > Seq();
   const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
   const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
@@ -167,7 +168,7 @@ DroppedTopics StateDigester::dropped_after(const Stamp& earlier, const Topics& k
   }
   std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
   const size_t approved =
-      roots_.count(kDroppedTreeId) + std::ranges::count_if(kept, [this](const auto& each) {
+      roots_.count(kDroppedRankId) + std::ranges::count_if(kept, [this](const auto& each) {
         return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
       });
   while (!dropped.empty() && dropped.size() + kept.size() + approved > kMaxStateTopics) {

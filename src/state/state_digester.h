@@ -62,7 +62,7 @@ class StateDigester final : public Stamper {
   // Nothing if the topic has no standbys, or the stamp has no place for this controller's claim.
   std::optional<size_t> claim_slot(std::string_view topic) const;
   void note_claim(const StoredMessage& term_record);
-  // Those of the roots that belong to a tree of that version, and any under kDroppedTreeId.
+  // Those of the roots that belong to a tree of that version, and the highest rank of the rest.
   ApprovalRoots roots_under(ManifestVersion version, const Stamp& stamp) const;
   // The version in which the topic's present tree began, and its root, if the stamp has that.
   std::optional<std::pair<ManifestVersion, Digest>> tree_in(const Stamp& stamp,

@@ -18,13 +18,16 @@ ApprovalRoots StateDigester::roots_under(ManifestVersion version, const Stamp& s
     const uint64_t id = approval_tree_id(topic, tree_since(*term, controller_, version));
     if (const Digest root = stamp.approval_root(id); root != Digest()) roots[id] = root;
   }
-  // One root stays behind, to tell every node that ranks have gone with a topic.
   const auto was_dropped = [this](const auto& each) {
     return controller_.state_dropped_in(each.first) > ManifestVersion();
   };
+  if (const auto rank = dropped_rank_in(stamp.approval_roots)) raise_dropped_rank(roots, *rank);
   for (const auto& [id, root] : stamp.approval_roots) {
-    if (!roots.contains(id) && std::ranges::any_of(controller_.topic_changes, was_dropped))
-      roots.try_emplace(kDroppedTreeId, root);
+    if (roots.contains(id) || std::ranges::none_of(controller_.topic_changes, was_dropped))
+      continue;
+    const uint64_t logged = keeper_.table(controller_.source).approvals().highest_rank(root);
+    raise_dropped_rank(roots,
+                       draft_ ? std::min(logged, draft_->approvals().highest_rank(root)) : logged);
   }
   return roots;
 }

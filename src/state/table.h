@@ -14,9 +14,6 @@ namespace toruscast::state {
 // A row has its key in memory if that is no longer, so that a listing seldom reads a value.
 constexpr size_t kMaxCachedKeyBytes = 128;
 
-// A stamp has a root under this id once its controller has dropped a tree that was not empty.
-constexpr uint64_t kDroppedTreeId = 0;
-
 struct Row {
   std::string topic;
   Index index;
@@ -95,7 +92,7 @@ class Table {
   ApprovalIndex& approvals() { return approvals_; }
   // The root of that tree in the newest stamp. Zeros if the tree is empty.
   Digest approval_root(std::string_view topic, ManifestVersion since) const;
-  bool has_dropped_a_tree() const { return stamp_.approval_roots.contains(kDroppedTreeId); }
+  std::optional<uint64_t> dropped_rank() const { return dropped_rank_in(stamp_.approval_roots); }
   const Tombstones& tombstones() const { return tombstones_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,

@@ -41,6 +41,7 @@ class ApprovalChurn : public Approvals, public testing::WithParamInterface<uint6
     Source source;
     bool is_lost;  // Its controller was cut off, and another has taken the topic over without it.
     Seq seq{};
+    Signed approvals{};
   };
 
   void SetUp() override {}
@@ -54,7 +55,7 @@ class ApprovalChurn : public Approvals, public testing::WithParamInterface<uint6
   void change(Source source, const std::string& key, bool is_deletion, bool is_lost = false) {
     const size_t number = changes.size();
     changes.push_back({key, is_deletion, source, is_lost});
-    put(source, key, is_deletion ? Value() : std::to_string(number));
+    changes[number].approvals = put(source, key, is_deletion ? Value() : std::to_string(number));
     changes[number].seq = at(source).keeper().table(source).last_seq();
     in_force.erase(key);
     if (!is_lost) in_force[key] = number;
@@ -93,7 +94,16 @@ class ApprovalChurn : public Approvals, public testing::WithParamInterface<uint6
     world.run_for(20s);
   }
 
-  // The controller may be down meanwhile, and may then lose its disk.
+  // As anybody can who may publish, since the approvals are in the logs.
+  void replay_last_changes_of(Source source) {
+    for (const std::string& key : keys) {
+      size_t number = changes.size() - 1;
+      while (changes[number].key != key || changes[number].source != source) --number;
+      const Change& last = changes[number];
+      if (!last.is_deletion) send(source, key, std::to_string(number), last.approvals);
+    }
+  }
+  // The controller may be down meanwhile, and may later lose its disk.
   void lose_topic(Source source) {
     const NodeId host = world.host(source);
     if (random.one_in(2)) world.kill(host);
@@ -101,7 +111,7 @@ class ApprovalChurn : public Approvals, public testing::WithParamInterface<uint6
     for (int start = 0; start < 2; ++start) {
       world.run_for(1s);
       if (world.machine(host).running()) world.kill(host);
-      if (random.one_in(2)) world.machine(host).wipe_disk();
+      if (start > 0 && random.one_in(2)) world.machine(host).wipe_disk();
       world.machine(host).start();
       world.run_for(3s);
       world.publish(source);
@@ -267,6 +277,7 @@ TEST_P(ApprovalChurn, NoKeeperServesAnOlderValueOnceAnotherHasGone) {
       if (kind == 6) revoke_and_replace(leaver);
       if (kind == 6) others.clear();  // The world signs no change after a revocation.
       world.run_for(2s);
+      if (kind != 6) replay_last_changes_of(a);
     }
     expect_all_in_force();
   }

@@ -386,6 +386,15 @@ TEST_F(LateChanges, TakeEffectUnderNoLaterOwner) {
   }
 }
 
+TEST_F(LateChanges, StayInForceInATermThatAnEarlierReleaseBegan) {
+  ASSERT_EQ(world.take_over(a), "");
+  standby::TermRecord record = *at(a).owners().owner(kShared);
+  record.voids_leftovers = {};
+  force(a, {.topic = kShared, .key = kTermKey, .data = record.encode()});
+  world.run_for(1s);
+  EXPECT_EQ(get("replaced"), "late");
+}
+
 TEST_F(LateChanges, MeetNoCondition) {
   ASSERT_EQ(world.take_over(a), "");
   const Seq late = at(a).keeper().table(a).rows().at(state::slot_of(kShared, "new")).seq;
