@@ -24,7 +24,11 @@ A start that finds a stretch between the end of the files and the part of the lo
 | Have the neighbours keep the fingerprints too | It would cover a lost disk, and the argument below does not rule it out. It was not built. Each neighbour would need 9 MiB more than its bound of 64. The id chain cannot vouch for a fingerprint, so a liar could block ids that it can guess, unless three neighbours had to agree. That is a second protocol for fetching ids. |
 | Keep 800,000 whole records on the neighbours | The chain vouches for those, but they take 38 MB for each source, by calculation. |
 
-So a controller that has lost its disk is sure only of the latest 65,536 ids, which its neighbours have. That is a stated limit.
+So a controller that has lost its disk is sure only of the latest 65,536 ids, which its neighbours have. It also learns the ids of every entry that it fetches again, and it fetches its retained stream before it publishes, unless it has to leap.
+With logs of 160 MiB that had turned over, a reimaged controller recognised an id from 66,000 ids before at its first answer, three times of three.
+
+**Still open: the log can keep a first try for longer than its id is known.** That takes a controller with more than 800,000 ids in its retained stream. More tables in memory would pass the stated 9 MiB, at about 10 bytes an id.
+Tables on disk need a look-up that does not block the loop, for every fresh id, and that has not been built. A test in `tests/cluster/test_plain_ids.py` shows the bug, and is expected to fail.
 
 **Some limit must remain for a retry that the caller makes,** as with a second `toruscast publish --id job-7`. That request has the same bytes as a first try, so only the controller's memory can tell the two apart.
 There are more sets of used ids than a bounded memory has states. So two histories lead to one state, and some id is used in one and fresh in the other. The controller must then either send a retry twice, or withhold a fresh message.
