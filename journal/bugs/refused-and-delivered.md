@@ -13,14 +13,15 @@ The libraries remembered their tries on other controllers for only one call.
 
 **Fix.** `PublishGate::may_be_delivered` decides for every try that is given up before admission, from the kind of its obstacle. With an id, only an obstacle of the message itself gives *refused*.
 
-- A large value's lack of time, room or receipts, and an upload that ends early, are *unknown*. So is the limit on state bytes, because the retry's own first try counts against that.
+- A large value's lack of time or receipts, and an upload that ends early, are *unknown*. A value that does not fit a disk or the limit on state is refused only if no other try of its id is under way, since that may hold the room.
+  A first version called all of these *unknown*. A tester showed that one oversized table then held up a `ReconnectingPublisher`'s orders for 60 s.
 - A missing prerequisite is refused only once the controller has waited its 2 s, and a quorum has confirmed that it has all that was settled when the request came. It waits up to 5 s for that.
 - Both libraries remember which controllers may have sent each of 65,536 ids, across calls.
 - Python's `publish_large` raised `Refused` for a changed file even with an id, and now raises `Unknown`.
 
-**Cost.** A large publish with an id that finds no room is *unknown*, so a `ReconnectingPublisher` tries it until `give_up_after`. Without an id it is still refused at once.
+**Cost.** A `ReconnectingPublisher` tries such a publish until `give_up_after`, where it used to pass the refusal on.
 
-**What remains.** A refusal for a condition, an owner or a prerequisite is true of its own try, and of any that the controller has read. A try with the same id that lies unread deep in another connection is judged when its turn comes, and passes if the obstacle has gone by then.
+**What remains.** A refusal for a condition, a limit, an owner or a prerequisite is true of its own try, and of any that the controller has read. A try with the same id that lies unread deep in another connection is judged when its turn comes, and passes if the obstacle has gone by then.
 The daemon cannot see such a try. A new process also cannot know what an earlier one has sent through another controller.
 
-**Test.** `Daemon` and `test_a_later_call_is_not_refused…` in `tests/cluster/test_refusals.py`. All fail on 0.4.0.
+**Test.** `Daemon` and `test_a_later_call_is_not_refused…` in `tests/cluster/test_refusals.py`. All fail on 0.4.0, but the one for a value that does not fit.

@@ -33,6 +33,7 @@ class ControllerStatus:
         # The topics that some controller has, but that this one lacks or does not own.
         self.topics_of_others = {topic for source in node["sources"] for topic in source["topics"]} - set(own["topics"])
         self.topics_of_others.update(owner["topic"] for owner in node["owners"] if owner["source"] != own["source"])
+        self.topics_with_standbys = {owner["topic"] for owner in node["owners"]}
 
 
 class QuorumProbe:

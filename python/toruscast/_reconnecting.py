@@ -9,7 +9,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from ._connection import Connection, SocketPath, TimedOut, socket_path
 from ._delivery import Delivery
@@ -24,6 +24,8 @@ _RETRY_EVERY = 0.1
 _MAX_KEPT_BYTES = 16 << 20
 # An id names a recent seq, and the controller cannot judge it once 65,536 other ids have followed that seq.
 _SEQ_IS_RECENT_FOR = 0.1
+# Long enough for a take-over, or for an owner's restart. Later messages wait meanwhile.
+_OWNER_PATIENCE = 5
 _FIRST_TRIED_AFTER_TAG = 7  # of a publish
 _NOT_ADMITTED, _ID_TOO_OLD, _UNSETTLED, _ORDER = 1, 2, 4, 8  # the flags of an Unknown
 
@@ -48,15 +50,28 @@ class _Kept:
     outcome: Outcome | None = None
     # The `tried_after` of each other controller that may have admitted it, by its socket.
     tried_elsewhere: dict[str, int] = dataclasses.field(default_factory=dict)
-    # Once a controller has refused it for its topic, each of the others gets one try.
+    is_foreign: bool = False  # At its last try, the controller was known not to serve its topic.
+    # While it looks for the owner of its topic: the last refusal, who has refused it, and how many it has left.
     refusal: str = ""
-    refusals: int = 0
-    controllers_left: int = 0
+    refused_by: frozenset[str] = frozenset()
+    turns: int = 0
 
     @property
-    def name(self) -> tuple[bytes, bytes]:
-        """Its topic and its id."""
-        return Fields(self.request.head, Request.PUBLISH).data(), to_bytes(self.request.id)
+    def topic(self) -> str:
+        return Fields(self.request.head).text()
+
+    @property
+    def name(self) -> tuple[str, bytes]:
+        return self.topic, to_bytes(self.request.id)
+
+
+class _Detour(NamedTuple):
+    """The publisher has left a sound controller only for the topics that this does not serve.
+
+    All else still goes through it, since orders keep their order only within one controller.
+    """
+    home: str
+    topics: set[str]
 
 
 class ReconnectingPublisher(Publisher):
@@ -80,7 +95,11 @@ class ReconnectingPublisher(Publisher):
         self._paths = list(dict.fromkeys(map(socket_path, paths)))
         if not self._paths:
             raise ValueError("the list of sockets is empty")
-        self._topics_of_others: set[bytes] = set()  # as the present controller has last said
+        # These two are as the present controller has last said.
+        self._topics_of_others: set[str] = set()
+        self._topics_with_standbys: set[str] = set()
+        self._detour: _Detour | None = None
+        self._owner_awaited_until: dict[str, float] = {}  # by topic
         self._uncertain = UncertainTries()
         self._failed_before = math.inf  # the deadline of the call in which a try has last failed
         for each in self._paths:
@@ -113,19 +132,28 @@ class ReconnectingPublisher(Publisher):
         self._failed_before = deadline
         if is_blameless or not self._paths[1:]:
             return
-        before, self._path = self._path, self._paths[(self._paths.index(self._path) + 1) % len(self._paths)]
-        self._recent_at, self._probe = -math.inf, QuorumProbe(self._paths, self._path)
+        self._turn_to(self._paths[(self._paths.index(self._path) + 1) % len(self._paths)])
+        if not self._unwritten or not (oldest := self._unwritten[0]).refused_by:
+            return
+        # The patience is the topic's, so an owner that stays away holds the others up only once.
+        patience = min(_OWNER_PATIENCE, self._give_up_after / 2)
+        give_up_at = self._owner_awaited_until.setdefault(oldest.topic, time.monotonic() + patience)
+        oldest.turns += 1
+        if oldest.turns >= len(self._paths) and time.monotonic() >= give_up_at:
+            # A controller that has not answered may have had a try from an earlier run of the caller.
+            self._refuse(self._unwritten.popleft(), oldest.refusal,
+                         oldest.has_callers_id and len(oldest.refused_by) < len(self._paths))
+
+    def _turn_to(self, path: str) -> None:
+        before, self._path = self._path, path
+        if self._detour and self._detour.home == path:
+            self._detour = None
+        self._recent_at, self._probe = -math.inf, QuorumProbe(self._paths, path)
         for kept in self._unwritten:
             if kept.may_be_admitted:
                 kept.tried_elsewhere[before] = kept.tried_after
-            kept.may_be_admitted = self._path in kept.tried_elsewhere
-            kept.tried_after = kept.tried_elsewhere.pop(self._path, 0)
-        if self._unwritten and (oldest := self._unwritten[0]).refusals:
-            oldest.controllers_left -= 1
-            if not oldest.controllers_left:
-                # A controller that has not answered may have had a try from an earlier run of the caller.
-                self._refuse(self._unwritten.popleft(), oldest.refusal,
-                             oldest.has_callers_id and oldest.refusals < len(self._paths))
+            kept.may_be_admitted = path in kept.tried_elsewhere
+            kept.tried_after = kept.tried_elsewhere.pop(path, 0)
 
     def _refuse(self, kept: _Kept, reason: str, may_have_other_tries: bool = False) -> None:
         """The one place where a message is given up for a reason that is final for this try."""
@@ -152,7 +180,8 @@ class ReconnectingPublisher(Publisher):
         if obstacle := self._probe.obstacle(controller, deadline):
             return obstacle
         self._recent_seq, self._recent_at = controller.last_seq, time.monotonic()
-        self._topics_of_others = set(map(to_bytes, controller.topics_of_others))
+        self._topics_of_others = controller.topics_of_others
+        self._topics_with_standbys = controller.topics_with_standbys
         return None
 
     def _forget_unanswered(self) -> None:
@@ -191,9 +220,15 @@ class ReconnectingPublisher(Publisher):
     def _write_unwritten(self, deadline: float) -> None:
         if self._is_closed:
             raise Error("the publisher has been closed")
-        if self._state == "lost":
-            self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
         while self._unwritten and (self._state == "open" or not self._written):
+            if self._detour and self._unwritten[0].topic not in self._detour.topics:
+                if self._written:
+                    return
+                self._connection.close()
+                self._state = "lost"
+                self._turn_to(self._detour.home)
+            if self._state == "lost":
+                self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
             request = self._next_try(self._unwritten[0], deadline)
             # A write to a daemon that has already gone would count as a try that may have been admitted.
             self._connection.require_daemon()
@@ -206,6 +241,7 @@ class ReconnectingPublisher(Publisher):
         if (not kept.may_be_admitted or self._paths[1:]) and time.monotonic() > self._recent_at + _SEQ_IS_RECENT_FOR:
             if obstacle := self._learn_seq(self._path, deadline):
                 raise obstacle
+        kept.is_foreign = bool(self._paths[1:] and self._topics_of_others) and kept.topic in self._topics_of_others
         if not kept.may_be_admitted:
             kept.tried_after = self._recent_seq
             kept.id = request.id or f"after:{self._recent_seq}:{os.urandom(12).hex()}"
@@ -233,8 +269,8 @@ class ReconnectingPublisher(Publisher):
                     if not self._must_wait():
                         return
             except Error as error:
-                # Behind a message that is only unsettled, the daemon is still taking the later ones.
-                if isinstance(error, Unknown) and oldest.is_unsettled:
+                # Behind a message that is only unsettled or foreign, the daemon is still taking the later ones.
+                if isinstance(error, Unknown) and (oldest.is_unsettled or self._path in oldest.refused_by):
                     self._take_all_replies(deadline)
                 self._disconnect()
                 self._turn_to_next(deadline)
@@ -258,9 +294,11 @@ class ReconnectingPublisher(Publisher):
             return
         kept = self._written.popleft()
         if isinstance(outcome, Refused):
-            return self._take_refusal(kept, str(outcome))
+            return self._take_refusal(kept, str(outcome), deadline)
         if not isinstance(outcome, Unknown):
             kept.outcome, self._state, self._has_unsettled_orders = outcome, "open", False
+            if self._owner_awaited_until:
+                self._owner_awaited_until.pop(kept.topic, None)
             return
         if flags & _NOT_ADMITTED:
             self._written.clear()
@@ -274,17 +312,28 @@ class ReconnectingPublisher(Publisher):
             kept.outcome = outcome
         raise outcome
 
-    def _take_refusal(self, kept: _Kept, reason: str) -> None:
+    def _take_refusal(self, kept: _Kept, reason: str, deadline: float) -> None:
         """Only one for the topic is not final, since a condition or an id that fails here could pass elsewhere."""
         kept.may_be_admitted = kept.is_unsettled = False
         self._uncertain.remove(kept.name, self._path)
-        if not self._paths[1:] or kept.name[0] not in self._topics_of_others:
+        if not self._may_belong_elsewhere(kept, deadline):
+            self._owner_awaited_until.pop(kept.topic, None)
             return self._refuse(kept, reason)
-        if kept is self._kept[0]:  # A later message is sent again once it is the oldest.
-            if not kept.refusals:
-                kept.refusal, kept.controllers_left = reason, len(self._paths)
-            kept.refusals += 1
+        kept.refusal, kept.refused_by = reason, kept.refused_by | {self._path}
+        self._detour = self._detour or _Detour(self._path, set(self._topics_of_others))
+        if self._detour.home == self._path:
+            self._detour.topics.add(kept.topic)
         raise Unknown(reason)
+
+    def _may_belong_elsewhere(self, kept: _Kept, deadline: float) -> bool:
+        """A take-over may have come since the last status. A later message is sent again once it is the oldest."""
+        if kept.is_foreign or not self._paths[1:] or kept.topic not in self._topics_with_standbys:
+            return kept.is_foreign
+        try:
+            timeout = min(HUNG_AFTER, deadline - time.monotonic())
+            return kept is not self._kept[0] or kept.topic in ControllerStatus(self._path, timeout).topics_of_others
+        except Error:
+            return True
 
     def _accepts_unsettled(self, is_order: bool) -> bool:
         """The caller's next order would wait for as long as this one was sent again, though it is being delivered.
@@ -307,6 +356,13 @@ class ReconnectingPublisher(Publisher):
         self._connection.close()
         while self._written:
             self._note_uncertain(self._written.pop())
+        # A refused message must not be sent again behind a later one of its topic that has got through.
+        overtaken = set()
+        for kept in reversed(self._kept):
+            if isinstance(kept.outcome, tuple) or (kept.outcome is None and kept.may_be_admitted):
+                overtaken.add(kept.topic)
+            elif kept.outcome is None and self._path in kept.refused_by and kept.topic in overtaken:
+                self._refuse(kept, kept.refusal, kept.has_callers_id)
         self._unwritten = collections.deque(kept for kept in self._kept if kept.outcome is None)
         self._state = "lost"
 

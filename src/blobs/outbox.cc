@@ -127,6 +127,7 @@ void Outbox::admit(Time now) {
 // Fails the publish if the disk has refused its blob, or has taken the room back.
 bool Outbox::has_lost_room(Outgoing& outgoing) {
   const std::string& refusal = store_.find(outgoing.id)->refusal;
+  outgoing.lacks_room = !refusal.empty();
   if (!refusal.empty()) give_up(outgoing, "on this controller " + refusal);
   return !refusal.empty();
 }
@@ -396,6 +397,7 @@ Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
       remember_confirmed(outgoing);
   } else if (holders.full_neighbours + majority > links ||
              (outgoing.must_settle && !can_have_quorum)) {
+    outgoing.lacks_room = true;
     give_up(outgoing,
             fmt::format("the disks of nodes {} have no room for the value{}; `toruscast check` "
                         "there says how much they have",

@@ -35,6 +35,7 @@ struct Outgoing {
   bool must_settle = false;
   Phase phase = kQueued;
   std::string error;
+  bool lacks_room = false;     // that is why it has failed
   bool is_over_limit = false;  // that on state is why it has failed
   uint64_t sent_bytes = 0;     // that a majority of the neighbours have
 

@@ -35,6 +35,8 @@ ControllerStatus ControllerStatus::fetch(const std::string& socket,
   ControllerStatus found{.last_seq = own->at("delivered").get<uint64_t>(),
                          .has_quorum = quorum.at("heard") >= quorum.at("needed"),
                          .topics_of_others = client::topics_of_others(node, *own)};
+  for (const auto& owner : node.at("owners"))
+    found.topics_with_standbys.insert(owner.at("topic").get<std::string>());
   if (node.at("state") == "recovering") found.recovery = node.at("reason").get<std::string>();
   if (own->at("stall") != "") found.stall = own->at("stall").get<std::string>();
   if (node.at("log").value("disk_hangs", false)) found.stall = "the controller's disk hangs";

@@ -19,6 +19,7 @@ struct ControllerStatus {
   bool has_quorum = false;
   // The topics that some controller has, but that this one lacks or does not own.
   std::set<std::string> topics_of_others{};
+  std::set<std::string> topics_with_standbys{};
 };
 
 // Tells a controller that is cut off from a cluster that has no quorum anywhere.

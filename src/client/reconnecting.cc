@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <random>
+#include <ranges>
 #include <thread>
 
 #include "client/failover.h"
@@ -27,6 +28,9 @@ constexpr Duration kSeqIsRecentFor = 100ms;
 // next if that takes the second. One that only pushes back answers at once.
 constexpr Duration kSuspectAfter = 1s;
 constexpr milliseconds kHungAfter = 2s;
+
+// Long enough for a take-over, or for an owner's restart. Later messages wait meanwhile.
+constexpr milliseconds kOwnerPatience = 5s;
 
 constexpr const char* kCutOff = "the controller hears no quorum, and another one does";
 
@@ -58,10 +62,19 @@ struct Kept {
   // The `tried_after` of each other controller that may have admitted it, by its place in
   // `sockets`.
   std::map<size_t, Seq> tried_elsewhere{};
-  // Once a controller has refused it for its topic, each of the others gets one try.
+  bool is_foreign = false;  // At its last try, the controller was known not to serve its topic.
+  // While it looks for the owner of its topic: the last refusal, who has refused it, and how many
+  // controllers it has left.
   std::string refusal{};
-  size_t refusals = 0;
-  size_t controllers_left = 0;
+  std::set<size_t> refused_by{};
+  size_t turns = 0;
+};
+
+// The publisher has left a sound controller only for the topics that this does not serve. All else
+// still goes through it, since orders keep their order only within one controller.
+struct Detour {
+  size_t home;
+  std::set<std::string> topics;
 };
 
 }  // namespace
@@ -70,10 +83,10 @@ struct ReconnectingPublisher::Parts {
   const std::string& socket() const { return sockets[current]; }
   bool has_others() const { return sockets.size() > 1; }
 
-  // Call it while there is no connection.
-  void turn_to_next() {
-    if (!has_others()) return;
-    const size_t before = std::exchange(current, (current + 1) % sockets.size());
+  // Call these two while there is no connection.
+  void turn_to(size_t next) {
+    const size_t before = std::exchange(current, next);
+    if (detour && detour->home == current) detour.reset();
     seq_learned_at = Time();
     probe = {};
     for (Kept* kept : unsent) {
@@ -82,11 +95,22 @@ struct ReconnectingPublisher::Parts {
       kept->may_be_admitted = !earlier.empty();
       if (earlier) kept->tried_after = earlier.mapped();
     }
-    if (unsent.empty()) return;
+  }
+
+  void turn_to_next() {
+    if (!has_others()) return;
+    turn_to((current + 1) % sockets.size());
+    if (unsent.empty() || unsent.front()->refused_by.empty()) return;
     Kept& oldest = *unsent.front();
-    if (oldest.refusals == 0 || --oldest.controllers_left > 0) return;
+    // The patience is the topic's, so an owner that stays away holds the others up only once.
+    const auto patience = std::min(kOwnerPatience, give_up_after / 2);
+    const Time give_up_at =
+        owner_awaited_until.try_emplace(oldest.message.topic, deadline_after(patience))
+            .first->second;
+    if (++oldest.turns < sockets.size() || steady_clock::now() < give_up_at) return;
     // A controller that has not answered may have had a try from an earlier run of the caller.
-    refuse(oldest, oldest.refusal, oldest.has_callers_id && oldest.refusals < sockets.size());
+    refuse(oldest, oldest.refusal,
+           oldest.has_callers_id && oldest.refused_by.size() < sockets.size());
     unsent.pop_front();
   }
 
@@ -122,7 +146,7 @@ struct ReconnectingPublisher::Parts {
     recent_seq = Seq(controller.last_seq);
     id_prefix = "after:" + std::to_string(recent_seq.value) + ":" + random_name() + "-";
     ids_given = 0;
-    topics_of_others = std::move(controller.topics_of_others);
+    known = std::move(controller);
     seq_learned_at = steady_clock::now();
     return std::nullopt;
   }
@@ -144,14 +168,21 @@ struct ReconnectingPublisher::Parts {
     // A write to a daemon that has already gone would count as a try that may have been admitted.
     if (!connection->is_connected()) throw Error("the connection to " + socket() + " was lost");
     connection->read_ahead();
+    kept.is_foreign = has_others() && known.topics_of_others.contains(kept.message.topic);
     connection->append(kept.message,
                        kept.has_fixed_id ? std::optional(kept.tried_after) : std::nullopt);
     connection->write();
   }
 
   void send_unsent() {
-    if (!connection) connect();
     for (; !unsent.empty() && (pipelines || sent.empty()); unsent.pop_front()) {
+      if (detour && !detour->topics.contains(unsent.front()->message.topic)) {
+        if (!sent.empty()) return;
+        connection.reset();
+        pipelines = false;
+        turn_to(detour->home);
+      }
+      if (!connection) connect();
       send(*unsent.front());
       sent.push_back(unsent.front());
     }
@@ -174,20 +205,34 @@ struct ReconnectingPublisher::Parts {
     return (is_order && wait != Wait::kSettled) || (has_unsettled_orders && is_full());
   }
 
+  // A take-over may have come since the last status. Only the oldest message is worth asking again
+  // for, since a later one is sent again once it is the oldest.
+  bool may_belong_elsewhere(const Kept& kept) {
+    const std::string& topic = kept.message.topic;
+    if (kept.is_foreign) return true;
+    if (!has_others() || !known.topics_with_standbys.contains(topic)) return false;
+    try {
+      return &kept != &unanswered.front() ||
+             ControllerStatus::fetch(socket(), kHungAfter).topics_of_others.contains(topic);
+    } catch (const Error&) {
+      return true;
+    }
+  }
+
   // Returns false if another controller may take the message. Any other refusal is final, since a
   // condition or an id that fails here could pass elsewhere.
   bool accept_refusal(Kept& kept, const std::string& reason) {
     kept.may_be_admitted = kept.is_unsettled = false;
     uncertain.remove(kept.message, current);
-    if (!has_others() || !topics_of_others.contains(kept.message.topic)) {
+    if (!may_belong_elsewhere(kept)) {
+      owner_awaited_until.erase(kept.message.topic);
       refuse(kept, reason);
       return true;
     }
-    // A later message is sent again once it is the oldest.
-    if (&kept == &unanswered.front() && kept.refusals++ == 0) {
-      kept.refusal = reason;
-      kept.controllers_left = sockets.size();
-    }
+    kept.refusal = reason;
+    kept.refused_by.insert(current);
+    if (!detour) detour = {current, known.topics_of_others};
+    if (detour->home == current) detour->topics.insert(kept.message.topic);
     return false;
   }
 
@@ -205,6 +250,7 @@ struct ReconnectingPublisher::Parts {
     if (answer.outcome == Answer::kAcknowledged) {
       pipelines = true;
       has_unsettled_orders = false;
+      owner_awaited_until.erase(kept.message.topic);
       kept.answer = std::move(answer);
       return std::nullopt;
     }
@@ -239,8 +285,17 @@ struct ReconnectingPublisher::Parts {
     connection.reset();
     pipelines = false;
     unsent.clear();
-    for (Kept& kept : unanswered) {
-      if (!kept.answer) unsent.push_back(&kept);
+    // A refused message must not be sent again behind a later one of its topic that has got
+    // through.
+    std::set<std::string_view> overtaken;
+    for (Kept& kept : unanswered | std::views::reverse) {
+      const std::string& topic = kept.message.topic;
+      if (!kept.answer && kept.refused_by.contains(current) && !kept.may_be_admitted &&
+          overtaken.contains(topic))
+        refuse(kept, kept.refusal, kept.has_callers_id);
+      if (!kept.answer) unsent.push_front(&kept);
+      if (kept.answer ? kept.answer->outcome == Answer::kAcknowledged : kept.may_be_admitted)
+        overtaken.insert(topic);
     }
     turn_to_next();
   }
@@ -252,7 +307,8 @@ struct ReconnectingPublisher::Parts {
     const std::optional<std::string> failure = read_answer();
     if (!failure && !oldest.answer) send_unsent();
     // The connection is about to be closed, and the daemon may not have read the later ones yet.
-    while (failure && oldest.is_unsettled && !sent.empty()) read_answer();
+    const bool is_sound = oldest.is_unsettled || oldest.refused_by.contains(current);
+    while (failure && is_sound && !sent.empty()) read_answer();
     return failure;
   } catch (const Error& error) {
     return error.what();
@@ -328,7 +384,9 @@ struct ReconnectingPublisher::Parts {
   uint32_t ids_given = 0;
   size_t current = 0;  // among the sockets
   Time heard_at{};
-  std::set<std::string> topics_of_others{};  // as the present controller has last said
+  ControllerStatus known{};  // as the present controller has last said
+  std::optional<Detour> detour{};
+  std::map<std::string, Time> owner_awaited_until{};  // by topic
   QuorumProbe probe{};
   UncertainTries uncertain{};
   std::string shared_id_prefix = random_name() + random_name() + "-";

@@ -51,7 +51,7 @@ tl::expected<ByteSpan, Refusal> Session::spread_value(const request::Publish& re
       upload.advance(message, core_.blob_workers(), socket_, turn.now);
   if (can_answer()) upload.report_progress(socket_, turn.now);
   if (!attribute) {
-    return refuse(upload.publish().lacks_approvals() ? Refusal::kInvalid : Refusal::kNotReady,
+    return refuse(upload.publish().is_failure_final() ? Refusal::kInvalid : Refusal::kNotReady,
                   attribute.error());
   }
   if (attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading()) {

@@ -48,6 +48,12 @@ std::optional<blobs::BlobId> ValuePublish::files() const {
   return outgoing_ ? std::optional(outgoing_->id) : std::nullopt;
 }
 
+// Every try that is under way shares the pinned id, and another may have taken this one's room.
+bool ValuePublish::is_failure_final() const {
+  const bool does_not_fit = has_failed() && (outgoing_->is_over_limit || outgoing_->lacks_room);
+  return lacks_approvals_ || (does_not_fit && id_.use_count() == 1);
+}
+
 bool ValuePublish::awaits_bytes() const { return attribute_.empty() && !has_failed(); }
 
 Result<> ValuePublish::finish_upload(const MessageView& message, const BlobRef& ref) {

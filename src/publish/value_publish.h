@@ -31,8 +31,9 @@ class ValuePublish {
   // Fails if the controller would refuse the message for its approvals.
   Result<> finish_upload(const MessageView& message, const BlobRef& ref);
 
-  // Whether finish_upload() has failed. Any other failure may pass, so another try may succeed.
-  bool lacks_approvals() const { return lacks_approvals_; }
+  // Once it has failed: whether the cause lasts, and holds for every try with its id. A delay or a
+  // fault on the way may pass.
+  bool is_failure_final() const;
 
   // The attribute that names the value, once its message may be admitted, and no bytes until then.
   Result<ByteSpan> attribute(const MessageView& message) const;

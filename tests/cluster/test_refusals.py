@@ -4,16 +4,18 @@ import io
 import itertools
 import os
 import signal
+import subprocess
 import sys
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import raw_client as raw
 import test_fence
 from faults import FaultTest, send_signal, start, stop, wait_status
 from harness import PATIENCE_S, ClusterTest, wait_until
-from manifests import change_manifest, controller_setting
+from manifests import change_manifest, controller_setting, setting
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient
 from test_resending import Proxy
 
@@ -49,6 +51,12 @@ class Daemon(ClusterTest):
         stop(self.nodes[1:])
         publish(toruscast.Unknown, "job")
         publish(toruscast.Refused, "")
+
+    def test_a_value_that_does_not_fit_is_refused_also_with_an_id(self):
+        change_manifest(self, setting(max_state_value_bytes=1 << 20))
+        with toruscast.Publisher(self.nodes[0].socket) as publisher:
+            with self.assertRaisesRegex(toruscast.Refused, "max_state_value_bytes"):
+                publisher.publish_large("routes", "table", bytes(2 << 20), id="table")
 
     def test_a_file_that_changes_under_a_try_with_an_id_is_unknown(self):
         class Shrinking(io.BufferedReader):
@@ -112,6 +120,45 @@ class Topics:
             logged = {line["key"]: f"0:{line['seq']}" for line in self.first.dump() if line["topic"] == topic}
             self.assertEqual([logged.get(key) for key in ("a", "b", "c", "lost")], [*answers, None])
             self.assertEqual(answers, sorted(answers, key=lambda name: int(name[2:])))
+
+    def test_tables_for_another_controller_neither_move_nor_repeat_the_orders_between_them(self):
+        client = connect(self, 4, 0)
+        topics = ["launch", "routes", "launch", "launch", "tables", "tables", "launch", "routes", "launch"] * 3
+        for number, topic in enumerate(topics):
+            client.call(f"send {topic} {number} -")
+        answers = [client.call("answer") for _ in topics]
+        for source in (0, 4):
+            wait_until(lambda: self.first.delivered(source) >= self.nodes[source].delivered(source), "it has all")
+        logged = [(f"{line['source']}:{line['seq']}", line["key"]) for line in self.first.dump()
+                  if line["topic"] in topics and line["key"].isdigit()]
+        self.assertCountEqual(logged, [(answer, str(number)) for number, answer in enumerate(answers)])
+        for topic, source in (("launch", 4), ("routes", 0), ("tables", 0)):
+            names = [tuple(map(int, answer.split(":"))) for answer, each in zip(answers, topics) if each == topic]
+            self.assertEqual(names, sorted((source, seq) for _, seq in names))
+
+    def publish_patiently(self, client, topic, meanwhile=lambda: None):
+        """It may fail only once it has looked for the owner for 5 s."""
+        began = time.monotonic()
+        client.begin(f"publish {topic} key -")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(meanwhile)
+            answer = client.reply()
+            self.assertTrue(":" in answer or time.monotonic() > began + 5, answer)
+
+    def test_a_table_waits_for_its_owners_restart(self):
+        client = connect(self, 0, 4)
+        stop([self.first])
+        self.publish_patiently(client, "routes", lambda: (time.sleep(0.5), self.restart_the_first()))
+
+    def test_a_table_follows_each_take_over(self):
+        client = connect(self, 0, 4)
+        for owner in (4, 0) * 4:
+            self.publish_patiently(client, "tables")
+            taking = self.spawn("take-over", "tables", "--socket", self.nodes[owner].socket, stdout=subprocess.DEVNULL)
+            while taking.poll() is None:
+                self.publish_patiently(client, "tables")
+                time.sleep(0.02)  # so that the take-over comes between two publishes, and is news to the publisher
+            self.assertEqual((taking.returncode, client.call("publish tables key -")[:2]), (0, f"{owner}:"))
 
     def test_a_later_call_is_not_refused_while_another_controller_may_have_sent_its_id(self):
         hangs_up = Proxy(self, lambda frame: None if frame[4] == raw.PUBLISH and b"lost" in frame else frame)

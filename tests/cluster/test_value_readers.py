@@ -9,11 +9,11 @@ import unittest
 from pathlib import Path
 
 from harness import BIN, PATIENCE_S, json_lines
-from test_large_values import MIB, ValueCluster, blob_files, toruscast
+from test_large_values import MIB, ValueCluster, blob_files, sha256, toruscast
 
 OPEN_FILES = 100
-PRINT_VALUES = ("import sys, toruscast; snapshot = toruscast.get_prefix('routes', 'rack-', sys.argv[1]); "
-                "sys.stdout.buffer.write(b''.join(snapshot.data().values()))")
+PRINT_DIGEST = ("import hashlib, sys, toruscast; snapshot = toruscast.get_prefix('routes', 'rack-', sys.argv[1]); "
+                "print(hashlib.sha256(b''.join(snapshot.data().values())).hexdigest())")
 
 
 class Readers(ValueCluster):
@@ -40,7 +40,8 @@ class Readers(ValueCluster):
         lines = read(BIN / "toruscast", "get", "--socket", self.controller.socket, "routes", "--prefix", "rack-",
                      "--jsonl")
         self.assertTrue([base64.b64decode(line["data"]) for line in json_lines(lines)] == values)
-        self.assertTrue(read(sys.executable, "-B", "-c", PRINT_VALUES, self.controller.socket) == b"".join(values))
+        digest = read(sys.executable, "-B", "-c", PRINT_DIGEST, self.controller.socket)
+        self.assertEqual(digest.decode().strip(), sha256(b"".join(values)))
 
 
 if __name__ == "__main__":
