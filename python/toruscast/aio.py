@@ -51,7 +51,7 @@ async def applied(seq: int, path: SocketPath = None, *, until: _results.Until = 
                   nodes: str = "") -> _results.Results:
     """As toruscast.applied(). Only 128 calls wait at the daemon at a time, so use a ResultFollower for more.
 
-    A call whose time runs out before its turn asks only for what is known.
+    A call whose time runs out before its turn takes up to a second more to ask the nodes what they know.
     """
     deadline = _connection.deadline_after(timeout)
 
@@ -62,7 +62,8 @@ async def applied(seq: int, path: SocketPath = None, *, until: _results.Until = 
     try:
         await asyncio.wait_for(slots.acquire(), max(timeout, 0) if slots.locked() else None)
     except asyncio.TimeoutError:
-        return await _READS.run(ask)
+        return await _READS.run(functools.partial(_results.applied, seq, path, until="answered",
+                                                  timeout=min(timeout, 1), nodes=nodes))
     try:
         return await run_in_thread(ask)
     finally:

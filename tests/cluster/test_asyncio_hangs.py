@@ -34,6 +34,8 @@ class Hangs(OrdersTest):
     def test_waits_for_results_hold_up_no_other_call(self):
         async def main(socket, large):
             async with aio.Publisher(socket) as publisher, aio.Subscriber(self.node.socket, topics="routes") as tables:
+                _, quick = await publisher.publish("launch", "quick", b":", to=[8])
+                self.assertTrue((await aio.applied(quick, socket, timeout=PATIENCE_S)).all_succeeded)
                 _, seq = await publisher.publish("launch", "long", until_there_is(self.go), to=[8])
                 waits = [asyncio.create_task(aio.applied(seq, socket, timeout=2 * PATIENCE_S)) for _ in range(300)]
                 await asyncio.sleep(0)
@@ -41,6 +43,8 @@ class Hangs(OrdersTest):
                 self.assertEqual((await tables.next()).data, large)
                 self.assertEqual((await aio.get("routes", "table", socket)).data, large)
                 self.assertFalse((await aio.applied(seq, socket, timeout=0.1)).all_succeeded)
+                while not (await aio.applied(quick, socket, timeout=0.5)).all_succeeded:
+                    pass  # The node has not answered in time.
                 await asyncio.get_running_loop().getaddrinfo("127.0.0.1", 80)
                 self.assertFalse(any(wait.done() for wait in waits))
                 self.go.touch()
