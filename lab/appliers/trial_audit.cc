@@ -7,6 +7,8 @@ namespace {
 
 // Within this time `apply` has seen that a run has ended, and has recorded it.
 constexpr Duration kRunRecordedAfter = 100ms;
+// A record or a restart may each bring the same value once more, and a run has fewer of those.
+constexpr uint64_t kMostRepeats = 20;
 
 std::optional<std::string> value_given_by(const client::Delivery& delivery) {
   return delivery.message.data.empty() ? std::nullopt : std::optional(delivery.message.data);
@@ -29,6 +31,10 @@ void TrialAudit::note_begun(const client::Delivery& delivery, bool is_on_trial) 
   const std::optional<std::string> value = value_given_by(delivery);
   world_.clock().trace("the program on n{} is given {}{}", node_, value.value_or("no value"),
                        is_on_trial ? " on trial" : "");
+  repeats_ = !is_on_trial && !is_on_trial_ && delivery.seq == last_seq_ ? repeats_ + 1 : 0;
+  if (repeats_ > kMostRepeats)
+    world_.ledger().violate("apply on n{} runs the program on one value without end", node_);
+  last_seq_ = delivery.seq;
   is_on_trial_ = is_on_trial;
   trials_ += is_on_trial ? 1 : 0;
   // A key's first trial goes back to no value.

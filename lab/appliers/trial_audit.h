@@ -42,6 +42,8 @@ class TrialAudit final : public ApplyObserver {
   std::optional<size_t> accepted_before_;
   Time accepted_at_;
   bool is_on_trial_ = false;  // the last run that has begun
+  uint64_t last_seq_ = 0;     // of that run
+  uint64_t repeats_ = 0;
   uint64_t trials_ = 0;
 };
 

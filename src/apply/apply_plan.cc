@@ -14,7 +14,10 @@ using enum Place::Begin;
 
 void ApplyPlan::renew(reply::Streams description, bool is_same_daemon) {
   description_ = std::move(description);
-  if (!is_same_daemon) ends_.clear();
+  if (!is_same_daemon) {
+    ends_.clear();
+    last_seen_.clear();
+  }
   const Place of_new_source = place_of_new_source();
   for (StreamDescription& each : description_.streams) {
     // A stream that only the log knows is not new. It has come with a copy of a data folder.
@@ -174,8 +177,11 @@ void ApplyPlan::catch_up(const StreamDescription& stream) {
     may_have_orders |= its.kind == kOrdered || is_ending(stream, topic);
   }
   if (!may_have_orders) place.passed = std::max(place.passed, here.seq);
-  if (here.seq <= place.passed && here.index > place.passed_entry.first)
-    place.passed_entry = {here.index, here.seq};
+  // The cursor may pass the newest entry only when the next one has already left seqs out.
+  for (const NoOrders& entry : {std::exchange(last_seen_[stream.source], here), here}) {
+    if (entry.seq <= place.passed && entry.index > place.passed_entry.first)
+      place.passed_entry = {entry.index, entry.seq};
+  }
   for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 

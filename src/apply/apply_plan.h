@@ -97,6 +97,7 @@ class ApplyPlan {
   reply::Streams description_;
   // Where the stream stood when a topic was first seen to be ending. Its last orders lie before.
   std::map<std::pair<Source, std::string>, NoOrders> ends_;
+  std::map<Source, NoOrders> last_seen_;  // where each stream stood at the last catch_up()
 };
 
 // A renumbering has found the controller removed, so all its messages are past. No receipt says

@@ -184,6 +184,9 @@ std::optional<Delivery> Trials::choose(const Digest& slot, const KeyStanding& st
     }
     return participant.state() == State::kHolding ? std::nullopt : std::move(value);
   }
+  // It would ask for another turn after each run. Only a deletion may still make way for a trial.
+  if (value && value->kind != Delivery::kDeleted && participant.wants_to_try(now()))
+    participant.decline();
   if (!value || !participant.on_new_value(is_value_on_trial(key, *value) ? value->message.id : ""))
     return value;
   held_.accept(
@@ -224,7 +227,10 @@ std::optional<Delivery> Trials::begin_trial(Key& key, const KeyStanding& standin
   const rollout::Offer& offer = key.participant.offer();
   const client::VersionedKey versions = stored(key, offer.source);
   std::optional<client::VersionedKey::Unopened> copy = versions.look_up_copy(offer.trial.value);
-  if (!copy) return std::nullopt;  // it has been withdrawn
+  if (!copy) {  // it has been withdrawn, or lacks approvals
+    key.participant.decline();
+    return std::nullopt;
+  }
   Start start{
       offer.trial.id, content_of_value(*copy), offer.trial.value.seq, {offer.source, Seq()}};
   if (const std::optional<Delivery>& current = standing.current) {

@@ -78,6 +78,11 @@ class Applier:
     def last_words(self):
         return (self.node.folder / "apply.log").read_text()[-1000:]
 
+    def has_withheld(self, order):
+        """Whether it has passed the order over aloud, and a revocation has given it cause."""
+        words = f"the order {order.source}:{order.seq} is withheld"
+        return order.is_withheld and words in (self.node.folder / "apply.log").read_text()
+
     def new_runs(self):
         has_ended = self.process and self.process.poll() is not None
         assert not has_ended, f"`apply` on {self.host} has ended: {self.last_words()}"

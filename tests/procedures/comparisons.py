@@ -137,7 +137,7 @@ def judge_order(model, applier, run):
     applier.orders_until[run.source] = run.seq
     stream = next(each.stream for each in model.controllers if each.source == run.source)
     for seq, message in stream.items():
-        if message.topic == ORDERS and last < seq < run.seq:
+        if message.topic == ORDERS and last < seq < run.seq and not applier.has_withheld(message):
             assert model.may_be_trimmed(message, applier.host), f"{what} passes over {message}: {applier.last_words()}"
     for topic in model.topics.values():
         for key, row in topic.in_force().items():
@@ -177,7 +177,7 @@ def compare_apply(world, applier):
     for controller in world.model.controllers:
         for seq, message in controller.stream.items():
             is_due = message.topic == ORDERS and seq > applier.orders_until.get(controller.source, 0)
-            if is_due and not world.model.may_be_trimmed(message, applier.host):
+            if is_due and not applier.has_withheld(message) and not world.model.may_be_trimmed(message, applier.host):
                 raise NotYet(f"{what} has not run {message}: {applier.last_words()}")
     applier.abandoned -= rows.keys()
 

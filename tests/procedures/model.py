@@ -152,6 +152,9 @@ class Model:
                 self.topics[topic].past[key].append(message)
 
     def withhold(self, controller, after, until):
+        for message in controller.stream.values():
+            if message.topic not in self.topics:
+                message.is_withheld |= after < message.seq <= until
         for topic in self.owned_by(controller):
             topic.is_complete = False
             for past in topic.past.values():
