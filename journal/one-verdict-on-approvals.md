@@ -29,7 +29,7 @@ Four cases need no barrier:
 - A keeper that got the topic after the loss has no older value.
 - A term that has inherited all of a revoked member's keys has none either. This rests on the owner's record, so it takes a second compromised controller to abuse. It never voids a rank that the node has.
 
-A successor that had no tree to wait for keeps the topic from its first entry, and one that gave up keeps it from a later one. That tells the two apart without a new field.
+A successor that gives up a tree says in its stamps that unknown ranks have gone. The first version inferred that from the entry at which it began to keep the topic, and so changed what was in force when a cluster was upgraded.
 
 ## What the random test found in the fix
 
@@ -44,7 +44,7 @@ The first version took every drop of a topic for a lost tree. A model that had n
 
 A controller that drops a tree now keeps that tree's highest rank in its stamp, in the place of a root with the id 0. No lower rank counts on the other keepers. Release 0.4.0 ignores that item and writes none, so an upgrade changes nothing that is in force. The barrier is left for a controller that lacked its own tree at the drop, or has been revoked since.
 
-No rule of validity checks that rank. A thief on the former keeper can lower it, and so bring back another keeper's last value if nobody has published the key since. To close that takes a level at which a keeper that loses the topic is frozen.
+No rule of validity checks that rank, so [a thief on the former keeper can deny it](bugs/lost-ranks-let-an-older-value-back.md). To disbelieve every revoked controller closed part of that, but then the revocation of a former keeper withheld the whole topic, and so did the upgrade after one.
 
 ## Terms that an earlier release began
 
@@ -55,4 +55,4 @@ The same model showed that the upgrade withheld a late write which release 0.4.0
 - A barrier takes one key and one seq, on each controller that publishes after a revocation or after a keeper has left. A full table goes without one while no tree is missing.
 - The entries of a controller that has dropped a tree stay 56 bytes longer.
 - A controller holds publishes of the topic while it fetches any tree of it, and for 15 s if a revoked controller's never comes.
-- Where a revoked controller's tree was lost under release 0.4.0, or a keeper was both revoked and taken off the topic, upgraded nodes withhold the earlier values until an upgraded controller has published them again.
+- If a thief's false stamp under release 0.4.0 has left a tree that a node cannot fetch, and no successor has started, that node withholds the earlier values once it is upgraded. The nodes that have the tree withhold only those that it outranks.

@@ -8,6 +8,6 @@
 
 **Fix.** A removed controller's table stays on every node, so its ranks go on counting. A controller that only loses the topic drops its tree, and keeps the highest rank in its stamps. No lower rank counts on the other keepers: see [the decision](../one-verdict-on-approvals.md).
 
-**Cost.** That second case withholds every value that was approved before the former keeper's last change, until it is approved and published again. `config sign` says so first. A thief on the former keeper can still deny its ranks.
+**Cost.** That second case withholds every value that was approved before the former keeper's last change, until it is approved and published again. `config sign` says so first. [Two ways back are still open](lost-ranks-let-an-older-value-back.md).
 
 **Test.** `ApprovalChurn.NoKeeperServesAnOlderValueOnceAnotherHasGone` in `tests/standby`.

@@ -10,7 +10,7 @@ namespace toruscast::state {
 // Once a controller has dropped a tree that was not empty, its stamps have the highest rank of all
 // such trees under this id, in the place of a root.
 constexpr uint64_t kDroppedRankId = 0;
-// It lacked the tree that it dropped.
+// It lacked a tree that it dropped, or it is a successor that has not kept its predecessor's.
 constexpr uint64_t kUnknownRank = UINT64_MAX;
 std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots);
 void raise_dropped_rank(ApprovalRoots& roots, uint64_t rank);

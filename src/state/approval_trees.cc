@@ -36,13 +36,13 @@ std::vector<ManifestVersion> ends_of(const Controller& controller,
   return ends;
 }
 
-// Only the controller's own stamp says what ranks the tree had. A repeated stamp does not say so
-// yet, and that of a controller which has been revoked since is not believed.
+// Only the controller's own stamp says what ranks the tree had, and a repeated stamp does not say
+// so yet. An attacker may have named a rank that no approval can reach, so a revocation voids it.
 void add_dropped_tree(const Controller& controller, const Table& table, ManifestVersion drop,
                       ApprovalTrees& trees) {
-  const bool has_word = table.at() > Index() && table.manifest() >= drop &&
-                        !controller.is_being_revoked() && !is_revoked_stamp(controller, drop);
-  const uint64_t rank = has_word ? table.dropped_rank().value_or(0) : kUnknownRank;
+  uint64_t rank = table.dropped_rank().value_or(0);
+  if (table.manifest() < drop || (rank > 0 && is_revoked_stamp(controller, table.manifest())))
+    rank = kUnknownRank;
   if (rank == kUnknownRank) {
     trees.missing.push_back({controller.source, drop, /*is_coming=*/false});
   } else {
@@ -55,6 +55,7 @@ void add_dropped_tree(const Controller& controller, const Table& table, Manifest
 ManifestVersion last_loss(const Controller& controller, const Table& table,
                           const ApprovedTopics::Term& term) {
   ManifestVersion loss;
+  if (table.dropped_rank() != kUnknownRank) return loss;
   const auto kept = table.topics().find(term.policy.topic);
   for (const ControllerKey& key : controller.keys) {
     if (!fences_tree(key, controller, term) || table.at() <= key.starts_after->index) continue;
@@ -109,8 +110,7 @@ ApprovalTrees find_trees(const ApprovedTopics::Term& term, const Settings& setti
     if (!may_have_ranks(controller, topic, settings)) continue;
     const Source source = controller.source;
     const Table& table = keeper.table(source);
-    // A stream whose stamps this node has never seen may have dropped any tree.
-    const ManifestVersion version = table.at() == Index() ? settings.manifest : table.version();
+    const ManifestVersion version = table.version();
     for (const ManifestVersion drop : drops_of(controller, term)) {
       if (drop <= version) add_dropped_tree(controller, table, drop, trees);
     }

@@ -115,15 +115,19 @@ Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  revoked.approval_roots.erase(kDroppedRankId);
+  if (dropped_rank_in(revoked.approval_roots))
+    raise_dropped_rank(revoked.approval_roots, kUnknownRank);
   const bool has_seq = named_good_seq(controller_) > Seq();
   const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
   const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
   // An attacker may have filled its stamp, which then has no room to say that it is repeated.
   const bool can_repeat =
       fits_in_entry({.topics = revoked.topics, .approval_roots = revoked.approval_roots}, claims_);
-  if (!(has_seq || wants_trees) || has_false_stamp(controller_) || !can_repeat)
-    return {.dropped = std::move(revoked.dropped)};
+  if (!(has_seq || wants_trees) || has_false_stamp(controller_) || !can_repeat) {
+    Stamp empty{.dropped = std::move(revoked.dropped)};
+    if (!revoked.approval_roots.empty()) raise_dropped_rank(empty.approval_roots, kUnknownRank);
+    return empty;
+  }
   awaits_trees_ = !has_seq;
   // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
   std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });

@@ -402,6 +402,72 @@ TEST_F(LateChanges, MeetNoCondition) {
   EXPECT_TRUE(at(a).standby()->check_publish({.topic = kShared, .transaction = transaction}, a));
 }
 
+class TwoKeepers : public Approvals {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(world.add_topic());
+    ASSERT_TRUE(world.change(b, [](ControllerPolicy& policy) {
+      policy.topics.push_back(kShared);
+      policy.state_topics = {kShared};
+    }));
+    require({1, 2, 3});
+    first = put(a, "key", "first");
+  }
+  void seal(Source source) {
+    world.run_for(1s);
+    world.publish(source);
+    world.run_for(1s);
+  }
+  void revoke_and_replace(Source source) {
+    revoke(source);
+    start_successor(source);
+    world.run_for(20s);
+  }
+
+  Signed first;
+};
+
+TEST_F(TwoKeepers, OneThatNeverPublishedLeavesAndIsRevokedAtNoCost) {
+  take_topic_from(b);
+  seal(b);
+  EXPECT_EQ(get("key"), "first");
+  revoke_and_replace(b);
+  EXPECT_EQ(get("key"), "first");
+}
+
+TEST_F(TwoKeepers, TheRanksOfOneThatHasLeftOutlastItsRevocation) {
+  put(b, "key", "second");
+  take_topic_from(b);
+  seal(b);
+  EXPECT_THAT(send(a, "key", "first", first), HasSubstr("approved again"));
+  revoke_and_replace(b);
+  EXPECT_THAT(get("key"), StartsWith("refused"));
+  put(a, "key", "third");
+  EXPECT_EQ(get("key"), "third");
+}
+
+// These two are known issues: see journal/bugs/lost-ranks-let-an-older-value-back.md.
+TEST_F(TwoKeepers, OneThatHasLeftCannotDenyItsRanks) {
+  put(b, "key", "second");
+  take_topic_from(b);
+  seal(b);
+  steal(b, 0).falsify = [](state::Stamp& stamp) { stamp.approval_roots.clear(); };
+  seal(b);
+  const std::string answer = get("key");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "first"), "first");
+}
+
+TEST_F(TwoKeepers, AReplayIsRefusedAfterAFalseStamp) {
+  put(b, "key", "second");
+  steal(b, 0).falsify = [](state::Stamp& stamp) { stamp.fingerprint = {}; };
+  seal(b);
+  revoke_and_replace(b);
+  ASSERT_THAT(get("key"), StartsWith("refused"));
+  send(a, "key", "first", first);
+  const std::string answer = get("key");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "first"), "first");
+}
+
 TEST_F(Approvals, ARevokedOwnersRanksCountWhileANodeFetchesThemAndOnceTheyAreLost) {
   put(a, "key", "old");
   ASSERT_EQ(world.take_over(b), "");
