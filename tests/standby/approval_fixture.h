@@ -115,14 +115,13 @@ class Approvals : public StandbyWithShortLogs {
                              .slot = state::slot_of(kShared, key),
                              .wants_certain_absence = true,
                              .is_for_history = as_history};
-    const auto found =
-        replica.owners()
-            .owner(kShared)
-            .and_then([&](const auto& owner) { return address_to(owner, question); })
-            .and_then([&] {
-              return state::look_up(question, replica.node().status(world.clock().now()),
-                                    replica.settings(), replica.keeper());
-            });
+    if (replica.owners().has_group(kShared)) {
+      const auto owner = replica.owners().owner(kShared);
+      if (!owner) return "refused: " + owner.error();
+      EXPECT_TRUE(address_to(*owner, question));
+    }
+    const auto found = state::look_up(question, replica.node().status(world.clock().now()),
+                                      replica.settings(), replica.keeper());
     if (!found) return "refused: " + found.error();
     if (!*found) return "absent";
     Bytes scratch;
