@@ -7,7 +7,7 @@
 **Cause.** The second publish gave the way back a seq after the good one, so the revocation withheld it. [An earlier fix](went-back-to-a-withheld-value.md) replaces such a way back by "no value", because an attacker may have chosen it. On a topic with approvals no attacker has chosen it, and nobody has approved a deletion.
 
 **Fix.** The undo file records whether the topic needed approvals when the trial began. Such a way back is never given up, so the canary ends with what every node outside the trial holds.
-The flag is saved, and is not asked for at the revocation, because the same change may remove the controller together with its topic and its approvers.
+The flag is saved because the revocation may also remove the controller, together with its topic and its approvers. `apply` asks again at the revocation, since an undo file of release 0.4.0 lacks the flag. `tests/cluster/test_approved_way_back.py` covers that.
 
 The new storm found a neighbour of this bug. The thief chooses the lease, up to a year, so its trial of an approved but unpublished table outlasted the revocation. A trial now ends as soon as `apply` learns that its controller is revoked or has lost the topic, whatever the good seq.
 

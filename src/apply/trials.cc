@@ -122,6 +122,9 @@ bool Trials::may_give_up_way_back(const Key& key) {
 }
 
 void Trials::give_up_way_back(Key& key) {
+  // The trial may be from before the topic needed approvals, or from an earlier release.
+  key.undo->is_approved.value = client::needs_approvals(options_.socket, key.name.topic);
+  if (key.undo->is_approved.value) return;
   warn(fmt::format("{}:{} is withheld or dropped, so the trial of {} {} would go back to no value",
                    key.undo->earlier.source, key.undo->earlier.seq, key.name.topic,
                    printable(key.name.key)));
