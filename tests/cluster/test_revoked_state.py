@@ -135,7 +135,7 @@ class RevokedState(KeysTest):
         self.revoke()
         self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
         output, errors = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
-        wait_until(lambda: "the order 0:5 is withheld" in errors.read_text(), "apply has reached the order that follows")
+        wait_until(lambda: "the order 0:5 is withheld" in errors.read_text(), "apply has reached the next order")
         self.assertNotIn("the order 0:4 is withheld", errors.read_text(), "the value is never taken for an order")
         self.assertEqual(output.read_text().split(), [])
         self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
