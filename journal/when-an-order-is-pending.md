@@ -27,7 +27,9 @@ The seeded test of the store found two faults in the first draft. An order whose
 | Let no stop outlast the daemon. | Every `apply` that was ever retired would make its node CRITICAL at the next upgrade. |
 | Save the boot id with the stop. | The same would happen at the next reboot, and most containers keep their host's id. |
 | Ask systemd whether it is stopping. | It ties `apply` to one init system, and helps no `Reporter`. |
-| Save a stop only once it has lasted an hour. | This was chosen. It needs no new record, and errs towards an alarm. |
+| Save a stop only once it has lasted an hour. | This was chosen. It errs towards an alarm. |
+
+A test of that rule showed jobs waiting for a retired `apply` after a plain restart of the daemon. So a process that outlasts the restart now counts as proof that there was no reboot, and the stop then stands.
 
 ## What it costs
 

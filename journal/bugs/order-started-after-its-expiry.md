@@ -8,6 +8,6 @@
 
 **Fix.** It checks again after the save.
 
-**Cost.** A later copy of that order is reported as interrupted and does not run, since its id has been recorded.
+The first version left the order's id recorded as begun, so that a copy of it was reported as interrupted. The record is now taken back.
 
 **Test.** `test_an_order_that_expires_while_the_cursor_is_saved_does_not_start` in `tests/cluster/test_order_starts.py`.

@@ -352,6 +352,7 @@ class Applier {
     }
     const std::optional<RanOrders::Record>& record = *found;
     if (!record || record->first == run.name()) return false;
+    if (record->exit && record->exit->code == RanOrders::kNeverStarted) return false;
     const auto [source, seq] = record->first;
     if (const RunQueue::RunPtr first = queue_.find_running(record->first)) {
       reporter_.began(run.delivery, /*holds_up_others=*/false);
@@ -399,8 +400,7 @@ class Applier {
     for (Run* run : runs) {
       // The save may have taken long.
       if (obstacle_ && pass_over_if_expired(run->delivery, reporter_)) {
-        has_unsaved_results_ = true;
-        pass_without_run(*run, std::nullopt);
+        pass_unstarted(*run);
       } else if (obstacle_) {
         launch(*run);
       } else {
@@ -408,6 +408,17 @@ class Applier {
         queue_.remove(*run);
       }
     }
+  }
+
+  // The order has expired after it was recorded as begun.
+  void pass_unstarted(const Run& run) {
+    if (run.print) ran_.records().put(*run.print, {run.name(), Exit{RanOrders::kNeverStarted}});
+    for (const Delivery& copy : run.copies) {
+      reporter_.expired(copy);
+      pass(copy, std::nullopt);
+    }
+    has_unsaved_results_ = true;
+    pass_without_run(run, std::nullopt);
   }
 
   void leave_due(const Delivery& order) {

@@ -22,6 +22,8 @@ inline std::optional<OrderPrint> print_without_data(const client::Delivery& orde
 class RanOrders {
  public:
   static constexpr size_t kWindow = 65536;
+  // In place of an exit code, it takes a record back.
+  static constexpr int kNeverStarted = INT16_MIN + 1;
 
   struct Record {
     MessageName first;         // the order that has run

@@ -54,11 +54,6 @@ std::optional<Report> read_result(uint8_t kind, Reader& in) {
   return is_sound ? std::optional(std::move(report)) : std::nullopt;
 }
 
-void write_filter(Bytes& out, const ApplierName& name, const KeyFilter& only) {
-  Writer{out}(kFilterRecord, std::string_view(name.topic), std::string_view(name.name), only.keys,
-              only.prefixes);
-}
-
 template <class Appliers>
 size_t sum_over(const Appliers& appliers, const auto& count) {
   size_t sum = 0;
@@ -141,6 +136,8 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
       applier.histories[source].joined_after = seq;
     }
   }
+  applier.had_stopped = false;
+  if (is_known && !applier.has_greeted && applier.run == greeting.run) restore_stops(now);
   applier.note_run(greeting.run);
   applier.has_left = applier.has_spoken = false;
   applier.stop_is_lasting_at = Time::max();
@@ -151,6 +148,13 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
   applier.stuck_after = greeting.stuck_after;
   note_applier(name);
   return {};
+}
+
+// A process has outlasted the daemon's restart, so the host has not been shut down.
+void ResultStore::restore_stops(Time now) {
+  for (auto& [name, applier] : appliers_) {
+    if (std::exchange(applier.had_stopped, false)) disconnect(name, Departure::kStopped, now);
+  }
 }
 
 // A new process tries everything again, and some keys may be gone.
@@ -395,6 +399,7 @@ void ResultStore::disconnect(const ApplierName& name, Departure departure, Time 
   if (departure == Departure::kDied) return;
   applier.has_left = true;
   if (departure == Departure::kStopped) {
+    applier.has_unsaved_filter = true;
     applier.stop_is_lasting_at = now + kStopIsLastingAfter;
     next_lasting_stop_at_ = std::min(next_lasting_stop_at_, applier.stop_is_lasting_at);
   }
@@ -404,7 +409,10 @@ void ResultStore::disconnect(const ApplierName& name, Departure departure, Time 
 
 void ResultStore::note_failed_start(const ApplierName& name, Time now) {
   const auto found = appliers_.find(name);
-  if (found == appliers_.end() || !std::exchange(found->second.has_left, false)) return;
+  if (found == appliers_.end()) return;
+  const bool had_stopped = std::exchange(found->second.had_stopped, false);
+  if (!std::exchange(found->second.has_left, false) && !had_stopped) return;
+  found->second.has_unsaved_filter = found->second.is_filter_known;
   found->second.was_connected = true;
   found->second.heard_at = now;
   note_applier(name);
@@ -545,14 +553,23 @@ bool ResultStore::replay_incidents(Reader& in) {
   return true;
 }
 
+// The record also has a stop that is not yet lasting. The next daemon does not save that again,
+// unless restore_stops() has found that there was no reboot.
+void ResultStore::write_filter(Bytes& out, const ApplierName& name, const Applier& applier) {
+  Writer{out}(kFilterRecord, std::string_view(name.topic), std::string_view(name.name),
+              applier.only.keys, applier.only.prefixes, applier.has_left);
+}
+
 bool ResultStore::replay_filter(Reader& in) {
   ApplierName name;
   KeyFilter only;
-  in(name.topic, name.name, only.keys, only.prefixes);
+  bool had_stopped = false;
+  in(name.topic, name.name, only.keys, only.prefixes, had_stopped);
   const auto applier = appliers_.find(name);
   if (!in.ok() || only.bytes() > KeyFilter::kMostBytes || applier == appliers_.end()) return false;
   applier->second.only = std::move(only);
   applier->second.is_filter_known = true;
+  applier->second.had_stopped = had_stopped && !applier->second.has_left;
   return true;
 }
 
@@ -577,7 +594,7 @@ std::optional<Bytes> ResultStore::take_records() {
   }
   for (auto& [name, applier] : appliers_) {
     if (std::exchange(applier.has_unsaved_filter, false) && records_)
-      write_filter(*records_, name, applier.only);
+      write_filter(*records_, name, applier);
   }
   return std::exchange(records_, Bytes());
 }
@@ -616,7 +633,7 @@ Bytes ResultStore::snapshot() const {
   }
   for (const auto& [name, applier] : appliers_) write_incidents(out, name, applier);
   for (const auto& [name, applier] : appliers_) {
-    if (applier.is_filter_known) write_filter(out, name, applier.only);
+    if (applier.is_filter_known) write_filter(out, name, applier);
   }
   return out;
 }

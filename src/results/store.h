@@ -84,7 +84,8 @@ class ResultStore final : public RecordStore {
   // Long enough for monitoring to see it. The warning then ends without an operator.
   static constexpr Duration kWarnOfInterruptionFor = 10min;
   // A host that shuts down stops its programs just as an operator does. So a stop outlasts the
-  // daemon only once it has lasted this long. systemd ends a shutdown after 30 minutes.
+  // daemon only once it has lasted this long, or if another program has outlasted the daemon too.
+  // systemd ends a shutdown after 30 minutes.
   static constexpr Duration kStopIsLastingAfter = 1h;
 
   enum class Departure { kDied, kStopped, kLeftForGood };
@@ -219,6 +220,8 @@ class ResultStore final : public RecordStore {
     bool has_spoken = false;   // It has said all that it knew when it connected.
     bool gives_order_marks = false;
     Time stop_is_lasting_at = Time::max();  // Until then the file does not say that it has left.
+    bool had_stopped =
+        false;  // shortly before this daemon started, which may have been in a reboot
     std::string overdue;
     Time heard_at;
     Duration stuck_after{};
@@ -250,7 +253,9 @@ class ResultStore final : public RecordStore {
   Applier* replay_applier(Reader& in);
   void write_incidents(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_incidents(Reader& in);
+  static void write_filter(Bytes& out, const ApplierName& name, const Applier& applier);
   bool replay_filter(Reader& in);
+  void restore_stops(Time now);
   WallTime wall_time_at(Time now) const { return clock_zero_ + (now - Time()); }
   void note_applier(const ApplierName& name);
   void note_record(const Bytes& record);

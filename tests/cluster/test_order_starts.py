@@ -27,7 +27,8 @@ class Starts(OrdersTest):
         with open(control, "r+b", buffering=0) as disk:
             disk.write(b"y")
             expiry = time.time() + 2
-            self.send(message_line(b":", key="late", expires_unix_ms=int(expiry * 1000)), order("last"))
+            late = message_line(b":", key="late", id="late", expires_unix_ms=int(expiry * 1000))
+            self.send(late, order("last"))
             wait_until(lambda: time.time() > expiry + 0.1, "it has expired")
             disk.seek(0)
             disk.write(b"q")
@@ -35,6 +36,9 @@ class Starts(OrdersTest):
         self.assertEqual(self.handed(), ["first", "last"])
         self.assertEqual(toruscast.applied(2, self.nodes[0].socket, nodes="8", timeout=PATIENCE_S).groups[0].outcome,
                          "expired")
+        [copy] = self.nodes[4].publish_lines([late])
+        [group] = toruscast.applied(copy["seq"], self.nodes[4].socket, nodes="8", timeout=PATIENCE_S).groups
+        self.assertEqual(group.outcome, "expired")
 
     def test_the_lost_value_of_an_order_for_another_key_stops_nothing(self):
         begin_again(self, retain_value_bytes=MIB)

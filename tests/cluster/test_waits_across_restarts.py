@@ -229,12 +229,14 @@ class Seeding(RestartsTest):
         wait_until(lambda: self.outcome(1) == "succeeded", "the job has run")
 
     def test_a_node_that_keeps_its_results_knows_its_runs_and_its_dead_apply(self):
-        self.start_apply()
+        apply = self.start_apply()
         other = self.start_other("other", "launch", "true")
         self.wait_for_appliers(2)
         self.run_one_job()
-        self.end(other)  # It waits until its result is saved, and is expected back after the restart.
+        other.kill()
+        self.end(apply)  # It waits until the results are saved.
         self.seed("results")
+        self.start_apply()
         self.assertEqual(self.outcome(1), "succeeded")
         self.send(job("second"))
         self.wait_for("second")

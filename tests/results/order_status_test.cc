@@ -173,6 +173,18 @@ TEST_F(OrderStatus, AStopOutlastsTheDaemonOnlyIfItWasNoPartOfAShutdown) {
   EXPECT_TRUE(store->status(now).empty());
 }
 
+TEST_F(OrderStatus, AProgramThatOutlastsTheDaemonShowsThatAStopWasNoShutdown) {
+  connect(kFirst);
+  connect(kSecond);
+  store->disconnect(kSecond, kStopped, now);
+  // The third restart is a reboot, which the fourth must not undo.
+  for (const uint64_t run : {1, 1, 2, 2}) {
+    restart_daemon();
+    connect(kFirst, run);
+    EXPECT_EQ(store->status(now).size(), run);
+  }
+}
+
 TEST(HeldOrdersNote, AListThatIsCutShortPassesNoOrderThatItLeavesOut) {
   HeldOrdersNote held{Seq(1'000'000)};
   for (uint64_t seq = 10; seq <= 655'360; seq += 10) held.seqs.emplace_back(seq);
