@@ -17,10 +17,10 @@ Its ranks are unknown, so any value of another controller may be older. To withh
 | The version in the value's entry | A row does not keep it. The node's own marks are only upper bounds, so a reimaged node would withhold what the others give. |
 | Approvals that are newer than the change of the manifest | This alone would stop a thief too. But the manifest has no time, and withheld keys could no longer be published with the approvals that they had. |
 | Begin the other controllers' trees anew | It changes which entries are valid, and forgets even more ranks. |
-| Freeze a keeper that loses the topic, as with standbys | It is exact, but changes which entries are valid, and does nothing about a false stamp. Making the keeper a standby first has the same effect today. |
+| Freeze a keeper that loses the topic, as with standbys | It is exact, but changes which entries are valid, and does nothing about a false stamp. |
 | **A barrier row (chosen)** | The controller writes an empty row under `\0rollout\0$` and the version, ahead of its next change. Its seq is fetched with the table. Release 0.4.0 keeps, hides and copies it like any reserved key, so it needs no level. |
 
-A takeover copies the barriers in the order of their seqs, so each copy stays on its side of them. The first design had the new owner write a barrier ahead of its copy. The copy would then have had to judge every row against trees that may never come, and a standby of release 0.4.0 would not have.
+A takeover copies the barriers in the order of their seqs, so each copy stays on its side of them. The other choice was to have the new owner write a barrier ahead of its copy. The copy would then have had to judge every row against trees that may never come, and a standby of release 0.4.0 would not have.
 
 Four cases need no barrier:
 
