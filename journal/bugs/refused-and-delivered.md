@@ -22,6 +22,6 @@ The libraries remembered their tries on other controllers for only one call.
 **Cost.** A `ReconnectingPublisher` tries such a publish until `give_up_after`, where it used to pass the refusal on.
 
 **What remains.** A refusal for a condition, a limit, an owner or a prerequisite is true of its own try, and of any that the controller has read. A try with the same id that lies unread deep in another connection is judged when its turn comes, and passes if the obstacle has gone by then.
-The daemon cannot see such a try. A new process also cannot know what an earlier one has sent through another controller.
+The daemon cannot see such a try, nor tell it from a caller that has mended the cause and sends the id again. `test_a_try_that_the_daemon_has_yet_to_read…` shows this, and is expected to fail. A new process also cannot know what an earlier one has sent through another controller.
 
 **Test.** `Daemon` and `test_a_later_call_is_not_refused…` in `tests/cluster/test_refusals.py`. All fail on 0.4.0, but the one for a value that does not fit.
