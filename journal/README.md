@@ -227,6 +227,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [independent-check](independent-check.md) | Episodes that passed a commit known to be wrong, and how they were sharpened | Stands. |
 | [checking-every-promise](checking-every-promise.md) | One check for every promise | Stands. |
 | [checking-release-0.4](checking-release-0.4.md) | The promises of 0.4.0, and the check's own mistakes | Record. |
+| [checking-the-round-of-causes](checking-the-round-of-causes.md) | What was run on the fixes after 0.4.0 | Record. |
 | [independent-check-latest](independent-check-latest.md) | The table of promises in the last run | Record. |
 | [independent-check-runs](independent-check-runs.md) | The independent check: past runs | Record. |
 | [checks-that-failed-at-random](checks-that-failed-at-random.md) | A missing alarm, and a check that measured the scheduler | Record. |
@@ -269,6 +270,7 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [full-disk-cost-waiting-orders](bugs/full-disk-cost-waiting-orders.md): A disk that was full for 15 s cost the large orders that waited in `apply`
+- [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` hands nothing over beside a daemon of 0.3.0
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
 - [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off takes an approved value out of force (open)
@@ -276,10 +278,12 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [lock-beside-a-reimaged-neighbour](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
+- [lost-ranks-let-an-older-value-back](bugs/lost-ranks-let-an-older-value-back.md): Lost ranks can let an older approved value back (open)
 - [passed-descriptors](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready
 - [promise-strands-acknowledged-messages](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [refused-and-delivered](bugs/refused-and-delivered.md): A publish was *refused*, and was delivered
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
 - [restart-among-rival-locks](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
@@ -555,7 +559,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [id-from-a-recovering-controller](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
 - [ids-of-a-new-controller](bugs/ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
 - [readded-controller-forgot-older-ids](bugs/readded-controller-forgot-older-ids.md): A controller that was removed and added again sent an old retry twice
-- [refused-and-delivered](bugs/refused-and-delivered.md): A publish was *refused*, and was delivered
 - [removed-controller-loses-its-ids](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
 - [resent-message-overtaken](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
 - [retried-condition-was-unknown-for-good](bugs/retried-condition-was-unknown-for-good.md): The retry of a condition was unknown for good
@@ -640,6 +643,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [seeded-node-denied-its-runs](bugs/seeded-node-denied-its-runs.md): A seeded node denied its runs, and forgot a dead `apply`
 - [slow-state-held-up-orders](bugs/slow-state-held-up-orders.md): A slow answer about state held up orders, and a request to stop
 - [stopped-apply-hid-a-failure](bugs/stopped-apply-hid-a-failure.md): Stopping an `apply` hid its failure from a waiting job
+- [trial-that-could-not-begin-reran-the-program](bugs/trial-that-could-not-begin-reran-the-program.md): A trial that could not begin ran the program without end
 - [wait-within-a-wait-saved-no-job](bugs/wait-within-a-wait-saved-no-job.md): An ended job was not saved while `apply` waited within another wait
 - [waiting-job-dropped-at-a-reconnection](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
 - [waiting-orders-were-lost-with-the-log](bugs/waiting-orders-were-lost-with-the-log.md): Waiting orders were lost once the log had dropped them
