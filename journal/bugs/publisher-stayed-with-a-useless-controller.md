@@ -13,7 +13,7 @@ After one fail-over it never went back to the owner of its tables, which were th
 - If a refused message's topic belongs to another controller, the publisher looks for the owner for 5 s, and once for each topic and outage. Other refusals stay final. Trying every refusal elsewhere would let a failed condition, or an id that was used for other content, pass on the next controller.
 
 A first version moved the whole publisher to the owner, and tried each controller once. A tester showed that a job's cancellation then overtook the job with no fault, that pipelined orders came twice, and that most take-overs and any restart of the owner gave a refusal.
-So only the foreign topics take the detour. The publisher first takes every answer of its own controller, and goes back to it for the next message that it serves. For a topic with standbys it asks for the status again after a refusal.
+A second version kept one home controller, which still moved the orders when a table went on to a third. So each topic now stays with the controller that it last went through, until that fails or refuses the topic. The publisher takes every answer of one controller before it turns to another. For a topic with standbys it asks for the status again after a refusal.
 A refused message is not sent again if a later one of its topic has got through, since it would replace that.
 
 In Python, a controller that had only the rest of a call's time is not left for that timeout.

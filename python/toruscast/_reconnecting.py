@@ -9,7 +9,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from ._connection import Connection, SocketPath, TimedOut, socket_path
 from ._delivery import Delivery
@@ -65,15 +65,6 @@ class _Kept:
         return self.topic, to_bytes(self.request.id)
 
 
-class _Detour(NamedTuple):
-    """The publisher has left a sound controller only for the topics that this does not serve.
-
-    All else still goes through it, since orders keep their order only within one controller.
-    """
-    home: str
-    topics: set[str]
-
-
 class ReconnectingPublisher(Publisher):
     """Sends again whatever is unanswered or Unknown, so that each message is published once.
 
@@ -98,7 +89,9 @@ class ReconnectingPublisher(Publisher):
         # These two are as the present controller has last said.
         self._topics_of_others: set[str] = set()
         self._topics_with_standbys: set[str] = set()
-        self._detour: _Detour | None = None
+        # Orders keep their order only within one controller, so each topic stays with the one that it has last
+        # gone through, until that fails or refuses the topic.
+        self._path_of: dict[str, str] = {}
         self._owner_awaited_until: dict[str, float] = {}  # by topic
         self._uncertain = UncertainTries()
         self._failed_before = math.inf  # the deadline of the call in which a try has last failed
@@ -132,6 +125,11 @@ class ReconnectingPublisher(Publisher):
         self._failed_before = deadline
         if is_blameless or not self._paths[1:]:
             return
+        # A controller that has only refused a topic keeps its others.
+        if self._unwritten and self._path in self._unwritten[0].refused_by:
+            self._path_of.pop(self._unwritten[0].topic, None)
+        else:
+            self._path_of = {topic: path for topic, path in self._path_of.items() if path != self._path}
         self._turn_to(self._paths[(self._paths.index(self._path) + 1) % len(self._paths)])
         if not self._unwritten or not (oldest := self._unwritten[0]).refused_by:
             return
@@ -146,8 +144,6 @@ class ReconnectingPublisher(Publisher):
 
     def _turn_to(self, path: str) -> None:
         before, self._path = self._path, path
-        if self._detour and self._detour.home == path:
-            self._detour = None
         self._recent_at, self._probe = -math.inf, QuorumProbe(self._paths, path)
         for kept in self._unwritten:
             if kept.may_be_admitted:
@@ -221,12 +217,13 @@ class ReconnectingPublisher(Publisher):
         if self._is_closed:
             raise Error("the publisher has been closed")
         while self._unwritten and (self._state == "open" or not self._written):
-            if self._detour and self._unwritten[0].topic not in self._detour.topics:
+            path = self._path_of.setdefault(self._unwritten[0].topic, self._path) if self._paths[1:] else self._path
+            if path != self._path:
                 if self._written:
                     return
                 self._connection.close()
                 self._state = "lost"
-                self._turn_to(self._detour.home)
+                self._turn_to(path)
             if self._state == "lost":
                 self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
             request = self._next_try(self._unwritten[0], deadline)
@@ -320,9 +317,7 @@ class ReconnectingPublisher(Publisher):
             self._owner_awaited_until.pop(kept.topic, None)
             return self._refuse(kept, reason)
         kept.refusal, kept.refused_by = reason, kept.refused_by | {self._path}
-        self._detour = self._detour or _Detour(self._path, set(self._topics_of_others))
-        if self._detour.home == self._path:
-            self._detour.topics.add(kept.topic)
+        self._path_of.pop(kept.topic, None)
         raise Unknown(reason)
 
     def _may_belong_elsewhere(self, kept: _Kept, deadline: float) -> bool:

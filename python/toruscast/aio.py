@@ -51,19 +51,20 @@ async def applied(seq: int, path: SocketPath = None, *, until: _results.Until = 
                   nodes: str = "") -> _results.Results:
     """As toruscast.applied(). Only 128 calls wait at the daemon at a time, so use a ResultFollower for more.
 
-    A call whose time runs out before its turn takes up to a second more to ask the nodes what they know.
+    A call whose time runs out about when its turn comes takes up to a second more to ask the nodes what they know.
     """
     deadline = _connection.deadline_after(timeout)
+    shortest = min(timeout, 1)  # With less time, the nodes could not answer.
 
     def ask() -> _results.Results:
-        return _results.applied(seq, path, until=until, timeout=deadline - time.monotonic(), nodes=nodes)
+        return _results.applied(seq, path, until=until, timeout=max(deadline - time.monotonic(), shortest), nodes=nodes)
 
     slots = _WAITS_FOR_RESULTS.slots()
     try:
         await asyncio.wait_for(slots.acquire(), max(timeout, 0) if slots.locked() else None)
     except asyncio.TimeoutError:
         return await _READS.run(functools.partial(_results.applied, seq, path, until="answered",
-                                                  timeout=min(timeout, 1), nodes=nodes))
+                                                  timeout=shortest, nodes=nodes))
     try:
         return await run_in_thread(ask)
     finally:

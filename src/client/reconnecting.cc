@@ -70,13 +70,6 @@ struct Kept {
   size_t turns = 0;
 };
 
-// The publisher has left a sound controller only for the topics that this does not serve. All else
-// still goes through it, since orders keep their order only within one controller.
-struct Detour {
-  size_t home;
-  std::set<std::string> topics;
-};
-
 }  // namespace
 
 struct ReconnectingPublisher::Parts {
@@ -86,7 +79,6 @@ struct ReconnectingPublisher::Parts {
   // Call these two while there is no connection.
   void turn_to(size_t next) {
     const size_t before = std::exchange(current, next);
-    if (detour && detour->home == current) detour.reset();
     seq_learned_at = Time();
     probe = {};
     for (Kept* kept : unsent) {
@@ -99,6 +91,11 @@ struct ReconnectingPublisher::Parts {
 
   void turn_to_next() {
     if (!has_others()) return;
+    // A controller that has only refused a topic keeps its others.
+    if (unsent.empty() || !unsent.front()->refused_by.contains(current))
+      std::erase_if(controller_of, [this](const auto& each) { return each.second == current; });
+    else
+      controller_of.erase(unsent.front()->message.topic);
     turn_to((current + 1) % sockets.size());
     if (unsent.empty() || unsent.front()->refused_by.empty()) return;
     Kept& oldest = *unsent.front();
@@ -176,11 +173,14 @@ struct ReconnectingPublisher::Parts {
 
   void send_unsent() {
     for (; !unsent.empty() && (pipelines || sent.empty()); unsent.pop_front()) {
-      if (detour && !detour->topics.contains(unsent.front()->message.topic)) {
+      const std::string& topic = unsent.front()->message.topic;
+      const size_t controller =
+          has_others() ? controller_of.try_emplace(topic, current).first->second : current;
+      if (controller != current) {
         if (!sent.empty()) return;
         connection.reset();
         pipelines = false;
-        turn_to(detour->home);
+        turn_to(controller);
       }
       if (!connection) connect();
       send(*unsent.front());
@@ -231,8 +231,7 @@ struct ReconnectingPublisher::Parts {
     }
     kept.refusal = reason;
     kept.refused_by.insert(current);
-    if (!detour) detour = {current, known.topics_of_others};
-    if (detour->home == current) detour->topics.insert(kept.message.topic);
+    controller_of.erase(kept.message.topic);
     return false;
   }
 
@@ -385,7 +384,9 @@ struct ReconnectingPublisher::Parts {
   size_t current = 0;  // among the sockets
   Time heard_at{};
   ControllerStatus known{};  // as the present controller has last said
-  std::optional<Detour> detour{};
+  // Orders keep their order only within one controller, so each topic stays with the one that it
+  // has last gone through, until that fails or refuses the topic.
+  std::map<std::string, size_t> controller_of{};
   std::map<std::string, Time> owner_awaited_until{};  // by topic
   QuorumProbe probe{};
   UncertainTries uncertain{};

@@ -5,8 +5,10 @@ import os
 import signal
 import sys
 import threading
+import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from harness import PATIENCE_S, wait_until
 from test_orders import OrdersTest, until_there_is
@@ -52,6 +54,16 @@ class Hangs(OrdersTest):
 
         self.start_apply()
         self.run_loop(main(self.nodes[0].socket, os.urandom(100_000)))
+
+    def test_a_wait_for_results_that_gets_its_turn_late_gives_the_nodes_time_to_answer(self):
+        async def main():
+            await asyncio.gather(*(aio.applied(1, timeout=1.2) for _ in range(200)))
+
+        timeouts = []
+        with mock.patch("toruscast._results.applied",
+                        lambda *_, timeout, **__: timeouts.append(timeout) or time.sleep(0.6)):
+            self.run_loop(main())
+        self.assertGreaterEqual(min(timeouts), 1)
 
     def test_a_cancel_or_the_end_of_the_block_ends_an_upload(self):
         async def main(is_cancelled):

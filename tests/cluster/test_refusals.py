@@ -198,6 +198,27 @@ class CutOff:
         self.assertEqual(clients[2].call("publish launch later -")[:2], "0:")
 
 
+class ThreeControllers:
+    CONTROLLERS = (0, 4, 8)
+
+    def test_orders_stay_with_their_controller_when_a_table_goes_on_to_a_third(self):
+        change_manifest(self, controller_setting(0, topics=["policy"], state_topics=["policy"]),
+                        controller_setting(4, topics=["launch"], state_topics=[]))
+        for node in self.nodes:
+            node.wait_ready()
+        client = connect(self, 0, 4, 8)
+        sources = [client.call(f"publish {topic} key -")[:2] for topic in ("launch", "routes", "launch", "routes")]
+        self.assertEqual(sources, ["4:", "8:", "4:", "8:"])
+
+
+class CppThreeControllers(ThreeControllers, ClusterTest):
+    PROGRAM = IN_CPP
+
+
+class PythonThreeControllers(ThreeControllers, ClusterTest):
+    PROGRAM = IN_PYTHON
+
+
 class CppTopics(Topics, ClusterTest):
     PROGRAM = IN_CPP
 
