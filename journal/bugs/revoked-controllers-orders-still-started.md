@@ -9,9 +9,11 @@
 **Fix.** Before orders start, `apply` asks its node which seqs revocations withhold, unless it has done so within 0.1 s. It passes such an order over, and reports it as failed with the exit code 77. It does so in `apply` and not in the subscription, because an order may wait in its queue for hours. The order's id is not recorded, so a copy through an honest controller runs.
 Once a successor has published, the node knows only an upper bound for the range. `apply` therefore looks up the first entry past the fence.
 
-**What is left.** Orders need no quorum, so a node that has yet to learn of the revocation runs what it has. Subscribers still get these orders.
+The first fix used the good seq of the state, which counts only if the sentinels confirm it. A model that attacked the fix found that they never do for a controller without state, so its good orders failed. Orders now go by the seq that the operator has named.
 
-**Cost.** If no good seq is named, or the sentinels cannot confirm it, the controller's honest orders that have yet to start fail too.
+**What is left.** A daemon of 0.4.0 does not give that seq, so beside one all orders still run. Orders need no quorum, so a node that has yet to learn of the revocation runs what it has. Subscribers still get these orders.
+
+**Cost.** If no good seq is named, the controller's honest orders that have yet to start fail too.
 The question to the daemon adds about 0.4 ms to a lone job. On a busy machine the medians from publish to program were 6.0, 5.7 and 6.2 ms before, and 6.3, 6.0 and 6.7 ms after. A backlog of 2,000 orders took 5.6 to 8.8 s before, and 6.8 to 7.5 s after.
 
 **Test.** `Orders` in `tests/cluster/test_apply_in_a_revocation.py`. `sim --apply` also requires that no `apply` which starts after a fence begins an order from before it.

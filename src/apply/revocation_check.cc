@@ -39,7 +39,7 @@ bool RevocationCheck::withholds(MessageName order) const {
   const auto successor = successors_.find(order.first);
   const bool is_past_fence =
       successor != successors_.end() && order.second >= successor->second.first_seq;
-  return std::ranges::any_of(description_.withheld.value, [&](const WithheldValues& range) {
+  return std::ranges::any_of(description_.withheld_orders.value, [&](const WithheldValues& range) {
     return range.source == order.first && range.after < order.second &&
            order.second <= range.last_seq && (range.is_exact || !is_past_fence);
   });

@@ -62,17 +62,23 @@ Seq pending_good_seq(Source source, const Parts& parts) {
 }
 
 void describe_withheld_values(const Controller& controller, const StreamDescription& stream,
-                              const Parts& parts, std::vector<WithheldValues>& all) {
+                              const Parts& parts, reply::Streams& reply) {
   const Source source = controller.source;
+  const auto add = [&](WithheldValues range, Seq unconfirmed_good_seq) {
+    reply.withheld.value.push_back(range);
+    range.after = std::max(range.after, unconfirmed_good_seq);
+    reply.withheld_orders.value.push_back(range);
+  };
   if (controller.is_being_revoked())
-    all.push_back({source, pending_good_seq(source, parts), Seq(UINT64_MAX), /*is_exact=*/true});
+    add({source, pending_good_seq(source, parts), Seq(UINT64_MAX), /*is_exact=*/true}, Seq());
   for (const ControllerKey& key : controller.keys) {
     if (!key.starts_after) continue;
     const bool has_successor = stream.newest.index > key.starts_after->index;
     const auto bound = parts.version_marks.last_seq_before(source, key.first_version);
-    all.push_back({source, key.good_state_until,
-                   has_successor ? bound.value_or(stream.delivered) : stream.newest_seq,
-                   /*is_exact=*/!has_successor});
+    add({source, key.good_state_until,
+         has_successor ? bound.value_or(stream.delivered) : stream.newest_seq,
+         /*is_exact=*/!has_successor},
+        key.unconfirmed_good_seq);
   }
 }
 
@@ -151,8 +157,7 @@ reply::Streams describe_topics(const request::DescribeTopics& request, const Sta
     }
     if (request.wants_owners.value && controller.fence() > Index())
       reply.fences.value.emplace_back(source, controller.fence());
-    if (request.wants_owners.value)
-      describe_withheld_values(controller, stream, parts, reply.withheld.value);
+    if (request.wants_owners.value) describe_withheld_values(controller, stream, parts, reply);
     configured.insert(controller.topics.begin(), controller.topics.end());
   }
   for (const Source source : parts.log.sources()) {

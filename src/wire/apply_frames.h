@@ -117,6 +117,9 @@ struct Streams {
   Extension<5, TopicsOfSources> never_owners{};
   // The topics that were state, and not ordered, when their source gave them up.
   Extension<6, TopicsOfSources> retired_as_state{};
+  // As `withheld`, but after the good seq that the operator has named. The sentinels confirm only
+  // the state at that seq, which orders do not need and a controller may not have.
+  Extension<7, std::vector<WithheldValues>> withheld_orders{};
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
@@ -125,7 +128,7 @@ struct Streams {
   }
   auto fields() {
     return std::tie(streams, configured_topics, owners, dropped, fences, withheld, never_owners,
-                    retired_as_state);
+                    retired_as_state, withheld_orders);
   }
 };
 struct CursorRegistered {

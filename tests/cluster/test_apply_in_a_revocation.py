@@ -97,6 +97,10 @@ class Orders(RevocationTest):
         self.assertIn(b"exit code 77", self.controller.try_command("applied", planted, "--nodes", 8).stdout)
 
 
+class OrdersOfAControllerWithoutState(Orders):
+    INVENTORY = RevocationTest.INVENTORY.replace('state_topics = ["policy"]\n', "")
+
+
 class OrdersAndValuesTest(RevocationTest):
     INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["launch"]\n'
 
