@@ -42,7 +42,7 @@ Reading its failures showed one more case: a successor that has lost its own tre
 
 The first version took every drop of a topic for a lost tree. A model that had not written it showed two faults. Taking the topic from an idle keeper withheld every value, and so did the upgrade of a cluster that had ever made such a change. And anybody who may publish could pass the barrier with the old approvals from the log.
 
-A controller that drops a tree now keeps that tree's highest rank in its stamp, in the place of a root with the id 0. No lower rank counts on the other keepers. Release 0.4.0 ignores that item and writes none, so an upgrade changes nothing that is in force. The barrier is left for a controller that lacked its own tree at the drop, or has been revoked since.
+A controller that drops a tree now keeps that tree's highest rank in its stamp, in the place of the root of a tree of version 0. One rank for all its topics took less room, but then the drop of one topic withheld the values of another. No lower rank counts on the other keepers. Release 0.4.0 ignores that item and writes none, so an upgrade changes nothing that is in force. The barrier is left for a controller that lacked its own tree at the drop, or has been revoked since.
 
 No rule of validity checks that rank, so [a thief on the former keeper can deny it](bugs/lost-ranks-let-an-older-value-back.md). To disbelieve every revoked controller closed part of that, but then the revocation of a former keeper withheld the whole topic, and so did the upgrade after one.
 
@@ -53,6 +53,6 @@ The same model showed that the upgrade withheld a late write which release 0.4.0
 ## What it costs
 
 - A barrier takes one key and one seq, on each controller that publishes after a revocation or after a keeper has left. A full table goes without one while no tree is missing.
-- The entries of a controller that has dropped a tree stay 56 bytes longer.
+- The entries of a controller that has dropped a tree stay up to 56 bytes longer for each such topic, while that needs approvals. This takes room from its other topics.
 - A controller holds publishes of the topic while it fetches any tree of it, and for 15 s if a revoked controller's never comes.
 - If a thief's false stamp under release 0.4.0 has left a tree that a node cannot fetch, and no successor has started, that node withholds the earlier values once it is upgraded. The nodes that have the tree withhold only those that it outranks.

@@ -1,22 +1,31 @@
 #include "state/approval_index.h"
 
+#include "broadcast/approved_topics.h"
 #include "wire/codec.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::state {
+namespace {
 
-std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots) {
-  const auto found = roots.find(kDroppedRankId);
+// No tree begins in version 0.
+uint64_t dropped_rank_id(std::string_view topic) {
+  return approval_tree_id(topic, ManifestVersion());
+}
+
+}  // namespace
+
+std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots, std::string_view topic) {
+  const auto found = roots.find(dropped_rank_id(topic));
   if (found == roots.end()) return std::nullopt;
   uint64_t rank = 0;
   Reader{found->second}(rank);
   return rank;
 }
 
-void raise_dropped_rank(ApprovalRoots& roots, uint64_t rank) {
+void raise_dropped_rank(ApprovalRoots& roots, std::string_view topic, uint64_t rank) {
   Bytes bytes;
-  Writer{bytes}(std::max(rank, dropped_rank_in(roots).value_or(0)));
-  std::ranges::copy(bytes, roots[kDroppedRankId].begin());
+  Writer{bytes}(std::max(rank, dropped_rank_in(roots, topic).value_or(0)));
+  std::ranges::copy(bytes, roots[dropped_rank_id(topic)].begin());
 }
 
 IndexedApproval IndexedApproval::of(const StoredMessage& message) {

@@ -7,13 +7,12 @@
 
 namespace toruscast::state {
 
-// Once a controller has dropped a tree that was not empty, its stamps have the highest rank of all
-// such trees under this id, in the place of a root.
-constexpr uint64_t kDroppedRankId = 0;
-// It lacked a tree that it dropped, or it is a successor that has not kept its predecessor's.
+// The controller lacked a tree that it dropped, or is a successor that has not kept one.
 constexpr uint64_t kUnknownRank = UINT64_MAX;
-std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots);
-void raise_dropped_rank(ApprovalRoots& roots, uint64_t rank);
+// Once a controller has dropped a tree that was not empty, its stamps have that tree's highest rank
+// in the place of a root, for as long as the topic needs approvals.
+std::optional<uint64_t> dropped_rank_in(const ApprovalRoots& roots, std::string_view topic);
+void raise_dropped_rank(ApprovalRoots& roots, std::string_view topic, uint64_t rank);
 
 // What the index takes from a value. Its record is null if the value is no approval.
 struct IndexedApproval {

@@ -38,9 +38,9 @@ std::vector<ManifestVersion> ends_of(const Controller& controller,
 
 // Only the controller's own stamp says what ranks the tree had, and a repeated stamp does not say
 // so yet. An attacker may have named a rank that no approval can reach, so a revocation voids it.
-void add_dropped_tree(const Controller& controller, const Table& table, ManifestVersion drop,
-                      ApprovalTrees& trees) {
-  uint64_t rank = table.dropped_rank().value_or(0);
+void add_dropped_tree(const Controller& controller, const Table& table, std::string_view topic,
+                      ManifestVersion drop, ApprovalTrees& trees) {
+  uint64_t rank = table.dropped_rank(topic).value_or(0);
   if (table.manifest() < drop || (rank > 0 && is_revoked_stamp(controller, table.manifest())))
     rank = kUnknownRank;
   if (rank == kUnknownRank) {
@@ -55,7 +55,7 @@ void add_dropped_tree(const Controller& controller, const Table& table, Manifest
 ManifestVersion last_loss(const Controller& controller, const Table& table,
                           const ApprovedTopics::Term& term) {
   ManifestVersion loss;
-  if (table.dropped_rank() != kUnknownRank) return loss;
+  if (table.dropped_rank(term.policy.topic) != kUnknownRank) return loss;
   const auto kept = table.topics().find(term.policy.topic);
   for (const ControllerKey& key : controller.keys) {
     if (!fences_tree(key, controller, term) || table.at() <= key.starts_after->index) continue;
@@ -112,7 +112,7 @@ ApprovalTrees find_trees(const ApprovedTopics::Term& term, const Settings& setti
     const Table& table = keeper.table(source);
     const ManifestVersion version = table.version();
     for (const ManifestVersion drop : drops_of(controller, term)) {
-      if (drop <= version) add_dropped_tree(controller, table, drop, trees);
+      if (drop <= version) add_dropped_tree(controller, table, topic, drop, trees);
     }
     if (const ManifestVersion loss = last_loss(controller, table, term); loss > ManifestVersion())
       trees.missing.push_back({source, loss, /*is_coming=*/false});

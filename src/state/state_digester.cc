@@ -115,19 +115,16 @@ Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  if (dropped_rank_in(revoked.approval_roots))
-    raise_dropped_rank(revoked.approval_roots, kUnknownRank);
   const bool has_seq = named_good_seq(controller_) > Seq();
   const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
   const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
   // An attacker may have filled its stamp, which then has no room to say that it is repeated.
   const bool can_repeat =
       fits_in_entry({.topics = revoked.topics, .approval_roots = revoked.approval_roots}, claims_);
-  if (!(has_seq || wants_trees) || has_false_stamp(controller_) || !can_repeat) {
-    Stamp empty{.dropped = std::move(revoked.dropped)};
-    if (!revoked.approval_roots.empty()) raise_dropped_rank(empty.approval_roots, kUnknownRank);
-    return empty;
-  }
+  const bool keeps_table = (has_seq || wants_trees) && !has_false_stamp(controller_) && can_repeat;
+  revoked.approval_roots = roots_of_successor(revoked, last.manifest, keeps_table);
+  if (!keeps_table)
+    return {.dropped = std::move(revoked.dropped), .approval_roots = revoked.approval_roots};
   awaits_trees_ = !has_seq;
   // A topic that is kept from a later entry has no rows, so the fingerprint is the same without it.
   std::erase_if(revoked.topics, [&](const auto& each) { return each.second > last.index; });
@@ -171,11 +168,14 @@ DroppedTopics StateDigester::dropped_after(const Stamp& earlier, const Topics& k
     last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
   }
   std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
-  const size_t approved =
-      roots_.count(kDroppedRankId) + std::ranges::count_if(kept, [this](const auto& each) {
-        return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
+  const size_t approved = std::ranges::count_if(kept, [this](const auto& each) {
+    return settings_.approved_topics.find(each.first, settings_.manifest) != nullptr;
+  });
+  const size_t ranks =
+      std::ranges::count_if(settings_.approved_topics.terms(), [this](const auto& term) {
+        return term.covers(chosen_under_) && dropped_rank_in(roots_, term.policy.topic);
       });
-  while (!dropped.empty() && dropped.size() + kept.size() + approved > kMaxStateTopics) {
+  while (!dropped.empty() && dropped.size() + kept.size() + approved + ranks > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }
   return dropped;

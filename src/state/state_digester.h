@@ -67,6 +67,8 @@ class StateDigester final : public Stamper {
   // The version in which the topic's present tree began, and its root, if the stamp has that.
   std::optional<std::pair<ManifestVersion, Digest>> tree_in(const Stamp& stamp,
                                                             std::string_view topic) const;
+  ApprovalRoots roots_of_successor(const Stamp& revoked, ManifestVersion version,
+                                   bool keeps_trees) const;
   bool has_repeated_trees() const;
   bool lacks_approvals(std::string_view topic, const Slot& slot) const;
   tl::expected<std::vector<MessageView>, Refusal> approvals_for(

@@ -18,16 +18,36 @@ ApprovalRoots StateDigester::roots_under(ManifestVersion version, const Stamp& s
     const uint64_t id = approval_tree_id(topic, tree_since(*term, controller_, version));
     if (const Digest root = stamp.approval_root(id); root != Digest()) roots[id] = root;
   }
-  const auto was_dropped = [this](const auto& each) {
-    return controller_.state_dropped_in(each.first) > ManifestVersion();
-  };
-  if (const auto rank = dropped_rank_in(stamp.approval_roots)) raise_dropped_rank(roots, *rank);
-  for (const auto& [id, root] : stamp.approval_roots) {
-    if (roots.contains(id) || std::ranges::none_of(controller_.topic_changes, was_dropped))
-      continue;
-    const uint64_t logged = keeper_.table(controller_.source).approvals().highest_rank(root);
-    raise_dropped_rank(roots,
-                       draft_ ? std::min(logged, draft_->approvals().highest_rank(root)) : logged);
+  for (const ApprovedTopics::Term& term : settings_.approved_topics.terms()) {
+    const std::string& topic = term.policy.topic;
+    if (!term.covers(version)) continue;
+    if (const auto rank = dropped_rank_in(stamp.approval_roots, topic))
+      raise_dropped_rank(roots, topic, *rank);
+    const auto changes = controller_.topic_changes.find(topic);
+    if (changes == controller_.topic_changes.end()) continue;
+    for (const TopicChange& change : changes->second) {
+      if (change.version > version || change.after >= TopicRight::kState) continue;
+      const Digest root = stamp.approval_root(
+          approval_tree_id(topic, tree_since(term, controller_, change.version - 1)));
+      if (root == Digest() || change.version <= term.required_since) continue;
+      const uint64_t logged = keeper_.table(controller_.source).approvals().highest_rank(root);
+      const uint64_t drafted = draft_ ? draft_->approvals().highest_rank(root) : kUnknownRank;
+      raise_dropped_rank(roots, topic, std::min(logged, drafted));
+    }
+  }
+  return roots;
+}
+
+// An attacker may have named a dropped rank that no approval can reach.
+ApprovalRoots StateDigester::roots_of_successor(const Stamp& revoked, ManifestVersion version,
+                                                bool keeps_trees) const {
+  ApprovalRoots roots = keeps_trees ? revoked.approval_roots : ApprovalRoots();
+  for (const ApprovedTopics::Term& term : settings_.approved_topics.terms()) {
+    const std::string& topic = term.policy.topic;
+    const uint64_t id = approval_tree_id(topic, tree_since(term, controller_, version));
+    if (term.covers(version) && (dropped_rank_in(revoked.approval_roots, topic) ||
+                                 (!keeps_trees && revoked.approval_roots.contains(id))))
+      raise_dropped_rank(roots, topic, kUnknownRank);
   }
   return roots;
 }

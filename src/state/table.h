@@ -92,7 +92,9 @@ class Table {
   ApprovalIndex& approvals() { return approvals_; }
   // The root of that tree in the newest stamp. Zeros if the tree is empty.
   Digest approval_root(std::string_view topic, ManifestVersion since) const;
-  std::optional<uint64_t> dropped_rank() const { return dropped_rank_in(stamp_.approval_roots); }
+  std::optional<uint64_t> dropped_rank(std::string_view topic) const {
+    return dropped_rank_in(stamp_.approval_roots, topic);
+  }
   const Tombstones& tombstones() const { return tombstones_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,

@@ -435,6 +435,37 @@ TEST_F(TwoKeepers, OneThatNeverPublishedLeavesAndIsRevokedAtNoCost) {
   EXPECT_EQ(get("key"), "first");
 }
 
+TEST_F(TwoKeepers, TheRanksOfOneDroppedTopicDoNotCountOnAnother) {
+  take_topic_from(b);
+  const auto keep = [this](std::vector<std::string> topics) {
+    ASSERT_TRUE(world.change([&](Manifest& manifest) {
+      for (const Source source : {b, c}) {
+        ControllerPolicy policy = manifest.controller(source)->policy;
+        policy.state_topics = source == b ? topics : std::vector<std::string>{"other"};
+        policy.topics = policy.state_topics;
+        policy.topics.push_back("routes");
+        manifest.put({policy});
+      }
+      manifest.site.approvals = {manifest.site.approvals.back(), manifest.site.approvals.back()};
+      manifest.site.approvals.front().topic = "other";
+    }));
+    seal(b);
+  };
+  keep({"other"});
+  std::string text;
+  uint8_t approver = 0;
+  for (Approval& each : approve("key", "value")) {
+    each.topic = "other";
+    each.sign({++approver}, each.signature.signed_unix_us);
+    text += approval_to_text(each);
+  }
+  ASSERT_TRUE(at(b).node().publish(
+      {.topic = "other", .key = "key", .data = as_bytes("value"), .approvals = as_bytes(text)}));
+  seal(b);
+  keep({});
+  EXPECT_EQ(get("key"), "first");
+}
+
 TEST_F(TwoKeepers, TheRanksOfOneThatHasLeftOutlastItsRevocation) {
   put(b, "key", "second");
   take_topic_from(b);
