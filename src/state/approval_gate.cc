@@ -69,10 +69,11 @@ bool ApprovalGate::is_superseded(const MissingTree& tree) const {
          std::ranges::count(tenure_->superseded, tree.source) > 0;
 }
 
-ApprovalVerdict ApprovalGate::check_missing_ranks(Source source, Seq seq) const {
+ApprovalVerdict ApprovalGate::check_missing_ranks(Source source, Seq seq, uint64_t rank) const {
   ApprovalVerdict verdict;
   for (const MissingTree& tree : trees_.missing) {
     const bool has_ended = tree.ended_in > ManifestVersion();
+    if (tree.highest_rank != kUnknownRank && rank >= tree.highest_rank) continue;
     // Only a take-over can bring a controller values that are older than its own earlier ones.
     if ((tree.source == source && !(has_ended && tenure_)) || is_superseded(tree)) continue;
     if (has_ended && is_published_since(tree.ended_in, source, seq, *term_, settings_, keeper_))
@@ -183,7 +184,7 @@ ApprovalVerdict ApprovalGate::check_row(Source source, const Slot& slot) const {
       !verdict)
     return verdict;
   if (auto verdict = check_is_in_term(source, row->second.seq); !verdict) return verdict;
-  return check_missing_ranks(source, row->second.seq);
+  return check_missing_ranks(source, row->second.seq, record->rank());
 }
 
 ApprovalVerdict ApprovalGate::check_value(Source source, const Value& value,
@@ -234,7 +235,8 @@ ApprovalVerdict ApprovalGate::check_logged(const Entry& entry, Seq seq,
     return verdict;
   const ApprovalRecordPtr origin = record->is_inherited ? newest(slot, source).first : nullptr;
   const bool has_origin = !record->is_inherited || (origin && origin->content == record->content);
-  ApprovalVerdict verdict = has_origin ? check_missing_ranks(source, seq) : lacks_origin();
+  ApprovalVerdict verdict =
+      has_origin ? check_missing_ranks(source, seq, record->rank()) : lacks_origin();
   if (!verdict && is_behind) verdict.kind = ApprovalVerdict::kNotYet;
   return verdict;
 }
@@ -282,7 +284,7 @@ ApprovalVerdict ApprovalGate::check_deletion(Source source, const Slot& slot) co
     return verdict;
   const ApprovalRecordPtr own = record_of(source, slot);
   const Source deleter = own && own->content == kDeletedContent ? source : its_source;
-  return check_missing_ranks(deleter, seq_of_record(deleter, slot));
+  return check_missing_ranks(deleter, seq_of_record(deleter, slot), record->rank());
 }
 
 std::vector<std::pair<Source, Slot>> ApprovalGate::missing_from(std::span<const Source> sources,

@@ -47,7 +47,7 @@ class ApprovalGate {
   // It also fails while any other tree is on its way.
   Result<> check_has_fetched(Source but_for) const;
   // Whether a tree that this node lacks may outrank that message.
-  ApprovalVerdict check_missing_ranks(Source source, Seq seq) const;
+  ApprovalVerdict check_missing_ranks(Source source, Seq seq, uint64_t rank = 0) const;
 
   // For a row of that source's table. A rollout's copy must hold the key's value or a newer one,
   // unless it is read `as_history`.

@@ -36,17 +36,22 @@ std::vector<ManifestVersion> ends_of(const Controller& controller,
   return ends;
 }
 
-// Only the controller's own stamp says what ranks the tree had, and a repeated stamp does not say
-// so yet. An attacker may have named a rank that no approval can reach, so a revocation voids it.
-void add_dropped_tree(const Controller& controller, const Table& table, std::string_view topic,
-                      ManifestVersion drop, ApprovalTrees& trees) {
-  uint64_t rank = table.dropped_rank(topic).value_or(0);
-  if (table.manifest() < drop || (rank > 0 && is_revoked_stamp(controller, table.manifest())))
-    rank = kUnknownRank;
-  if (rank == kUnknownRank) {
-    trees.missing.push_back({controller.source, drop, /*is_coming=*/false});
-  } else {
-    trees.dropped.push_back({controller.source, drop, rank});
+// Only the controller's own stamp says what ranks the trees had, and a repeated stamp does not say
+// so yet. An attacker may have named a rank that no approval can reach. So after a revocation, a
+// value with a lower rank may be published again.
+void add_dropped_trees(const Controller& controller, const Table& table,
+                       const ApprovedTopics::Term& term, ApprovalTrees& trees) {
+  const std::vector<ManifestVersion> drops = drops_of(controller, term);
+  for (const ManifestVersion drop : drops) {
+    if (drop > table.version()) continue;
+    const uint64_t rank =
+        table.manifest() < drop ? kUnknownRank : table.dropped_rank(term.policy.topic).value_or(0);
+    if (rank == 0) continue;
+    if (rank == kUnknownRank || is_revoked_stamp(controller, drops.front())) {
+      trees.missing.push_back({controller.source, drop, /*is_coming=*/false, rank});
+    } else {
+      trees.dropped.push_back({controller.source, drop, rank});
+    }
   }
 }
 
@@ -111,9 +116,7 @@ ApprovalTrees find_trees(const ApprovedTopics::Term& term, const Settings& setti
     const Source source = controller.source;
     const Table& table = keeper.table(source);
     const ManifestVersion version = table.version();
-    for (const ManifestVersion drop : drops_of(controller, term)) {
-      if (drop <= version) add_dropped_tree(controller, table, topic, drop, trees);
-    }
+    add_dropped_trees(controller, table, term, trees);
     if (const ManifestVersion loss = last_loss(controller, table, term); loss > ManifestVersion())
       trees.missing.push_back({source, loss, /*is_coming=*/false});
 

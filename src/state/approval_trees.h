@@ -20,6 +20,7 @@ struct MissingTree {
   // The version that revoked its controller or dropped its keys, or 0 if it may still change.
   ManifestVersion ended_in;
   bool is_coming;  // This node is fetching it, and has not been doing so in vain.
+  uint64_t highest_rank = kUnknownRank;
 };
 
 // It has gone with its topic, and its controller says that it had no rank above this one.

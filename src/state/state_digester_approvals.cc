@@ -1,4 +1,5 @@
 // The part of the StateDigester that concerns topics which need approvals.
+#include "state/revocation.h"
 #include "state/state_digester.h"
 #include "wire/reserved_keys.h"
 
@@ -38,15 +39,19 @@ ApprovalRoots StateDigester::roots_under(ManifestVersion version, const Stamp& s
   return roots;
 }
 
-// An attacker may have named a dropped rank that no approval can reach.
+// A rank that no drop accounts for is an attacker's, and must not bind after a later drop.
 ApprovalRoots StateDigester::roots_of_successor(const Stamp& revoked, ManifestVersion version,
                                                 bool keeps_trees) const {
   ApprovalRoots roots = keeps_trees ? revoked.approval_roots : ApprovalRoots();
   for (const ApprovedTopics::Term& term : settings_.approved_topics.terms()) {
     const std::string& topic = term.policy.topic;
     const uint64_t id = approval_tree_id(topic, tree_since(term, controller_, version));
-    if (term.covers(version) && (dropped_rank_in(revoked.approval_roots, topic) ||
-                                 (!keeps_trees && revoked.approval_roots.contains(id))))
+    if (!term.covers(version)) continue;
+    const bool has_dropped = controller_.state_dropped_in(topic) > ManifestVersion() &&
+                             is_revoked_stamp(controller_, controller_.state_dropped_in(topic));
+    if (const auto rank = dropped_rank_in(revoked.approval_roots, topic))
+      raise_dropped_rank(roots, topic, has_dropped ? *rank : kUnknownRank);
+    if (!keeps_trees && revoked.approval_roots.contains(id))
       raise_dropped_rank(roots, topic, kUnknownRank);
   }
   return roots;

@@ -452,6 +452,7 @@ TEST_F(TwoKeepers, TheRanksOfOneDroppedTopicDoNotCountOnAnother) {
     seal(b);
   };
   keep({"other"});
+  world.ledger().leave_out("other");
   std::string text;
   uint8_t approver = 0;
   for (Approval& each : approve("key", "value")) {
@@ -468,11 +469,13 @@ TEST_F(TwoKeepers, TheRanksOfOneDroppedTopicDoNotCountOnAnother) {
 
 TEST_F(TwoKeepers, TheRanksOfOneThatHasLeftOutlastItsRevocation) {
   put(b, "key", "second");
+  put(a, "newer", "stays");
   take_topic_from(b);
   seal(b);
   EXPECT_THAT(send(a, "key", "first", first), HasSubstr("approved again"));
   revoke_and_replace(b);
   EXPECT_THAT(get("key"), StartsWith("refused"));
+  EXPECT_EQ(get("newer"), "stays");
   put(a, "key", "third");
   EXPECT_EQ(get("key"), "third");
 }
