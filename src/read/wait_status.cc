@@ -35,18 +35,21 @@ struct KnownMessage {
   Index index{};
   std::optional<Change> change{};     // unless only a tombstone or a result is left
   std::optional<Seq> unknown_from{};  // as in AwaitedValue
+  Origin origin{};                    // unless the message itself has not been read
   Seq replaced_at{};                  // the same
 };
 
 KnownMessage known_value(std::string_view topic, std::string_view key, Index index,
-                         std::optional<Change> change = {}) {
+                         std::optional<Change> change = {}, Origin origin = {}) {
   return {is_reserved_key(key) ? KnownMessage::kReserved : KnownMessage::kValue,
           std::string(topic),
           results::hash_key(key),
           std::string(key),
           state::slot_of(topic, key),
           index,
-          change};
+          change,
+          std::nullopt,
+          origin};
 }
 
 KnownMessage known_from_entry(const Entry& entry, Seq seq, const Parts& parts) {
@@ -55,7 +58,7 @@ KnownMessage known_from_entry(const Entry& entry, Seq seq, const Parts& parts) {
   if (message.change.is_deletion ||
       state::decode_stamp(entry.stamp()).topics.contains(message.topic) ||
       is_disguised_state(entry, seq, message.topic, parts))
-    return known_value(message.topic, message.key, entry.index(), message.change);
+    return known_value(message.topic, message.key, entry.index(), message.change, message.origin);
   const Addressee whom = addressee(message.targets, parts.settings.epoch, parts.settings.self);
   return {whom == Addressee::kThisNode ? KnownMessage::kOrder : KnownMessage::kOrderForOthers,
           std::string(message.topic), results::hash_key(message.key), std::string(message.key)};
@@ -74,7 +77,8 @@ KnownMessage known_from_state(MessageName name, bool needs_transaction, state::K
     const std::optional<Bytes> bytes = keeper.read(source, next[0].second);
     const auto value = bytes ? state::decode_value(*bytes) : std::nullopt;
     if (!value) return {KnownMessage::kBeingFetched};
-    return known_value(topic, value->message.key, value->index, value->message.change);
+    return known_value(topic, value->message.key, value->index, value->message.change,
+                       value->message.origin);
   }
   const auto deletion = table.tombstones().by_seq().find(seq);
   if (deletion == table.tombstones().by_seq().end()) return {};
@@ -278,6 +282,24 @@ std::optional<Seq> find_successor(MessageName name, const state::Slot& slot,
   return contents[0] == contents[1] ? seq : Seq();
 }
 
+// An owner that is cut off may go on writing after its keys have been copied. A copy keeps the time
+// at which its original was published, so an earlier time shows that it is of a value before the
+// named one. It is empty while the copy is being read.
+std::optional<bool> is_copy_older(const KnownMessage& message, const TopicOwner& owner,
+                                  const Parts& parts) {
+  const Result<standby::LoggedRecord> record = parts.owners.owner(owner.topic);
+  if (!record || !message.slot || message.origin.unix_ms == 0) return false;
+  const state::Rows& rows = parts.keeper.table(owner.source).rows();
+  const auto row = rows.find(*message.slot);
+  if (row == rows.end() || row->second.seq > record->seq) return false;
+  if (!parts.keeper.is_at_hand(owner.source, *message.slot)) return std::nullopt;
+  const std::optional<Bytes> bytes = parts.keeper.read(owner.source, *message.slot);
+  const auto value = bytes ? state::decode_value(*bytes) : std::nullopt;
+  if (!value) return std::nullopt;
+  const uint64_t published_ms = value->message.origin.unix_ms;
+  return published_ms != 0 && published_ms < message.origin.unix_ms;
+}
+
 WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, const Parts& parts) {
   const auto [source, seq] = name;
   const Controller* controller = parts.settings.controller(source);
@@ -303,6 +325,11 @@ WaitStatus wait_status_of_value(MessageName name, const KnownMessage& message, c
   const bool is_copied = has_come_down && value.keeper != source && message.slot && !value.is_gone;
   if (const auto reason = why_void(name, message, parts); reason && !is_copied)
     return {WaitStatus::kFailed, *reason};
+  if (has_come_down) {
+    const std::optional<bool> is_older = is_copy_older(message, owner, parts);
+    if (!is_older) return {WaitStatus::kWaiting, "this node is fetching it"};
+    if (*is_older) return {WaitStatus::kFailed, "it came too late for a take-over to copy it"};
+  }
   // The owner's value of that key may then be the older of the two.
   if (is_of_earlier_term && !has_come_down) {
     const std::optional<Seq> successor =

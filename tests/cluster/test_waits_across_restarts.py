@@ -6,7 +6,7 @@ import signal
 import unittest
 
 from faults import copy_folder, start, stop
-from harness import PATIENCE_S, message_line, wait_until
+from harness import PATIENCE_S, known_issue, message_line, wait_until
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
 
@@ -203,6 +203,15 @@ class Reboots(RestartsTest):
         self.assert_held("job")
         self.start_installer()
         self.assert_released("job")
+
+    @known_issue("is expected back")
+    def test_an_apply_that_was_retired_is_not_missed_when_only_the_daemon_restarts(self):
+        apply = self.start_apply()
+        self.wait_for_appliers(1)
+        self.end(apply)
+        stop([self.node], signal.SIGTERM)
+        start([self.node])
+        self.assertEqual(self.node.status()["appliers"], [], "it is expected back")
 
     def test_an_apply_that_has_done_its_count_is_not_missed(self):
         self.send(job("once"))
