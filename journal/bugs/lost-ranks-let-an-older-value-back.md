@@ -2,7 +2,7 @@
 
 **How it showed.** Two controllers kept a topic that needs approvals. The second had replaced a value, and the topic was then taken from it. When that controller was started on release 0.4.0, every node served the first keeper's older value again. A thief on it can do the same.
 
-There is a second way. If a keeper's ranks are unknown, as after a false stamp or the revocation of a former keeper, a publisher can send another keeper's last value again with its old approvals.
+There is a second way. If a keeper's ranks are unknown, as after a false stamp, a publisher can send another keeper's last value again with its old approvals. After the revocation of a former keeper only the controller refuses that, so a thief on it can do the same.
 
 **Found by** a model that had not written the code, on real daemons. The second way was found by reading, and is shown in the simulator.
 

@@ -16,6 +16,13 @@ std::string describe_fetch(Source source) {
                      source);
 }
 
+auto outranked_by_dropped(Source source) {
+  return fail(
+      "source {} may have had a newer approval for that key before it lost the topic. Have the "
+      "value approved again, and publish it",
+      source);
+}
+
 ApprovalVerdict verdict_of(const Result<>& checked, ApprovalVerdict::Kind otherwise) {
   return checked ? ApprovalVerdict() : ApprovalVerdict{otherwise, checked.error()};
 }
@@ -151,10 +158,17 @@ Result<> ApprovalGate::check_dropped_ranks(Source source, uint64_t rank) const {
     if (rank >= tree.highest_rank ||
         tree.dropped_in <= keys_began_in(source, term_->policy.topic, settings_))
       continue;
-    return fail(
-        "source {} may have had a newer approval for that key before it lost the topic. Have the "
-        "value approved again, and publish it",
-        tree.source);
+    return outranked_by_dropped(tree.source);
+  }
+  return {};
+}
+
+Result<> ApprovalGate::check_is_no_replay(Source source, uint64_t rank,
+                                          uint64_t now_unix_us) const {
+  for (const MissingTree& tree : trees_.missing) {
+    if (rank < tree.highest_rank && tree.highest_rank <= now_unix_us &&
+        tree.ended_in > keys_began_in(source, term_->policy.topic, settings_))
+      return outranked_by_dropped(tree.source);
   }
   return {};
 }

@@ -77,6 +77,9 @@ class ApprovalGate {
   // Fails if any other controller has or may have had a newer approval of that key, for another
   // content.
   Result<> check_is_newest(Source source, const Slot& slot, const ApprovalRecord& record) const;
+  // Fails if a keeper that has since been revoked had dropped a higher rank, unless that lies in
+  // the future. Only a controller asks this, since the nodes' clocks would not agree.
+  Result<> check_is_no_replay(Source source, uint64_t rank, uint64_t now_unix_us) const;
 
  private:
   ApprovalVerdict check_copy(Source source, const StoredMessage& message, bool as_history) const;

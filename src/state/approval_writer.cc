@@ -116,6 +116,11 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     // record.
     if (!record && is_copy && is_takeover_) continue;
     if (!record) return unapproved(record.error());
+    if (!is_takeover_ && !is_copy) {
+      const Result<> is_new =
+          gate_.check_is_no_replay(own_, record->rank(), change.origin.unix_ms * 1000);
+      if (!is_new) return unapproved(is_new.error());
+    }
     if (is_copy) {
       written.push_back(
           {copy_approval_key(as_text(record->subject)), ApprovalMessage{*record}.encode()});

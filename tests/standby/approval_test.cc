@@ -476,6 +476,12 @@ TEST_F(TwoKeepers, TheRanksOfOneThatHasLeftOutlastItsRevocation) {
   revoke_and_replace(b);
   EXPECT_THAT(get("key"), StartsWith("refused"));
   EXPECT_EQ(get("newer"), "stays");
+  const std::string text = approval_to_text(first[0]) + approval_to_text(first[1]);
+  MessageView replay{.topic = kShared, .key = "key", .data = as_bytes("first")};
+  replay.approvals = as_bytes(text);
+  replay.origin.unix_ms = 1;
+  const auto refused = at(a).node().publish(replay);
+  EXPECT_THAT(refused ? "" : refused.error().reason, HasSubstr("approved again"));
   put(a, "key", "third");
   EXPECT_EQ(get("key"), "third");
 }
