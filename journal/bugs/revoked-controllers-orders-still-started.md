@@ -10,6 +10,7 @@
 Once a successor has published, the node knows only an upper bound for the range. `apply` therefore looks up the first entry past the fence.
 
 The first fix used the good seq of the state, which counts only if the sentinels confirm it. A model that attacked the fix found that they never do for a controller without state, so its good orders failed. Orders now go by the seq that the operator has named.
+The same model found that a returning node ran most revoked orders. A range ends with the node's log, and `apply` kept that answer for 0.1 s. It now keeps no answer while the log lacks a fence's entry, which `ReturningNode` tests.
 
 **What is left.** A daemon of 0.4.0 does not give that seq, so beside one all orders still run. Orders need no quorum, so a node that has yet to learn of the revocation runs what it has. Subscribers still get these orders.
 

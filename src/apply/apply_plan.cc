@@ -122,14 +122,29 @@ bool ApplyPlan::has_unread_ids(const StreamDescription& stream) const {
          cursor_.places.at(stream.source).unread_ids_until > Seq();
 }
 
+bool ApplyPlan::note_unready(const StreamDescription& stream, Time now) {
+  constexpr Duration kStalledAfter = 5s;
+  Unready& unready = unready_.try_emplace(stream.source, stream.delivered, now).first->second;
+  // On a node that is cut off, nothing shows that this stream will be slower than the others.
+  if (unready.delivered != stream.delivered ||
+      std::ranges::none_of(streams(), &StreamDescription::is_ready))
+    unready = {stream.delivered, now};
+  if (unready.is_stalled || now < unready.since + kStalledAfter) return false;
+  unready.is_stalled = true;
+  cursor_.places.at(stream.source).unread_ids_until = stream.delivered;
+  return true;
+}
+
 bool ApplyPlan::knows_all_ids() const {
   return std::ranges::none_of(streams(), [this](const StreamDescription& stream) {
     const auto may_have_orders = [&](const std::string& topic) {
       return role(stream, topic).kind == kOrdered || role(stream, topic).kind == kRetired;
     };
+    const bool is_stalled =
+        unready_.contains(stream.source) && unready_.at(stream.source).is_stalled;
     return has_unread_ids(stream) ||
-           (cursor_.places.at(stream.source).begin == kFromNow && !is_of_the_past(stream) &&
-            std::ranges::any_of(options_.topics, may_have_orders));
+           (!is_stalled && cursor_.places.at(stream.source).begin == kFromNow &&
+            !is_of_the_past(stream) && std::ranges::any_of(options_.topics, may_have_orders));
   });
 }
 

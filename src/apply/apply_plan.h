@@ -40,7 +40,11 @@ class ApplyPlan {
   bool has_unread_ids(const StreamDescription& stream) const;
   // Whether the cursor knows the id of every order that it has passed over, or is going to. Until
   // then, any order with an id may be a copy of one that this host has run.
+  // A stream that has stalled counts only as far as the log has it.
   bool knows_all_ids() const;
+  // For a stream that the cursor is to begin at the present, and that is not ready. Returns true
+  // when it has just turned out to be stalled.
+  bool note_unready(const StreamDescription& stream, Time now);
 
   bool is_due(Source source, Seq seq, const std::string& topic) const;
   enum class Loss {
@@ -92,11 +96,18 @@ class ApplyPlan {
   bool has_ended(const StreamDescription& stream, const std::string& topic) const;
   void update_exclusive(const std::string& topic);
 
+  struct Unready {
+    Seq delivered;
+    Time since;  // when it had first delivered that much
+    bool is_stalled = false;
+  };
+
   const ApplyOptions& options_;
   CursorFile& cursor_;
   reply::Streams description_;
   // Where the stream stood when a topic was first seen to be ending. Its last orders lie before.
   std::map<std::pair<Source, std::string>, NoOrders> ends_;
+  std::map<Source, Unready> unready_;
   std::map<Source, NoOrders> last_seen_;  // where each stream stood at the last catch_up()
 };
 

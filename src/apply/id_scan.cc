@@ -53,7 +53,10 @@ Result<> IdScan::advance(const ApplyPlan& plan) try {
   TRY(archive_.add(found_));
   found_.clear();
   if (!ends_.empty()) return {};
-  for (const Source source : finished_) cursor_.places.at(source).unread_ids_until = Seq();
+  for (const auto& [source, end] : finished_) {
+    Seq& unread_until = cursor_.places.at(source).unread_ids_until;
+    if (unread_until <= end) unread_until = Seq();
+  }
   connection_.reset();
   return {};
 } catch (const client::Error&) {
@@ -79,7 +82,7 @@ void IdScan::take(const Reply& reply) {
   }
   const auto end = ends_.find(reached.first);
   if (end == ends_.end() || reached.second < end->second) return;
-  finished_.push_back(reached.first);
+  finished_.emplace_back(*end);
   ends_.erase(end);
 }
 

@@ -29,8 +29,8 @@ class IdScan {
   CursorFile& cursor_;
   OrderArchive& archive_;
   std::optional<client::Connection> connection_;
-  std::map<Source, Seq> ends_;  // of the sources that the subscription has yet to finish
-  std::vector<Source> finished_;
+  std::map<Source, Seq> ends_;         // of the sources that the subscription has yet to finish
+  std::vector<MessageName> finished_;  // the ends that it has reached
   OrderArchive::Records found_;
   Time slow_at_;  // when to tell the operator what orders are waiting for
 };

@@ -94,6 +94,13 @@ Result<> OrderReader::begin(const StreamDescription& stream) {
   const Place& place = cursor_.places.at(stream.source);
   const Place::Begin asked = place.begin;
   plan_.begin(stream);
+  if (place.begin == Place::Begin::kFromNow && plan_.has_any_role(stream) &&
+      plan_.note_unready(stream, client::env().now())) {
+    warn(
+        fmt::format("this node gets no further with source {}, so copies of its orders are known "
+                    "only up to seq {}",
+                    stream.source, stream.delivered));
+  }
   if (place.begin == asked) return {};
   // The present may have come long after the start, so it is named even if the user has chosen it.
   if (asked == Place::Begin::kFromNow && place.passed > Seq() && plan_.follows_orders(stream)) {

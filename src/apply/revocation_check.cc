@@ -31,8 +31,12 @@ void RevocationCheck::refresh() {
     if (const auto first = client::find_entry(socket_, {source, fence + 1}))
       successors_[source] = {fence, first->first_seq};
   }
+  // A range ends with the log, so the answer does not cover what a node has yet to fetch.
+  const bool lacks_a_fence = std::ranges::any_of(description.streams, [&](const auto& stream) {
+    return stream.newest.index < revocation_step(description, stream.source).fence;
+  });
   description_ = std::move(description);
-  stale_at_ = now + kRevocationsStaleAfter;
+  stale_at_ = lacks_a_fence ? now : now + kRevocationsStaleAfter;
 }
 
 bool RevocationCheck::withholds(MessageName order) const {

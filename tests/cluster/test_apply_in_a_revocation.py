@@ -1,12 +1,15 @@
 """`apply` ends on all that its node serves, whichever steps of a revocation it has run through."""
 
+import os
+import re
 import unittest
 
+import manifests
 from faults import start, stop, wait_status, wipe
 from harness import PATIENCE_S, message_line, run, succeed, wait_until
 from manifests import sign
 from rekeying import KeysTest
-from test_orders import until_there_is
+from test_orders import OrdersTest, until_there_is
 from test_site import INVENTORY
 
 
@@ -95,6 +98,25 @@ class Orders(RevocationTest):
         self.wait_for("successor")
         self.assertEqual(self.notes.read_text().split(), ["slow", "good", "successor"])
         self.assertIn(b"exit code 77", self.controller.try_command("applied", planted, "--nodes", 8).stdout)
+
+
+class ReturningNode(OrdersTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0, 26)
+
+    def test_it_runs_no_revoked_order_once_it_has_withheld_one(self):
+        self.start_apply()
+        self.send(message_line(b":", key="first"))
+        self.wait_for("first")
+        stop([self.node])
+        for _ in range(24):
+            lines = [message_line(os.urandom(60_000), to="1") for _ in range(8)]
+            last = self.nodes[0].publish_lines([*lines, message_line(b'echo "ran $TORUSCAST_SEQ" >&2')])[-1]["seq"]
+        stop([self.nodes[0]])
+        manifests.push(self.nodes[26], sign(self, options=("--revoke", 0)))
+        start([self.node])
+        wait_until(lambda: re.search(f"ran {last}|0:{last} is withheld", self.said.read_text()), "it is through")
+        self.assertNotRegex(self.said.read_text(), r"(?s)is withheld.*ran \d")
 
 
 class OrdersOfAControllerWithoutState(Orders):

@@ -7,7 +7,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import start, stop
+from faults import start, stop, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, FolderTest, wait_until
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient
 from test_orders import OrdersTest, toruscast, until_there_is
@@ -60,6 +60,26 @@ class Copies(OrdersTest):
         self.go.touch()
         self.assertEqual([self.result(name)[1] for name in (*copies, later)], [5, 5, 0])
         self.assertCountEqual(self.handed(), ["job", "", "ended", "ended", "job"])
+
+
+class NewCursor(OrdersTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = (0, 26)
+
+    def test_a_stream_that_has_stalled_holds_up_no_order_of_another_controller(self):
+        self.node = self.nodes[0]
+        self.node.publish(b":", "--wait", "all")
+        stop([self.node, self.nodes[1], self.nodes[2]])
+        wipe(self.node)
+        start([self.node])
+        self.start_apply()
+
+        def has_begun():
+            self.nodes[26].publish(b":", key="plain")
+            return "plain" in self.handed()
+        wait_until(has_begun, "it runs orders without an id", every_s=0.5)
+        self.nodes[26].publish(b":", "--id", "job", key="job")
+        self.wait_for("job")
 
 
 class Publishers(OrdersTest):
