@@ -8,10 +8,10 @@
 
 **Fix.** The store keeps a second floor, which leaves such values out. A reader that asks for one makes it wanted again. Until the node has room for it, it still tells its neighbours that it has dropped the value. All disks may have run short together, and the nodes would otherwise wait for each other for ever.
 
-We first thought of fetching any evicted value for a reader. But on a disk that is simply small, one `subscribe --from-start` would then push out the values that `apply` is about to need.
+We first thought of fetching any evicted value for a reader. But on a disk that is simply small, one `subscribe --from-start` would then push out the values that `apply` is about to need. Our first version still did that while the shortage lasted, as a model that had not written it showed. Now nothing gives way to such a value, and the node stays `ready` while it fetches one.
 
 **Cost.** After such a shortage a reader waits for the neighbours' word, where it had its gap at once.
 
 **Open in part.** Only one floor is saved, so a restart after the eviction makes the loss final. Saving the second takes a new file in the data folder. It belongs with one rule for all that a node drops, and we had no time for that.
 
-**Tests.** `LowDisk.FetchesAnOrderAgainThatHasGivenWayToOtherFiles` and the case after it. `KnownIssue.AnOrderThatHasGivenWayIsFetchedAgainAfterARestart` is expected to fail.
+**Tests.** `LowDisk.FetchesAnOrderAgainThatHasGivenWayToOtherFiles` and the two cases after it. `KnownIssue.AnOrderThatHasGivenWayIsFetchedAgainAfterARestart` is expected to fail.

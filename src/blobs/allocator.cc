@@ -211,19 +211,22 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
   const BlobHost::LogRoom log = host_.log_room();
   const uint64_t half = (outcome.free_bytes + log.bytes + total_.all) / 2;
   int& shrinks = waiting_[id].shrinks;
-  const uint64_t from_log = shrinks < kMaxShrinkRequests ? excess(log.bytes, log.least_bytes) : 0;
+  // Any reader can ask for a displaced blob, so nothing gives way to one.
+  const bool may_displace = !blob->was_displaced;
+  const uint64_t from_log =
+      may_displace && shrinks < kMaxShrinkRequests ? excess(log.bytes, log.least_bytes) : 0;
   const auto room_without = [&](uint64_t evicted) {
     return std::min(excess(half + evicted, total_.all),
                     excess(outcome.free_bytes + from_log + evicted, log.margin_bytes));
   };
-  const uint64_t most = room_without(total_.history);
+  const uint64_t most = room_without(may_displace ? total_.history : 0);
   if (from_log > 0 && room_without(0) >= size) {
     ++shrinks;
     // The log counts its bytes only roughly, and would otherwise stop just short of the margin.
     const uint64_t slack = log.margin_bytes / 8;
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
-  } else if (total_.history > 0 && most >= size) {
+  } else if (may_displace && total_.history > 0 && most >= size) {
     waiting_[id].waits_for_young = !store_.evict_next(BlobStore::Rival::kBlob);
     try_at_ = waiting_[id].waits_for_young ? now_ + kRetryInterval : now_;
   } else {

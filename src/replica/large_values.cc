@@ -224,7 +224,7 @@ std::optional<Index> LargeValues::first_lacking(Source source) const {
   std::optional<Index> first;
   for (const blobs::BlobId& id : store_.pending()) {
     const blobs::Blob& blob = store_.blobs().at(id);
-    if (id.source == source && blob.is_lacking())
+    if (id.source == source && blob.is_lacking() && !blob.was_displaced)
       first = std::min(blob.first_index, first.value_or(blob.first_index));
   }
   return first;
@@ -236,6 +236,7 @@ std::optional<Seq> LargeValues::first_fetching(Source source) const {
   const std::set<blobs::BlobId>& pending = store_.pending();
   for (auto id = pending.lower_bound({source}); id != pending.end() && id->source == source; ++id) {
     const blobs::Blob& blob = store_.blobs().at(*id);
+    if (blob.was_displaced) continue;
     if (blob.is_stalled) return std::nullopt;
     if (!blob.is_lacking() || !blob.refusal.empty()) continue;
     for (const Seq seq : {blob.first_seq, blob.known_seq}) {
@@ -252,6 +253,7 @@ void LargeValues::add_to(Status& status, Time now) const {
   std::set<Source> stalled;
   for (const blobs::BlobId& id : store_.pending()) {
     const blobs::Blob& blob = store_.blobs().at(id);
+    if (blob.was_displaced) continue;  // The node has had it, and has missed nothing.
     if (blob.is_lacking() && now >= blob.due_at && blob.refusal.empty()) missed.insert(id.source);
     if (blob.is_stalled) stalled.insert(id.source);
   }

@@ -341,6 +341,22 @@ TEST(LowDisk, WaitsForNoOrderThatHasGivenWayOnEveryNode) {
   }
 }
 
+TEST(LowDisk, PushesNoNewerOrderOutForOneThatHasGivenWay) {
+  Torus torus("3x3");
+  const Value old(4 * MiB, 1), newer(4 * MiB, 2);
+  ASSERT_EQ(torus.publish(0, old), "");
+  ASSERT_EQ(torus.publish(0, newer), "");
+  torus.run(2 * kLeastRetention);
+  ASSERT_TRUE(torus[4].store->evict_next(BlobStore::Rival::kOtherFiles));
+  torus.tick();
+  torus[4].disk.capacity = 12 * MiB;
+  torus[4].store->note_message(id_of(old), Seq(1), std::nullopt, /*is_revoked=*/false);
+  torus.run(5s);
+  EXPECT_TRUE(torus[4].holds(id_of(newer)));
+  torus[4].disk.capacity = 100 * MiB;
+  EXPECT_TRUE(torus.run(5s, [&] { return torus[4].holds(id_of(old)); }));
+}
+
 // See journal/bugs/full-disk-cost-waiting-orders.md.
 TEST(KnownIssue, AnOrderThatHasGivenWayIsFetchedAgainAfterARestart) {
   Torus torus("3x3");
