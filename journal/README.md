@@ -270,6 +270,7 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
 - [full-disk-cost-waiting-orders](bugs/full-disk-cost-waiting-orders.md): A disk that was full for 15 s cost the large orders that waited in `apply`
+- [job-ran-on-the-table-before-its-own](bugs/job-ran-on-the-table-before-its-own.md): A job ran on the table before its own
 - [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` hands nothing over beside a daemon of 0.3.0
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
 - [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
@@ -287,6 +288,7 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
 - [restart-among-rival-locks](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
+- [retired-apply-is-expected-back](bugs/retired-apply-is-expected-back.md): A retired `apply` is expected back after a restart
 - [rival-queued-revocations](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [slow-links-half-used](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one

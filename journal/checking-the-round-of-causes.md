@@ -4,7 +4,7 @@ This records what was run on the fixes that follow release 0.4.0, and what was n
 
 ## Who looked
 
-Three models that had not written the code tested 0.4.0 for about 45 minutes each, and found 24 more bugs. Three others then read the fixes and attacked them on real daemons, and found 20 faults in them. Thirteen of those were new, so most fixes were changed once more. Four further models attacked the second versions. Each bug's page says how it ended.
+Three models that had not written the code tested 0.4.0 for about 45 minutes each, and found 24 more bugs. Three others then read the fixes and attacked them on real daemons, and found 20 faults in them. Thirteen of those were new, so most fixes were changed once more. Four further models attacked the second versions, and found 11 more, of which seven were new. The third versions have not been attacked. Each bug's page says how it ended.
 
 ## The main job
 

@@ -12,6 +12,6 @@ We first thought of fetching any evicted value for a reader. But on a disk that 
 
 **Cost.** After such a shortage a reader waits for the neighbours' word, where it had its gap at once.
 
-**Open in part.** Only one floor is saved, so a restart after the eviction makes the loss final. Saving the second takes a new file in the data folder. It belongs with one rule for all that a node drops, and we had no time for that.
+**Open in part.** Only one floor is saved, so a restart after the eviction makes the loss final. A full disk often stops the daemon, and the case that showed this bug then fails as before: it passed in one run, and failed in five. Saving the second takes a new file in the data folder. It belongs with one rule for all that a node drops, and we had no time for that.
 
 **Tests.** `LowDisk.FetchesAnOrderAgainThatHasGivenWayToOtherFiles` and the two cases after it. `KnownIssue.AnOrderThatHasGivenWayIsFetchedAgainAfterARestart` is expected to fail.
