@@ -12,7 +12,7 @@ After one fail-over it never went back to the owner of its tables, which were th
 - If the controller hears no quorum, the publisher asks the others, and moves if one of them does. Without a quorum anywhere it stays, and orders go on.
 - If a refused message's topic belongs to another controller, the publisher looks for the owner for 5 s, and once for each topic and outage. Other refusals stay final. Trying every refusal elsewhere would let a failed condition, or an id that was used for other content, pass on the next controller.
 
-A first version moved the whole publisher to the owner, and tried each controller once. A tester showed that a job's cancellation then overtook the job with no fault, that pipelined orders came twice, and that most take-overs and any restart of the owner gave a refusal.
+A first version moved the whole publisher to the owner, and tried each controller once. A model that had not written it showed that a job's cancellation then overtook the job with no fault, that pipelined orders came twice, and that most take-overs and any restart of the owner gave a refusal.
 A second version kept one home controller, which still moved the orders when a table went on to a third. So each topic now stays with the controller that it last went through, until that fails or refuses the topic. The publisher takes every answer of one controller before it turns to another. For a topic with standbys it asks for the status again after a refusal.
 A refused message is not sent again if a later one of its topic has got through, since it would replace that.
 

@@ -14,7 +14,7 @@ The libraries remembered their tries on other controllers for only one call.
 **Fix.** `PublishGate::may_be_delivered` decides for every try that is given up before admission, from the kind of its obstacle. With an id, only an obstacle of the message itself gives *refused*.
 
 - A large value's lack of time or receipts, and an upload that ends early, are *unknown*. A value that does not fit a disk or the limit on state is refused only if no other try of its id is under way, since that may hold the room.
-  A first version called all of these *unknown*. A tester showed that one oversized table then held up a `ReconnectingPublisher`'s orders for 60 s.
+  A first version called all of these *unknown*. A model that had not written it showed that one oversized table then held up a `ReconnectingPublisher`'s orders for 60 s.
 - A missing prerequisite is refused only once the controller has waited its 2 s, and a quorum has confirmed that it has all that was settled when the request came. It waits up to 5 s for that.
 - Both libraries remember which controllers may have sent each of 65,536 ids, across calls.
 - Python's `publish_large` raised `Refused` for a changed file even with an id, and now raises `Unknown`.
