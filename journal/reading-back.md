@@ -13,7 +13,7 @@ Three of six runs on 4,096 nodes gave gaps. A model that had not written the cod
 | Every commit of over 512 KiB | It held at 1.35 times the load. By our arithmetic it has a hole between 1.5 and 2 times: the reader gets 256 KiB for each commit, so the commits settle below that size, and the reader at less than the load. |
 | **Commits of over 256 KiB while somebody reads from the files, and any of over 1.5 MiB** | Chosen. 256 KiB is where the reader begins to give way, so it either gets four times what is written, or need not read what is written. The second rule keeps the one large commit after a stall. |
 
-The pages are dropped 5 s after the last such read. Until then they are clean, so the kernel can take them at any time, and the reader then asks for them again. A neighbour that lies can keep a slow disk's commits in the cache, which costs a copy and no sync more.
+The pages are dropped 5 s after the last such read. Until then they are clean, so the kernel can take them at any time, and the reader then asks for them again. Under a memory cgroup it did no worse than 0.4.0, and with 6 MiB of cache or less both thrash. A neighbour that lies can keep a slow disk's commits in the cache, which costs a copy and no sync more.
 
 ## Reading only what is needed (`Store::is_at_hand_in_stream`)
 
@@ -27,19 +27,23 @@ Digests in the index would spare the votes all reads. That needs a new format, a
 
 ## Sharing the lag (`LagBalancer`)
 
-The balancer now also acts while the disk or the cores hold the node up. [An earlier trial](cheaper-when-behind.md) rejected that, because a starved block then took 32% of the load in place of 44%. But a gap follows the worst stream, and not the mean. We chose safety, but only from a sixteenth of the logs on. Our first version acted from 2 s on, and a model that had not written it showed a modest controller 13 s late beside a storm, on logs that were nowhere near a trim.
+The balancer now also acts while the disk or the cores hold the node up. [An earlier trial](cheaper-when-behind.md) rejected that, because a starved block then took 32% of the load in place of 44%. But a gap follows the worst stream, and not the mean. We chose safety, but only from a sixteenth of the logs on. Our first version acted from 2 s on, and a model that had not written it showed a modest controller 13 s late beside a storm, on logs that were nowhere near a trim. On logs of 256 MiB that cost remains: 13 s against 1.8, in one run.
 
 ## Results
 
-These are of the version before `ReadOrder`. Each row is three runs of each version in turn, with three cases side by side on 32 cores. The load is 3,000 orders of 2 KB a second, and the logs last about 12 s, or 30 s for the return. The hypervisor took a tenth of the cores in most runs, and the rig gave no verdict for five runs for that reason. Their figures are counted here.
+Each row is three runs of each version in turn, at 51e259a9, with two or three cases side by side on 32 cores. The load is 3,000 orders of 2 KB a second, and the logs last about 12 s, or 30 s for the return.
 
 | case | 0.4.0 | now |
 |---|---|---|
-| 12 of 160 nodes share a disk that stalls for 1.5 s every 10 s | 5,506 to 52,161 in gaps; 17 to 18 s late at the end | no gap; at worst 2.7 to 3.6 s late, and 0.4 s at the end |
-| ... read back, MB/s a node | 2.4 to 3.7 | 0.00 |
-| A node is back after 20 s, beside six slow disks | still 21 to 22 s late | level within 13 s |
-| 12 nodes get 55% of their CPU time for 25 s | 6,844 to 42,391 in gaps | no gap; at worst 13 to 16 s late, and still 6.5 to 10 s late 8 s after the starving |
+| 12 of 160 nodes share a disk that stalls for 1.5 s every 10 s | 6 to 15 s late at the end; gaps in one run | no gap; at worst 2.7 to 3.2 s late, and 0.1 s at the end |
+| ... read back, MB/s a node | 1.3 to 2.3 | 0.00 |
+| A node is back after 20 s, beside six slow disks | still 20 to 21 s late | level at the end |
+| 12 nodes get 55% of their CPU time for 25 s | at worst 5 to 17 s late; gaps in two runs | no gap; at worst 4 to 8 s late |
+| [State on a slow disk](bugs/saving-state-stopped-a-node.md) | 25 to 26 s late, and a skip in each run | at worst 0.4 s late, with a log of up to 133 MiB |
+| A storm of 40 controllers: the part that is acknowledged in 30 s | 32.1 to 32.9% | 31.5 to 32.2% |
+
+An earlier set ran on the version before `ReadOrder`, with a third fewer cores for the starved block's cluster, and a hypervisor that took a tenth of them. There 0.4.0 had gaps in every run of the shared disk and of the starved block. The new version had none, but its starved block was up to 16 s late, and still 6.5 to 10 s late at the end.
 
 In one run each on a crowded machine, a node with its own stalling disk was at worst 2.4 s late, and a subscriber that paused for 3 s caught up. Neither had a gap.
 
-The starved block only just stays within these logs. Nothing here helps a node that stays below the load: publishers must wait for that one.
+Nothing here helps a node that stays below the load: publishers must wait for that one.
