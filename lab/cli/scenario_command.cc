@@ -21,6 +21,8 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->check(CLI::Range(kLeastDiskMib, kMostDiskMib));
   command.add_flag("--early-answers", overrides.early_answers,
                    "Have orders acknowledged before they are settled");
+  command.add_flag("--as-orders", overrides.as_orders,
+                   "Send routes and policy as plain orders, and not as state");
   command.add_flag("--prefer-pull", overrides.prefer_pull,
                    "Pull entries even while the links have room");
   command.add_flag("--without-faults", overrides.without_faults, "Leave out every fault");

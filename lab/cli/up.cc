@@ -46,7 +46,7 @@ Adjustments keeping_state(const LogLimits& log) {
   return {.site = {.max_state_keys = kMostStateKeys},
           .controller =
               [](ControllerPolicy& policy) {
-                policy.state_topics = {"routes", "policy"};
+                policy.state_topics.assign(kTableTopics.begin(), kTableTopics.end());
               },
           .config = [log](Config& config) { config.log = log; }};
 }

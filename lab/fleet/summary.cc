@@ -202,7 +202,7 @@ Report unpack_report(const Json& json) {
 }  // namespace
 
 std::string traffic_digest(const Scenario& scenario) {
-  std::string text = scenario.shape.to_string();
+  std::string text = scenario.shape.to_string() + (scenario.has_state ? " state" : "");
   for (const Planned& message : scenario.messages) {
     text += fmt::format(" {},{}", message.source, message.bytes);
   }

@@ -94,7 +94,8 @@ class Run {
     }
     TRY(shaper_.install());
     TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
-    const auto set_rate = [&](ControllerPolicy& policy) {
+    const auto set_policy = [&](ControllerPolicy& policy) {
+      if (scenario_.has_state) policy.state_topics.assign(kTableTopics.begin(), kTableTopics.end());
       if (scenario_.rates.contains(policy.node)) policy.rate = scenario_.rates.at(policy.node);
     };
     const auto tune = [&](Config& config) {
@@ -110,7 +111,7 @@ class Run {
       if (scenario_.strikes(config.node, &Fault::floods)) config.pace = 0us;
       cabling_.reroute(config);
     };
-    TRY(venue_.provision({{.site_bytes_per_s = scenario_.site_bytes_per_s}, set_rate, tune}));
+    TRY(venue_.provision({{.site_bytes_per_s = scenario_.site_bytes_per_s}, set_policy, tune}));
     for (NodeId node : cluster_.nodes()) {
       if (scenario_.disk_bytes != 0)
         TRY(mount_small_disk(folder_.data(node), scenario_.disk_bytes));

@@ -270,6 +270,13 @@ Burst read_burst(Table table, const Scenario& scenario, double mean_kb) {
   return burst;
 }
 
+TableTraffic read_table_traffic(Table table) {
+  TableTraffic tables{table.number("percent", 0, 100), uint32_t(table.number("keys", 1, 1e6))};
+  tables.hot_keys = table.number("hot_keys", 0, tables.keys - 1, 0);
+  if (tables.hot_keys > 0) tables.hot_percent = table.number("hot_percent", 0, 100);
+  return tables;
+}
+
 std::vector<double> read_steps(Table& table) {
   std::vector<double> steps;
   for (const toml::node& item : table.list("steps")) {
@@ -293,6 +300,10 @@ void read_traffic(Table table, const Overrides& overrides, Scenario& scenario) {
   }
   if (const toml::node* quiet = table.find("quiet")) {
     model.quiet = read_quiet_source(Table(*quiet, "[traffic.quiet]"), scenario);
+  }
+  if (const toml::node* state = table.find("state")) {
+    scenario.tables = model.tables = read_table_traffic(Table(*state, "[traffic.state]"));
+    scenario.has_state = !overrides.as_orders;
   }
   if (table.find("steps")) model.steps = read_steps(table);
   scenario.messages = generate_traffic(model, scenario.controllers);

@@ -37,6 +37,8 @@ struct Scenario {
   RunTime abandons_after = kLongestRun;  // then it also abandons a message that is this late
   std::optional<Source> bursting;
   std::optional<Burst> burst;
+  std::optional<TableTraffic> tables;
+  bool has_state = false;              // routes and policy are state topics
   std::map<NodeId, SourceRate> rates;  // of the controllers that do not have the default
   std::vector<Fault> faults;
   bool safe_only = false;
@@ -91,6 +93,7 @@ struct Overrides {
   bool without_faults = false;
   bool prefer_pull = false;
   bool early_answers = false;
+  bool as_orders = false;  // the same messages, with no state topic
 };
 
 // `folder` is where a trace is looked for.

@@ -15,6 +15,8 @@ namespace toruscast::lab {
 
 // What the lab's controllers may publish.
 constexpr std::array<std::string_view, 3> kTopics = {"launch", "routes", "policy"};
+// Those that are state topics at a site.
+constexpr std::array<std::string_view, 2> kTableTopics = {"routes", "policy"};
 
 // A message is known by its place in the run's list, which is sorted by due time.
 struct Planned {
@@ -43,6 +45,14 @@ struct QuietSource {
   uint32_t bytes = 0;
 };
 
+// The part of the traffic that changes routes and policy. The rest are launch orders.
+struct TableTraffic {
+  double percent = 0;
+  uint32_t keys = 0;       // of each topic and controller
+  uint32_t hot_keys = 0;   // the first of them
+  double hot_percent = 0;  // of the changes
+};
+
 // Poisson arrivals. The first controller sends a quarter, and each later one less than the last.
 struct TrafficModel {
   double per_s = 0;
@@ -52,10 +62,12 @@ struct TrafficModel {
   uint64_t seed = 1;
   std::optional<Burst> burst;
   std::optional<QuietSource> quiet;
+  std::optional<TableTraffic> tables;  // without it, all topics and keys are equally busy
   // The duration is cut into equal steps, and in each the usual rate is multiplied by one of these.
   std::vector<double> steps = {1};
 };
 
+std::string key_name(uint32_t number);
 std::vector<Planned> generate_traffic(const TrafficModel&, std::span<const NodeId> controllers);
 Result<std::vector<Planned>> parse_trace(std::string_view csv, std::span<const NodeId> controllers);
 
