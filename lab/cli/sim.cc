@@ -30,7 +30,7 @@ struct SimArguments {
   bool keep_going = false;
   bool early_answers = false;
   bool unaided = false;
-  uint32_t level = kThirdLevel.value;
+  uint32_t level = kFourthLevel.value;
 };
 
 struct Totals {
@@ -256,7 +256,7 @@ Action define_sim(CLI::App& command) {
   command.add_flag("--early-answers", options->early_answers,
                    "Have orders acknowledged before they are settled");
   command.add_option("--level", options->level, "The level at which the seeds' clusters run")
-      ->check(CLI::Range(kSecondLevel.value, kThirdLevel.value))
+      ->check(CLI::Range(kSecondLevel.value, kFourthLevel.value))
       ->excludes(pairs);
   command.add_flag("--unaided", options->unaided,
                    "Fail a run in which a node had to be forced or seeded");

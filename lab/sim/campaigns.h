@@ -20,7 +20,7 @@ constexpr Duration kSettlingBound = kFreshFor;
 struct SimOptions {
   bool trace = false;
   bool early_answers = false;
-  Level level = kThirdLevel;  // of a storm's cluster
+  Level level = kFourthLevel;  // of a storm's cluster
 };
 
 struct Outcome {

@@ -33,7 +33,7 @@ struct WorldOptions {
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output
-  Level level = kThirdLevel;
+  Level level = kFourthLevel;
   std::vector<std::string> topics{"routes"};  // of each controller
 };
 

@@ -14,6 +14,7 @@ using Level = Number<struct LevelTag, uint32_t>;
 constexpr Level kFirstLevel{1};
 constexpr Level kSecondLevel{2};
 constexpr Level kThirdLevel{3};
+constexpr Level kFourthLevel{4};
 
 struct LevelRange {
   Level oldest;

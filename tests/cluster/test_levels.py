@@ -23,18 +23,18 @@ sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
 
 OLD, NEW = BIN / "toruscastd", BIN / "toruscastd-next"
-TOO_OLD = "this release is too old: the cluster has risen to level 4"
+TOO_OLD = "this release is too old: the cluster has risen to level 5"
 
 
 def level_of(node):
     return node.status()["manifest"]["level"]
 
 
-def has_heard_level_4(node):
-    return "a frame of level 4" in (node.folder / "by-hand.log").read_text()
+def has_heard_level_5(node):
+    return "a frame of level 5" in (node.folder / "by-hand.log").read_text()
 
 
-def files_of_level_4(node):
+def files_of_level_5(node):
     return list(node.data.glob("next-segment*"))
 
 
@@ -107,7 +107,7 @@ class Roll(LevelTest):
         for batch in batches:
             self.assert_no_bad_frames(self.at(*batch))
             self.restart(self.at(*batch), program)
-        self.wait_for_survey(other_release=[], highest_level=4 if program == NEW else 3)
+        self.wait_for_survey(other_release=[], highest_level=5 if program == NEW else 4)
         self.assertTrue(all(len(self.acknowledged[source]) > count for source, count in before.items()))
 
     def assert_no_bad_frames(self, nodes):
@@ -118,12 +118,12 @@ class Roll(LevelTest):
             for program in NEW, OLD, NEW:
                 self.roll(program)
             for node in self.nodes:
-                self.assertEqual((level_of(node), has_heard_level_4(node), files_of_level_4(node)), (3, False, []))
-            self.sign(level=4)
+                self.assertEqual((level_of(node), has_heard_level_5(node), files_of_level_5(node)), (4, False, []))
+            self.sign(level=5)
             self.push()
             for node in self.nodes:
-                wait_until(lambda: level_of(node) == 4 and has_heard_level_4(node), "the new frames are in use")
-                wait_until(lambda: files_of_level_4(node), "the new files are in use")
+                wait_until(lambda: level_of(node) == 5 and has_heard_level_5(node), "the new frames are in use")
+                wait_until(lambda: files_of_level_5(node), "the new files are in use")
             self.assert_no_bad_frames(self.nodes)
 
             node = self.nodes[13]
@@ -151,12 +151,12 @@ class Rise(LevelTest):
     def upgrade_all_but(self, *ids):
         self.restart(self.others(self.at(*ids)), NEW)
         self.wait_for_survey(other_release=list(ids))
-        self.sign(level=4)
+        self.sign(level=5)
 
     def test_it_is_refused_while_nodes_lack_it_and_those_that_are_left_behind_stop(self):
         self.upgrade_all_but(13, 14)
         wait_for_check(self.nodes[0], WARNING, r"another release: \[13-14\]$", "--torus")
-        self.assert_fails(self.try_push(), "level 4 needs a newer release on [13-14].")
+        self.assert_fails(self.try_push(), "level 5 needs a newer release on [13-14].")
         self.assert_fails(self.try_push("--leave-behind", "13"), "a newer release on [14].")
         self.assertEqual(self.nodes[0].delivered(0), 0)
 
@@ -181,14 +181,14 @@ class Rise(LevelTest):
             while not daemon.done():
                 self.assertEqual(old.try_command("get", "routes", "k").stdout, b"")
         self.assert_fails(daemon.result(), TOO_OLD)
-        refusal = "runs " + succeed("toruscastd", "--version").decode().split()[-1] + ", whose highest level is 3"
+        refusal = "runs " + succeed("toruscastd", "--version").decode().split()[-1] + ", whose highest level is 4"
         self.assertTrue(any(refusal in (node.folder / "by-hand.log").read_text() for node in self.others([old])))
         self.assert_does_not_start(old)
 
         def returns(node):
             node.start([NEW])
             wait_status(node, lambda status: links_up(status) == 6 and status["state"] == "ready", "it is back")
-            self.assertEqual((level_of(node), node.command("get", "routes", "k")), (4, b"after"))
+            self.assertEqual((level_of(node), node.command("get", "routes", "k")), (5, b"after"))
 
         returns(old)
         returns(new)
@@ -215,33 +215,33 @@ class Rise(LevelTest):
         self.assert_fails(self.try_push(), "needs a newer release on [13]")
         self.restart(self.at(13), NEW)
         self.push()
-        self.assertEqual(level_of(self.nodes[0]), 4)
+        self.assertEqual(level_of(self.nodes[0]), 5)
 
     def test_it_comes_only_when_asked_for_and_alone_and_the_level_never_falls(self):
         self.restart(self.nodes, NEW)
         self.sign(max_state_keys=5000)
         self.push()
-        self.assertEqual(level_of(self.nodes[0]), 3)
-        self.assert_fails(self.try_sign(level=4, max_state_keys=6000), "in a change of its own")
+        self.assertEqual(level_of(self.nodes[0]), 4)
+        self.assert_fails(self.try_sign(level=5, max_state_keys=6000), "in a change of its own")
         self.assert_fails(run("toruscast", "config", "sign", self.dir / "site/inventory.toml", "--dry-run"),
-                          "can be at most 3 with release")
+                          "can be at most 4 with release")
         self.sign(max_state_keys=5000)
         self.wait_for_survey()
-        self.assertIn(b"every node that answers supports level 4", self.nodes[0].command("torus"))
+        self.assertIn(b"every node that answers supports level 5", self.nodes[0].command("torus"))
         self.push()
-        self.assert_fails(self.try_sign(level=3), "the level cannot fall from 4 to 3")
+        self.assert_fails(self.try_sign(level=4), "the level cannot fall from 5 to 4")
         self.sign(level=None, max_state_keys=6000)
         self.push()
-        self.assertEqual(level_of(self.nodes[0]), 4)
+        self.assertEqual(level_of(self.nodes[0]), 5)
 
     def test_one_that_root_installs_shuts_the_old_release_out_too(self):
         stop(self.nodes)
-        succeed("toruscast-next", "init", edit_inventory(self.dir / "site", setting(level=4)), "--stopped")
+        succeed("toruscast-next", "init", edit_inventory(self.dir / "site", setting(level=5)), "--stopped")
         node = self.nodes[13]
         give_manifest(node, (self.dir / "site/manifests/installed").read_text())
-        self.assert_fails(run("toruscastd", "--config", node.config), "level 4 needs a newer release")
+        self.assert_fails(run("toruscastd", "--config", node.config), "level 5 needs a newer release")
         node.start([NEW])
-        self.assertTrue((node.data / "level-4").exists())
+        self.assertTrue((node.data / "level-5").exists())
 
 
 class Batches(LevelTest):

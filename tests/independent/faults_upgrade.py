@@ -31,7 +31,7 @@ class UpgradeFaults(ChangeFaults):
         laggard = self.rng.choice(self.relays)
         self._install(OLD, [laggard])
         self._program = "toruscast" + NEW
-        edit(self._inventory, "shape", "level = 4\nshape")
+        edit(self._inventory, "shape", "level = 5\nshape")
         self._change = self._sign()
         self._push(self._carrier, self._change, expected=False)
         self._install(NEW, [laggard])

@@ -73,13 +73,13 @@ TEST_F(InterruptedRise, OneThatHalfHaveChosenMakesWayForAnotherChange) {
   push_in_vain(8);
   EXPECT_EQ(audit().newest_adopted(), kFirstManifest);
   EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
-  EXPECT_EQ(controller().settings().level, kThirdLevel);
+  EXPECT_EQ(controller().settings().level, kFourthLevel);
 }
 
 TEST_F(InterruptedRise, SoDoesOneThatMoreThanHalfHaveChosen) {
   push_in_vain(9);
   EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 3s));
-  EXPECT_EQ(controller().settings().level, kThirdLevel);
+  EXPECT_EQ(controller().settings().level, kFourthLevel);
 }
 
 TEST_F(InterruptedRise, SoDoesOneThatAllHaveChosenBesideThreeWipedSentinelsAndTwoDeadOnes) {
@@ -87,7 +87,7 @@ TEST_F(InterruptedRise, SoDoesOneThatAllHaveChosenBesideThreeWipedSentinelsAndTw
   wipe(some(0, 3));
   for (Machine* machine : some(3, 5)) machine->lose_power();
   EXPECT_TRUE(driver.bring_into_force(driver.draft(), kSource, 15s));
-  EXPECT_EQ(controller().settings().level, kThirdLevel);
+  EXPECT_EQ(controller().settings().level, kFourthLevel);
 }
 
 TEST_F(InterruptedRise, SoDoesOneWhoseRivalsChoosersHaveRestarted) {
@@ -103,7 +103,7 @@ TEST_F(InterruptedRise, SoDoesOneWhoseRivalsChoosersHaveRestarted) {
   for (Machine* machine : some(0, 15)) machine->start();
   world.run_for(8s);
   EXPECT_EQ(audit().newest_adopted(), other.version);
-  EXPECT_EQ(controller().settings().level, kThirdLevel);
+  EXPECT_EQ(controller().settings().level, kFourthLevel);
 }
 
 // A liar may hold the votes that they have forgotten.

@@ -1,4 +1,4 @@
-// The daemon of an imaginary next release. At level 4 it puts its frames into an envelope, and
+// The daemon of an imaginary next release. At level 5 it puts its frames into an envelope, and
 // gives new segments another name. This release would count such a frame against its link, and
 // would take such a log for one that has lost its end.
 #include "daemon/daemon.h"
@@ -14,7 +14,7 @@
 namespace toruscast {
 namespace {
 
-constexpr Level kNextLevel{4};
+constexpr Level kNextLevel{5};
 constexpr uint8_t kEnvelopeType = 191;
 constexpr std::string_view kPrefix = "next-";
 
@@ -51,7 +51,7 @@ class EnvelopeOpener final : public Service {
 
   FrameRange frames() const override { return {kEnvelopeType, kEnvelopeType}; }
   bool receive(Port port, ByteSpan frame) override {
-    if (!std::exchange(has_seen_one_, true)) spdlog::info("a frame of level 4 has arrived");
+    if (!std::exchange(has_seen_one_, true)) spdlog::info("a frame of level 5 has arrived");
     if (frame.size() < 2 || frame[1] == kEnvelopeType) return false;
     router_.receive(port, frame.subspan(1));
     return true;

@@ -2,8 +2,8 @@
 
 namespace toruscast {
 
-std::string_view release() { return "0.5.0"; }
+std::string_view release() { return "0.6.0"; }
 
-LevelRange supported_levels() { return {kSecondLevel, Level(4)}; }
+LevelRange supported_levels() { return {kSecondLevel, Level(5)}; }
 
 }  // namespace toruscast
