@@ -19,7 +19,8 @@ toruscast_lab_folder(faults   toruscast_lab_cluster)
 toruscast_lab_folder(load     toruscast_lab_cluster)
 toruscast_lab_folder(check    toruscast_lab_faults toruscast_lab_load)
 toruscast_lab_folder(stages   toruscast_lab_check)
-toruscast_lab_folder(run      toruscast_lab_stages)
+toruscast_lab_folder(readers  toruscast_lab_check)
+toruscast_lab_folder(run      toruscast_lab_stages toruscast_lab_readers)
 toruscast_lab_folder(fleet    toruscast_lab_run toruscast_daemon)
 
 # A model of tail stalls, checked against the simulator.

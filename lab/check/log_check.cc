@@ -1,5 +1,7 @@
 #include "lab/check/log_check.h"
 
+#include "lab/check/exact_copy.h"
+
 namespace toruscast::lab {
 namespace {
 
@@ -18,7 +20,7 @@ LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& p
       payloads_(payloads),
       held_(ledger.messages().size()) {}
 
-void LogCheck::read(Source source, Seq seq, const MessageView& message) {
+void LogCheck::read(Source source, Seq seq, const StoredMessage& message) {
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
   // Retention takes the start of a stream, but a hole there is no work of retention.
@@ -40,23 +42,25 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
     unbroken_[source] = seq;
 }
 
-std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& message) {
+std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const StoredMessage& message) {
   // No plan has a change of the manifest, but all nodes must agree on it.
   const bool is_change = ledger_.is_allowed_change(message.topic);
   if (is_change || ledger_.is_compromised(source)) {
     Bytes encoded;
-    append_message(encoded, message);
+    append_message(encoded, decompress(message, scratch_));
     if (!ledger_.agrees(source, seq, sha256(encoded))) return Wrong::kTwoContents;
   }
   if (is_change) return std::nullopt;
   if (ledger_.is_unplanned(message.publish_id, source)) {
     const auto rivals = leeway_.rivals.find(source);
-    if (rivals == leeway_.rivals.end() || rivals->second.contains(as_text(message.data))) return {};
+    if (rivals == leeway_.rivals.end() ||
+        rivals->second.contains(as_text(decompress(message.data, scratch_))))
+      return {};
     return Wrong::kInvented;
   }
   const auto index = ledger_.identify(message.publish_id, source, seq);
   if (!index) return index.error();
-  if (!is_exact(*index, message)) return Wrong::kOtherBytes;
+  if (!is_exact_copy(*index, message, ledger_, payloads_)) return Wrong::kOtherBytes;
   held_[*index] = true;
   return std::nullopt;
 }
@@ -65,14 +69,6 @@ void LogCheck::count(const Entry& entry) {
   if (entry.source().value != node_.value) return;
   ++own_.entries;
   own_.bytes += entry.bytes().size();
-}
-
-bool LogCheck::is_exact(size_t index, const MessageView& message) {
-  const Planned& sent = ledger_.messages()[index];
-  expected_.resize(sent.bytes);
-  payloads_.fill(index, sent, expected_);
-  return message.topic == sent.topic && message.key == sent.key && message.expires_unix_ms == 0 &&
-         as_text(message.data) == as_text(expected_);
 }
 
 void LogCheck::compare_with_shown(const Heads& shown, const std::vector<Gap>& told,

@@ -24,7 +24,10 @@ class LogCheck {
   LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);
 
   // In the log's order.
-  void read(Source source, Seq seq, const MessageView& message);
+  void read(Source source, Seq seq, const StoredMessage& message);
+  void read(Source source, Seq seq, const MessageView& message) {
+    read(source, seq, uncompressed(message));
+  }
   // The log itself says that it has skipped what comes before the source's next message. Those
   // messages are then missing, but the next one is not out of order.
   void note_logged_skip(Source source) { skipping_.insert(source); }
@@ -52,11 +55,10 @@ class LogCheck {
   Volume own() const { return own_; }
 
  private:
-  std::optional<Wrong> judge(Source source, Seq seq, const MessageView& message);
+  std::optional<Wrong> judge(Source source, Seq seq, const StoredMessage& message);
   bool is_skipped(Source source, Seq first, Seq last) const;
   bool is_in_hole(Source source, Seq seq) const;
   bool is_trimmed(size_t index) const;
-  bool is_exact(size_t index, const MessageView& message);
 
   NodeId node_;
   Leeway leeway_;
@@ -69,7 +71,7 @@ class LogCheck {
   std::vector<Gap> holes_;
   std::vector<Gap> jumps_;  // what lies between two messages that follow each other in the log
   std::vector<bool> held_;  // by message
-  Bytes expected_;
+  Bytes scratch_;
   Volume own_;
 };
 

@@ -23,7 +23,6 @@ Result<> read_log(Disk& disk, LogCheck& check) {
   }
   for (const auto& [source, first, last] : (*log)->losses()) check.note_hole({source, first, last});
 
-  Bytes scratch;
   std::map<Source, Index> last_read;
   while (const EntryPtr entry = (*log)->read_next(cursors)) {
     check.count(*entry);
@@ -32,7 +31,7 @@ Result<> read_log(Disk& disk, LogCheck& check) {
       check.note_logged_skip(entry->source());
     Seq seq = entry->header().first_seq;
     for (const StoredMessage& message : entry->messages()) {
-      check.read(entry->source(), seq, decompress(message, scratch));
+      check.read(entry->source(), seq, message);
       ++seq;
     }
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);

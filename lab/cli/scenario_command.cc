@@ -25,6 +25,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
                    "Send routes and policy as plain orders, and not as state");
   command.add_flag("--prefer-pull", overrides.prefer_pull,
                    "Pull entries even while the links have room");
+  command.add_flag("--without-readers", overrides.without_readers, "Leave out `get` and `apply`");
   command.add_flag("--without-faults", overrides.without_faults, "Leave out every fault");
 }
 

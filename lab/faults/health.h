@@ -33,6 +33,8 @@ class Health {
   void overhear(NodeId node, Interval outage);
 
   bool under_fault(NodeId node) const;
+  // Neither under a fault, nor catching up from one.
+  bool is_healthy(NodeId node) const { return !under_fault(node) && !catching_up().contains(node); }
   // Each with the time at which its fault ended.
   std::map<NodeId, RunTime> catching_up() const;
   Outages outages() const;

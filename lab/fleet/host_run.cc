@@ -45,8 +45,7 @@ class FleetMachine final : public Venue {
     figures["clock_error_ms"] = 1e3 * to_seconds(clock.worst_error());
     figures["clock_error_idle_ms"] = clock.zero() ? 1e3 * to_seconds(clock.least_error()) : 0;
     summary.records = records();
-    for (size_t i = 0; i < scenario_.messages.size(); ++i)
-      summary.acknowledged_at.push_back(books_.ledger.acknowledged_at(i));
+    summary.acknowledged_at = books_.ledger.acknowledgement_times();
     return summary;
   }
 

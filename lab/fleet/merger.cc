@@ -1,5 +1,6 @@
 #include "lab/fleet/merger.h"
 
+#include "lab/readers/state_check.h"
 #include "lab/run/catch_up.h"
 #include "lab/run/verdict.h"
 
@@ -103,6 +104,7 @@ void Merger::add_report(const Report& part, size_t place) {
   report_.problems.insert(report_.problems.end(), part.problems.begin(), part.problems.end());
   report_.unready.insert(report_.unready.end(), part.unready.begin(), part.unready.end());
   report_.cpu_cores.insert(part.cpu_cores.begin(), part.cpu_cores.end());
+  report_.readings.add(part.readings);
   ledger_.add_charges(part.wrong);
   report_.logs_checked += part.logs_checked;
   report_.link_bytes += part.link_bytes;
@@ -133,6 +135,15 @@ uint64_t Merger::count_missing(const Health& health) const {
   return missing;
 }
 
+// The most by which the clocks of two hosts can have differed.
+RunTime Merger::clock_error() const {
+  double most_ms = 0;
+  for (const HostUse& host : report_.hosts) {
+    if (host.figures.contains("clock_error_ms")) raise(most_ms, host.figures.at("clock_error_ms"));
+  }
+  return from_seconds(2 * most_ms / 1e3);
+}
+
 Report Merger::finish() {
   for (size_t place = 0; place < report_.hosts.size(); ++place) {
     if (places_.contains(place)) continue;
@@ -144,6 +155,7 @@ Report Merger::finish() {
   }
   report_.missing = count_missing(health);
   report_.distinct_logs = report_.endings.size();
+  check_state(report_.readings, acknowledged_at_, clock_error(), ledger_);
   judge(scenario_, ledger_, health, waits_, report_);
   report_.acknowledged_at = std::move(acknowledged_at_);
   for (const HostWaits& host : slowest_hosts_) report_.slowest_hosts.push_back(host.place);

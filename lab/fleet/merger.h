@@ -27,6 +27,7 @@ class Merger {
   void rank_host(const Summary& summary);
   void add_report(const Report& part, size_t place);
   std::map<std::string, double> figures_of_nodes(const Summary& summary) const;
+  RunTime clock_error() const;
   uint64_t count_missing(const Health& health) const;
 
   const Scenario& scenario_;

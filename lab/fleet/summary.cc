@@ -8,6 +8,19 @@
 namespace toruscast::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unreadiness, node, first_s, last_s, answers, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GetAnswer, node, asked_us, took_us, about, given)
+
+// A summary has thousands, so they go without the names of their fields.
+void to_json(nlohmann::json& json, const TableSum& each) {
+  json = {each.source, each.delivered, each.sum};
+}
+void from_json(const nlohmann::json& json, TableSum& each) {
+  each = {json.at(0), json.at(1), json.at(2)};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinalTable, node, topic, asked_us, sources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Readings, gets, first_refusal, tables, order_waits_us,
+                                   value_waits_us)
 
 namespace {
 
@@ -140,6 +153,7 @@ void each_plain_field(auto& report, auto visit) {
   visit("link_bytes", report.link_bytes);
   visit("log_bytes", report.log_bytes);
   visit("payload_bytes", report.payload_bytes);
+  visit("readings", report.readings);
   visit("evidence", report.evidence);
   visit("use", report.hosts.at(0).figures);
   visit("node_rss_mib", report.hosts.at(0).rss_mib);

@@ -139,6 +139,12 @@ std::optional<Wrong> Ledger::bind(size_t message, Source source, Seq seq) {
   return std::nullopt;
 }
 
+std::vector<RunTime> Ledger::acknowledgement_times() const {
+  std::vector<RunTime> times;
+  for (const Fate& fate : fates_) times.push_back(fate.acknowledged_at);
+  return times;
+}
+
 Heads Ledger::acknowledged_heads() const {
   Heads heads;
   for (const auto& [source, stream] : streams_) heads[source] = Seq(stream.acknowledged_head);

@@ -19,10 +19,14 @@ enum class Wrong {
   kTwoContents,
   kOutOfOrder,
   kNotInLog,
+  kStale,
+  kDenied,
+  kOtherTable,
 };
-constexpr std::array<std::string_view, 7> kWrongNames = {
+constexpr std::array<std::string_view, 10> kWrongNames = {
     "other_bytes",  "invented",     "refused_but_delivered", "duplicated",
-    "two_contents", "out_of_order", "shown_but_not_logged"};
+    "two_contents", "out_of_order", "shown_but_not_logged",  "stale_value",
+    "denied_key",   "other_table"};
 
 // The last seq of each source.
 using Heads = std::map<Source, Seq>;
@@ -84,9 +88,15 @@ class Ledger {
   bool is_acknowledged(size_t message) const { return fates_[message].acknowledged; }
   // kNever unless this process saw the acknowledgement.
   RunTime acknowledged_at(size_t message) const { return fates_[message].acknowledged_at; }
+  std::vector<RunTime> acknowledgement_times() const;  // by message
   Seq seq_of(size_t message) const { return Seq(fates_[message].seq); }
   size_t acknowledged() const { return acknowledged_; }
   Heads acknowledged_heads() const;
+
+  // Of a copy of its data that has been found exact, or 0.
+  std::atomic<uint64_t>& exact_checksum(size_t message, bool is_compressed) {
+    return fates_[message].exact_checksums.at(is_compressed);
+  }
 
   // Broken promises, wherever they were seen.
   void accuse(Wrong wrong, NodeId node, Source source, Seq seq);
@@ -108,6 +118,7 @@ class Ledger {
     std::atomic<bool> acknowledged = false;
     std::atomic<RunTime> acknowledged_at = kNever;
     std::atomic<uint64_t> seq = 0;
+    std::array<std::atomic<uint64_t>, 2> exact_checksums{};
   };
   struct Stream {
     std::vector<std::atomic<uint64_t>> holders;  // of seq - 1: its message + 1, or 0

@@ -39,15 +39,6 @@ Selection slowest(const Selection& waits, size_t percent) {
   return select(waits, [&](const Wait& wait) { return wait.last_node >= least; });
 }
 
-Json figures_of(std::vector<RunTime> times) {
-  const size_t count = times.size();
-  const auto [p50, p99, max] = percentiles(std::move(times));
-  return {{"p50", milliseconds(p50)},
-          {"p99", milliseconds(p99)},
-          {"max", milliseconds(max)},
-          {"messages", count}};
-}
-
 // The phase in which the message was due, unless a fault began while it was on its way. Otherwise
 // the first victims of a fault would count as calm.
 size_t phase_of(const std::vector<Phase>& phases, RunTime due, RunTime wait) {
@@ -311,6 +302,15 @@ Json longest_wait(const Report& report, const Scenario& scenario) {
 }  // namespace
 
 Json milliseconds(RunTime time) { return time == kNever ? Json() : Json(time.count() / 1e3); }
+
+Json figures_of(std::vector<RunTime> times) {
+  const size_t count = times.size();
+  const auto [p50, p99, max] = percentiles(std::move(times));
+  return {{"p50", milliseconds(p50)},
+          {"p99", milliseconds(p99)},
+          {"max", milliseconds(max)},
+          {"messages", count}};
+}
 
 Json latency_json(const Report& report, const Scenario& scenario, RunTime from) {
   const Selection all = select_all(report.waits);

@@ -24,19 +24,15 @@ void ReadinessWatch::watch(RunTime until, std::stop_token stop) {
   for (size_t turn = 0; due < until && clock_.sleep_until(due, stop); ++turn) {
     due = std::max(due + kAskEachNodeEvery / std::ssize(nodes), clock_.now());
     const NodeId node = nodes[turn % nodes.size()];
-    if (!is_healthy(node)) continue;
+    if (!health_.is_healthy(node)) continue;
     const Result<NodeStatus> status = ask_state(cluster_.folder().socket(node), 2s);
-    if ((status && status->ready()) || !is_healthy(node)) continue;
+    if ((status && status->ready()) || !health_.is_healthy(node)) continue;
     const double now_s = to_seconds(clock_.now());
     const Unreadiness first{node.value, now_s, now_s, 0, status ? status->reason : status.error()};
     Unreadiness& finding = findings_.try_emplace(node, first).first->second;
     finding.last_s = now_s;
     ++finding.answers;
   }
-}
-
-bool ReadinessWatch::is_healthy(NodeId node) const {
-  return !health_.under_fault(node) && !health_.catching_up().contains(node);
 }
 
 std::vector<Unreadiness> ReadinessWatch::findings() {

@@ -18,7 +18,6 @@ class ReadinessWatch {
 
  private:
   void watch(RunTime until, std::stop_token stop);
-  bool is_healthy(NodeId node) const;
 
   const Cluster& cluster_;
   const Health& health_;

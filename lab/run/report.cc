@@ -6,6 +6,7 @@
 
 #include "lab/run/failure_report.h"
 #include "lab/run/latency_report.h"
+#include "lab/run/site_report.h"
 
 namespace toruscast::lab {
 namespace {
@@ -179,6 +180,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
   if (scenario.watches_readiness) json["unready"] = unready_nodes(report);
   if (report.floor) json["floor"] = true;
   json.update(latency);
+  if (scenario.tables && !report.floor) json["site"] = site_json(report, scenario);
   if (const Json failures = failures_json(report, scenario, from); !failures.is_null())
     json["failures"] = failures;
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
@@ -240,6 +242,22 @@ std::string hosts_text(const Json& json) {
         labelled("a host", fmt::format("{} {} (at most {}, on host {})", name, show(figure["mean"]),
                                        show(figure["max"]), show(figure["host"])));
   }
+  return text;
+}
+
+std::string site_text(const Json& site) {
+  std::string text;
+  if (site["state"] == true) text += labelled("tables", show(site["tables_checked"]) + " checked");
+  if (const Json& get = site["get_ms"]; get["messages"] > 0 || site["gets_refused"] > 0) {
+    text += labelled("get", fmt::format("{}; {} answered, {} refused", show_latency(get),
+                                        show(get["messages"]), show(site["gets_refused"])));
+  }
+  for (const auto& [label, key] :
+       {std::pair("order starts", "order_start_ms"), {"value applied", "value_installed_ms"}}) {
+    if (site[key]["messages"] > 0) text += labelled(label, show_latency(site[key]));
+  }
+  for (const auto& [name, rate] : site["per_node_and_s"].items())
+    text += labelled("a node", fmt::format("{} {} a second", name, show(rate)));
   return text;
 }
 
@@ -338,6 +356,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
     line("a plain relay",
          fmt::format("{} cores (at most {})", show(relays["mean"]), show(relays["max"])));
   }
+  if (json.contains("site")) text += site_text(json["site"]);
   if (report.least_retention) line("retention", fmt::format("{} s", show(json["retention_s"])));
   if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
   if (report.log_bytes > 0) line("log ratio", show(json["log_ratio"]));

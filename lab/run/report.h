@@ -3,6 +3,7 @@
 
 #include "lab/check/waits.h"
 #include "lab/load/ledger.h"
+#include "lab/readers/readings.h"
 #include "lab/run/host_meter.h"
 #include "lab/scenario/scenario.h"
 #include "lab/stages/breakdown.h"
@@ -51,6 +52,7 @@ struct Report {
   std::vector<std::vector<float>> waits_by_host;
   std::vector<Unreadiness> unready;
   std::vector<RunTime> acknowledged_at;  // by message; kNever or absent where it is not known
+  Readings readings;
   WaitSample sample;
   Waits::Longest longest_wait;
   size_t stalled_nodes = 0;

@@ -10,6 +10,8 @@
 #include "lab/faults/shaper.h"
 #include "lab/host/parallel.h"
 #include "lab/load/flooder.h"
+#include "lab/readers/readers.h"
+#include "lab/readers/state_check.h"
 #include "lab/run/catch_up.h"
 #include "lab/run/cpu_meter.h"
 #include "lab/run/narrator.h"
@@ -17,6 +19,7 @@
 #include "lab/run/sizing.h"
 #include "lab/run/venue.h"
 #include "lab/run/verdict.h"
+#include "lab/run/work_meter.h"
 
 namespace toruscast::lab {
 namespace {
@@ -140,6 +143,7 @@ class Run {
     joined_ = std::max(clock_.now(), 0us);
     TRY(watcher_.start(resuming_));
     TRY(injector_.start());
+    TRY(readers_.start());
     for (NodeId controller : scenario_.controllers) {
       if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
       const Source source(controller.value);
@@ -158,6 +162,7 @@ class Run {
           for (NodeId node : cluster_.nodes()) sum += run_queue_time(cluster_.pid(node));
           return sum / std::ssize(cluster_.nodes());
         });
+    WorkMeter work_meter(scenario_, cluster_, from, clock_);
     ReadinessWatch readiness(scenario_, cluster_, health_, clock_);
     const std::jthread spares_counter([this](std::stop_token stop) {
       nodes_on_spares_ = count_nodes_on_spares(scenario_, cluster_, health_, clock_, stop);
@@ -172,6 +177,7 @@ class Run {
     TRY(shaper_.follow(clock_.now()));
     report_.cpu_cores = meter.cores();
     report_.hosts = {host_meter.use()};
+    report_.hosts[0].figures.merge(work_meter.figures());
     report_.unready = readiness.findings();
     drain();
     meet(Milestone::kDrained);
@@ -207,7 +213,8 @@ class Run {
   // No machine may stop its nodes while another still needs them.
   void meet(Milestone milestone) {
     venue_.reach(milestone);
-    const RunTime deadline = clock_.now() + scenario_.longest_drain + 30s;
+    const RunTime deadline =
+        clock_.now() + scenario_.longest_drain + (scenario_.has_state ? 90s : 30s);
     while (!venue_.others_have_reached(milestone) && clock_.now() < deadline) tick();
   }
 
@@ -240,6 +247,8 @@ class Run {
     report_.evidence["nodes_on_spares"] = nodes_on_spares_;
     report_.problems = cluster_.crashes();
     if (!links) report_.problems.push_back(links.error());
+    if (scenario_.has_state) options_.say("reading the final tables");
+    report_.readings = readers_.finish(report_.problems);
     meet(Milestone::kSurveyed);
     TRY(cluster_.stop_all());
     return in_parallel(cluster_.nodes().size(),
@@ -286,6 +295,7 @@ class Run {
                    options_.before_start};
   Watcher watcher_{scenario_, cluster_, ledger_, payloads_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
+  Readers readers_{{scenario_, cluster_, watcher_, health_, payloads_, clock_, ledger_}};
   Feeds feeds_;
   std::list<Flooder> flooders_;
   CatchUp catch_up_{scenario_.shape, folder_, ledger_, feeds_, watcher_, health_, clock_};
@@ -334,6 +344,7 @@ Result<Report> run_scenario(const Scenario& scenario, const Folder& folder,
   OneMachine machine(scenario, folder, books.clock);
   const Result<Waits> waits = play_at(machine, scenario, folder, options, books);
   TRY(waits);
+  check_state(books.report.readings, books.ledger.acknowledgement_times(), 0us, books.ledger);
   judge(scenario, books.ledger, books.health, *waits, books.report);
   return books.report;
 }

@@ -332,6 +332,13 @@ void read_payloads(Table& table, Scenario& scenario) {
   for (Planned& message : scenario.messages) message.is_real_order = true;
 }
 
+ReaderPlan read_readers(Table table, const Scenario& scenario) {
+  if (!scenario.tables) throw Invalid{"[readers] needs a [traffic.state] table"};
+  return {uint32_t(table.number("get_one_in", 1, 1e6, 0)), table.number("gets_per_s", 0.1, 1e4, 5),
+          uint32_t(table.number("apply_one_in", 1, 1e6, 0)),
+          table.number("applies_per_s", 1, 1e3, 10)};
+}
+
 void read_log(Table table, LogLimits& log) {
   log.segment_bytes = MiB * table.number("segment_mib", 1, 1024, 0);
   log.retain_bytes = MiB * table.number("retain_mib", 0, 1e7, log.retain_bytes / MiB);
@@ -411,6 +418,9 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     read_trace(folder / table.get<std::string>("trace"), overrides, scenario);
   }
   read_payloads(table, scenario);
+  if (const toml::node* readers = table.find("readers"))
+    scenario.readers = read_readers(Table(*readers, "[readers]"), scenario);
+  if (overrides.without_readers) scenario.readers = {};
   if (const toml::node* log = table.find("log")) read_log(Table(*log, "[log]"), scenario.log);
   if (const toml::node* faults = table.find("fault")) {
     if (!faults->is_array()) table.reject("fault", "must be written [[fault]]");

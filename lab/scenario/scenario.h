@@ -26,6 +26,14 @@ struct Phase {
   bool fault_begins = false;  // at its start
 };
 
+// Each machine has one reader of either kind for this many of its nodes, or none if that is 0.
+struct ReaderPlan {
+  uint32_t get_one_in = 0;
+  double gets_per_s = 0;
+  uint32_t apply_one_in = 0;
+  double applies_per_s = 0;  // Its keys are chosen so that about this many messages have them.
+};
+
 struct Scenario {
   Shape shape;
   std::vector<NodeId> controllers;
@@ -38,7 +46,8 @@ struct Scenario {
   std::optional<Source> bursting;
   std::optional<Burst> burst;
   std::optional<TableTraffic> tables;
-  bool has_state = false;              // routes and policy are state topics
+  bool has_state = false;  // routes and policy are state topics
+  ReaderPlan readers;
   std::map<NodeId, SourceRate> rates;  // of the controllers that do not have the default
   std::vector<Fault> faults;
   bool safe_only = false;
@@ -91,6 +100,7 @@ struct Overrides {
   std::optional<uint32_t> pace_us;
   std::optional<uint32_t> disk_mib;
   bool without_faults = false;
+  bool without_readers = false;
   bool prefer_pull = false;
   bool early_answers = false;
   bool as_orders = false;  // the same messages, with no state topic

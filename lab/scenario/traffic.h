@@ -26,6 +26,8 @@ struct Planned {
   std::string key;
   uint32_t bytes = 0;
   bool is_real_order = false;  // its data is text that suits its topic, and not random bytes
+
+  bool changes_table() const { return topic != kTopics.front(); }
 };
 
 // While it lasts the total rate is `factor` times the usual, and all the extra is `source`'s.
@@ -67,7 +69,6 @@ struct TrafficModel {
   std::vector<double> steps = {1};
 };
 
-std::string key_name(uint32_t number);
 std::vector<Planned> generate_traffic(const TrafficModel&, std::span<const NodeId> controllers);
 Result<std::vector<Planned>> parse_trace(std::string_view csv, std::span<const NodeId> controllers);
 

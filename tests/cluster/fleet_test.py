@@ -48,6 +48,16 @@ duration_s = 1
 retain_mib = 4
 segment_mib = 1
 """
+SITE = """
+[traffic.state]
+percent = 50
+keys = 16
+hot_keys = 2
+hot_percent = 50
+[readers]
+get_one_in = 9
+apply_one_in = 9
+"""
 WATCHED = "compare_deliveries = true\nwatch_readiness = true\n"
 HOSTS = 3  # each has one plane of nine nodes, and one controller
 
@@ -156,6 +166,35 @@ class Fleet(FolderTest):
         report = self.merge()
         self.assert_whole(report)
         self.assertEqual(report["evidence"]["deliveries_compared"], 27 * report["published"])
+
+    def test_the_merge_sees_a_wrong_table_and_an_old_value(self):
+        self.begin(SCENARIO.format(seconds=4) + SITE)
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertEqual(report["site"]["tables_checked"], 2 * 27)
+        self.assertGreater(report["site"]["value_installed_ms"]["messages"], 0)
+
+        def lose_keys(summary):
+            summary["report"]["readings"]["tables"][0]["sources"][0][2] = 0
+        def answer_a_minute_later(summary):
+            for answer in summary["report"]["readings"]["gets"]:
+                answer["asked_us"] += 60_000_000
+                answer["given"] = answer["about"]
+        self.assertEqual(self.merge_altered(2, lose_keys)["wrong_by_kind"], {"other_table": 1})
+        self.assertIn("stale_value", self.merge_altered(2, answer_a_minute_later)["wrong_by_kind"])
+
+    def test_a_site_has_its_tables_after_all_machines_are_switched_off(self):
+        self.begin(SCENARIO.format(seconds=8) + SITE)
+        self.await_acknowledgements(0, 100)
+        for place in range(HOSTS):
+            self.switch_off(place)
+        for place in range(HOSTS):
+            self.start(place)
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertEqual(report["site"]["tables_checked"], 2 * 27)
 
     def test_a_node_whose_links_are_cut_is_reported_as_unready(self):
         self.begin(WATCHED + SCENARIO.format(seconds=8) + '''

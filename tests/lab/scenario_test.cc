@@ -191,6 +191,32 @@ TEST(Scenario, SaysWhatToChange) {
               HasSubstr("is after at_s"));
 }
 
+TEST(Scenario, ASiteHasAQuarterAsStateAndHalfOfThatOnAFewKeys) {
+  const Scenario site = benchmark("site");
+  double changes = 0, hot = 0;
+  std::map<std::string, Source> owners;
+  for (const Planned& message : site.messages) {
+    if (!message.changes_table()) continue;
+    ++changes;
+    hot += std::stoi(message.key.substr(message.key.rfind('-') + 1)) < 4;
+    ASSERT_EQ(owners.try_emplace(message.key, message.source).first->second, message.source);
+  }
+  EXPECT_NEAR(changes / site.messages.size(), 0.25, 0.01);
+  EXPECT_NEAR(hot / changes, 0.5, 0.02);
+  EXPECT_GT(owners.size(), 2000);
+}
+
+TEST(Scenario, AsOrdersSendsTheVerySameMessages) {
+  const Scenario site = benchmark("site"), orders = benchmark("site", {.as_orders = true});
+  EXPECT_TRUE(site.has_state);
+  EXPECT_FALSE(orders.has_state);
+  EXPECT_FALSE(benchmark("real-orders").has_state);
+  const auto fields = [](const Planned& each) {
+    return std::tie(each.due, each.source, each.topic, each.key, each.bytes);
+  };
+  EXPECT_TRUE(std::ranges::equal(site.messages, orders.messages, {}, fields, fields));
+}
+
 TEST(Scenario, RealOrdersAreAskedForAndNoTwoAreAlike) {
   EXPECT_FALSE(benchmark("peak").messages[0].is_real_order);
   const Scenario scenario = benchmark("real-orders");
