@@ -19,6 +19,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
   command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the nodes");
   command.add_option("--disk-mib", overrides.disk_mib, "Give each node a tmpfs of this size")
       ->check(CLI::Range(kLeastDiskMib, kMostDiskMib));
+  command.add_option("--retain-mib", overrides.retain_mib, "Another retain_mib for the logs");
   command.add_flag("--early-answers", overrides.early_answers,
                    "Have orders acknowledged before they are settled");
   command.add_flag("--as-orders", overrides.as_orders,

@@ -422,6 +422,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     scenario.readers = read_readers(Table(*readers, "[readers]"), scenario);
   if (overrides.without_readers) scenario.readers = {};
   if (const toml::node* log = table.find("log")) read_log(Table(*log, "[log]"), scenario.log);
+  if (overrides.retain_mib) scenario.log.retain_bytes = MiB * *overrides.retain_mib;
   if (const toml::node* faults = table.find("fault")) {
     if (!faults->is_array()) table.reject("fault", "must be written [[fault]]");
     for (const toml::node& fault : *faults->as_array()) {

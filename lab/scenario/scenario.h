@@ -99,6 +99,7 @@ struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<uint32_t> pace_us;
   std::optional<uint32_t> disk_mib;
+  std::optional<uint32_t> retain_mib;
   bool without_faults = false;
   bool without_readers = false;
   bool prefer_pull = false;

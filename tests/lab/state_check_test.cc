@@ -28,7 +28,8 @@ class StateCheckTest : public testing::Test {
     check_state(readings, ledger_.acknowledgement_times(), clock_error, ledger_);
     std::string names;
     for (size_t kind = 0; kind < kWrongNames.size(); ++kind) {
-      if (ledger_.charges().counts.at(kind) != before.counts.at(kind)) names += kWrongNames.at(kind);
+      if (ledger_.charges().counts.at(kind) != before.counts.at(kind))
+        names += kWrongNames.at(kind);
     }
     return names;
   }
