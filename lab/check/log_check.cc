@@ -20,7 +20,7 @@ LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& p
       payloads_(payloads),
       held_(ledger.messages().size()) {}
 
-void LogCheck::read(Source source, Seq seq, const StoredMessage& message) {
+void LogCheck::read_as_stored(Source source, Seq seq, const StoredMessage& message) {
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
   // Retention takes the start of a stream, but a hole there is no work of retention.

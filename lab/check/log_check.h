@@ -24,9 +24,9 @@ class LogCheck {
   LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);
 
   // In the log's order.
-  void read(Source source, Seq seq, const StoredMessage& message);
+  void read_as_stored(Source source, Seq seq, const StoredMessage& message);
   void read(Source source, Seq seq, const MessageView& message) {
-    read(source, seq, uncompressed(message));
+    read_as_stored(source, seq, uncompressed(message));
   }
   // The log itself says that it has skipped what comes before the source's next message. Those
   // messages are then missing, but the next one is not out of order.

@@ -31,7 +31,7 @@ Result<> read_log(Disk& disk, LogCheck& check) {
       check.note_logged_skip(entry->source());
     Seq seq = entry->header().first_seq;
     for (const StoredMessage& message : entry->messages()) {
-      check.read(entry->source(), seq, message);
+      check.read_as_stored(entry->source(), seq, message);
       ++seq;
     }
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
