@@ -32,6 +32,7 @@ class MpiJob final : public Peer {
       : folder_(folder), file_(board_file(scenario)), board_(file_) {
     board_.head().ranks = scenario.shape.nodes();
     board_.head().messages = scenario.messages.size();
+    if (scenario.may_trim_logs) board_.head().ring_bytes = scenario.log.retain_bytes;
     Payloads().fill(0, board_.head().pool);
     std::ranges::transform(scenario.messages, board_.turns().begin(), [](const Planned& message) {
       return Board::Turn{message.due, message.source.value, message.bytes};
@@ -70,7 +71,10 @@ class MpiJob final : public Peer {
     return arrivals;
   }
   Result<FloorLog::Found> read_back(NodeId node) const override {
-    return board_.ranks()[node.value].found;
+    FloorLog::Found found = board_.ranks()[node.value].found;
+    // What a ring has overwritten cannot be read back.
+    if (board_.head().ring_bytes != 0) found.exact = held(node) - found.wrong;
+    return found;
   }
 
  private:

@@ -15,7 +15,8 @@ class Board {
   struct Head {
     size_t ranks = 0;
     size_t messages = 0;
-    std::atomic<Time> zero;  // of the run's clock, once that is set
+    uint64_t ring_bytes = 0;  // of each log, or 0 if it has room for all
+    std::atomic<Time> zero;   // of the run's clock, once that is set
     std::atomic<bool> stop;
     std::array<uint8_t, MiB> pool;  // that payloads are cut from
   };

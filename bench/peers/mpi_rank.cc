@@ -30,7 +30,7 @@ class Broadcaster {
   Broadcaster(const Board& board, uint32_t rank) : board_(board), rank_(rank) {}
 
   Result<> run(const Path& file) {
-    TRY(log_.create(file));
+    TRY(log_.create(file, board_.head().ring_bytes));
     MPI_Barrier(MPI_COMM_WORLD);
     report_.pid = ::getpid();
     while (board_.head().zero.load() == Time()) std::this_thread::sleep_for(10ms);

@@ -119,7 +119,8 @@ Result<Report> run_peer(Peer& peer, const Scenario& scenario, const Folder& fold
   TRY(check_resources({.descriptors = 2 * nodes.size() + 64,
                        .threads = 8 * nodes.size(),
                        .memory_bytes = nodes.size() * 32 * MiB,
-                       .disk_bytes = nodes.size() * FloorLog::bytes_for(scenario.messages)},
+                       .disk_bytes = nodes.size() * FloorLog::bytes_for(scenario.messages,
+                                                                        scenario.log.retain_bytes)},
                       folder.root()));
   for (NodeId node : nodes) {
     std::error_code shown_by_start;
