@@ -12,6 +12,6 @@ We first thought of fetching any evicted value for a reader. But on a disk that 
 
 **Cost.** After such a shortage a reader waits for the neighbours' word, where it had its gap at once.
 
-**Open in part.** Only one floor is saved, so a restart after the eviction makes the loss final. A full disk often stops the daemon, and the case that showed this bug then fails as before: it passed in one run, and failed in five. Saving the second takes a new file in the data folder. It belongs with one rule for all that a node drops, and we had no time for that.
+**A restart made the loss final.** Only one floor was saved, and a full disk often stops the daemon. Both are saved now. The old file, `blobs-trimmed-SOURCE-SEQ`, has the floor below which nothing comes back. `blobs-displaced-SOURCE-SEQ` has the other, while that is higher. The new file has the higher floor so that its loss, or a release that ignores it, costs only a needless fetch. A start fetches no such value until a reader asks.
 
-**Tests.** `LowDisk.FetchesAnOrderAgainThatHasGivenWayToOtherFiles` and the two cases after it. `KnownIssue.AnOrderThatHasGivenWayIsFetchedAgainAfterARestart` is expected to fail.
+**Tests.** `LowDisk.FetchesAnOrderAgainThatHasGivenWayToOtherFiles` and the three cases after it, and `OtherFilesBesideAnOrder` in `tests/cluster/test_value_low_disk.py`, which fills a real disk.

@@ -85,7 +85,7 @@ class MemoryDisk final : public BlobDisk {
   void remove(const BlobId& id) override {
     jobs.emplace_back([=, this] { files.erase(id); });
   }
-  void save_floor(Source source, Seq floor) override { floors[source] = floor; }
+  void save_floors(Source source, blobs::Floors saved) override { floors[source] = saved; }
   void save_seq(const BlobId& id, Seq seq, bool is_young) override {
     jobs.emplace_back([=, this] {
       if (!files.contains(id)) return;
@@ -146,7 +146,7 @@ class MemoryDisk final : public BlobDisk {
   uint64_t most_used = 0;
   uint64_t chunks_written = 0;
   std::map<BlobId, Files> files;
-  std::map<Source, Seq> floors;
+  std::map<Source, blobs::Floors> floors;
   std::deque<std::function<void()>> jobs;
   // Whether a write or a check, or its outcome, is left for a later run(). BlobDisk promises no
   // order between those and the changes to the folder.

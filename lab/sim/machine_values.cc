@@ -20,7 +20,7 @@ void Machine::find_blobs(blobs::BlobStore& store, bool is_damaged, bool is_blank
   for (const auto& [blob, files] : blob_disk_.files) {
     if (!files.is_committed) store.restore_unfinished(blob);
   }
-  for (const auto& [source, floor] : blob_disk_.floors) store.restore_floor(source, floor);
+  for (const auto& [source, floor] : blob_disk_.floors) store.restore_floors(source, floor);
 }
 
 void Machine::begin_blob_jobs() {

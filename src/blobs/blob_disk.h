@@ -13,6 +13,13 @@ struct FoundBlob {
   bool is_young = false;  // as last given to save_seq(), or true
 };
 
+// The last messages of one source whose blobs have been dropped.
+struct Floors {
+  Seq dropped;   // A start fetches nothing up to this one.
+  Seq for_good;  // Nor does a reader up to this. It leaves out what has given way to other files.
+  bool operator==(const Floors&) const = default;
+};
+
 // No call waits for the disk. Each `done` is called later, on the caller's thread, and is followed
 // by a step.
 class BlobDisk {
@@ -40,8 +47,7 @@ class BlobDisk {
   // Syncs the files, and marks them as complete, so that a start finds them.
   virtual void commit(const BlobId& id, Done<Result<>> done) = 0;
   virtual void remove(const BlobId& id) = 0;
-  // Records that the blobs of the source's messages up to this seq are not to be fetched again.
-  virtual void save_floor(Source source, Seq floor) = 0;
+  virtual void save_floors(Source source, Floors floors) = 0;
   // Records beside a blob that this message names it, and whether its readers have yet to have
   // their time. A power cut may undo that, unless a commit has followed.
   virtual void save_seq(const BlobId& id, Seq seq, bool is_young) = 0;

@@ -78,7 +78,7 @@ bool BlobStore::make_room_for_start(const std::function<Seq(Source)>& last_seq,
   evict(id, Rival::kOtherFiles);
   discard(id);  // Before start(), a file that no message names would otherwise stay.
   // Until now the disk may have had no room even for this.
-  disk_.save_floor(id.source, floors_[id.source].saved);
+  disk_.save_floors(id.source, floors_[id.source].saved);
   disk_.flush();
   return true;
 }
@@ -113,8 +113,8 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
   for (auto& [source, floor] : floors_) {
-    floor.seq = std::min(floor.seq, last_seq(source));
-    floor.for_good = std::min(floor.for_good, floor.seq);
+    floor.dropped = std::min(floor.dropped, last_seq(source));
+    floor.for_good = std::min(floor.for_good, floor.dropped);
   }
   for (auto& [source, time] : offered_at_) time = now;
   for (auto& [source, stream] : streams_) stream.last_missed = stream.newest;
@@ -163,10 +163,11 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
                              bool is_revoked) {
   const auto found = blobs_.try_emplace(id).first;
   Blob& blob = found->second;
-  if (!key && !blob.is_named() && blob.phase != Blob::kStored && seq <= floors_[id.source].seq) {
+  if (!key && !blob.is_named() && blob.phase != Blob::kStored &&
+      seq <= floors_[id.source].dropped) {
     note_missed(id.source, seq);
     blob.ticket = 0;
-    if (seq <= floors_[id.source].for_good) return update(found);
+    if (!has_started_ || seq <= floors_[id.source].for_good) return update(found);
     blob.was_displaced = true;
   } else if (seq > blob.last_seq) {
     blob.was_displaced = false;
@@ -349,20 +350,18 @@ void BlobStore::give_up(BlobId id) {
 // This is the only way in which a stored blob that a message names is deleted for good.
 void BlobStore::evict(BlobId id, Rival rival) {
   INVARIANT(blobs_.at(id).is_history());
-  const Seq for_good = floors_[id.source].for_good;
-  forget(id);
-  if (rival == Rival::kOtherFiles) floors_[id.source].for_good = for_good;
+  forget(id, rival);
 }
 
-void BlobStore::forget(BlobId id) {
+void BlobStore::forget(BlobId id, Rival rival) {
   const auto found = blobs_.find(id);
   Blob& blob = found->second;
   Floor& floor = floors_[id.source];
-  floor.for_good =
-      std::max(floor.for_good, blob.known_seq > Seq() ? blob.known_seq : blob.last_seq);
-  floor.seq = std::max(floor.seq, floor.for_good);
+  const Seq seq = blob.known_seq > Seq() ? blob.known_seq : blob.last_seq;
+  floor.dropped = std::max(floor.dropped, seq);
+  if (rival == Rival::kBlob) floor.for_good = std::max(floor.for_good, seq);
   // Otherwise a start would find the message without its file, and wait for it in vain.
-  if (blob.phase == Blob::kStored) save_floor(id.source);
+  if (blob.phase == Blob::kStored) save_floors(id.source);
   if (blob.phase != Blob::kStored) note_missed(id.source, blob.last_seq);
   blob.first_seq = blob.last_seq = blob.known_seq = {};
   blob.keys.clear();
@@ -381,16 +380,19 @@ bool BlobStore::evict_next(Rival rival) {
   return true;
 }
 
-// A start fetches nothing up to the saved floor, so that stays below every blob that is lacking.
-void BlobStore::save_floor(Source source) {
+// The saved floors stay below every blob that is lacking, or a start would give it up. One that a
+// reader has wanted back is fetched when a reader asks again.
+void BlobStore::save_floors(Source source) {
   Floor& floor = floors_[source];
-  Seq seq = floor.seq;
+  Floors floors = floor;
   for (auto id = pending_.lower_bound({source}); id != pending_.end() && id->source == source;
        ++id) {
     const Blob& blob = blobs_.at(*id);
-    if (blob.is_lacking() && blob.known_seq > Seq()) seq = std::min(seq, blob.known_seq - 1);
+    if (!blob.is_lacking() || blob.known_seq == Seq()) continue;
+    floors.for_good = std::min(floors.for_good, blob.known_seq - 1);
+    if (!blob.was_displaced) floors.dropped = std::min(floors.dropped, blob.known_seq - 1);
   }
-  if (std::exchange(floor.saved, seq) != seq) disk_.save_floor(source, seq);
+  if (std::exchange(floor.saved, floors) != floors) disk_.save_floors(source, floors);
 }
 
 Seq BlobStore::seq_to_save(const BlobId& id, const Blob& blob) const {
@@ -413,7 +415,7 @@ void BlobStore::save_seq(const BlobId& id, Blob& blob) {
 
 Seq BlobStore::floor(Source source) const {
   const auto found = floors_.find(source);
-  return found == floors_.end() ? Seq() : found->second.seq;
+  return found == floors_.end() ? Seq() : found->second.dropped;
 }
 
 bool BlobStore::is_gone(Source source, Seq seq) const {
@@ -440,7 +442,7 @@ void BlobStore::step(Time now) {
     lapse_offers();
     sweep();
     for (auto& [id, blob] : blobs_) save_seq(id, blob);
-    for (const auto& [source, floor] : floors_) save_floor(source);
+    for (const auto& [source, floor] : floors_) save_floors(source);
   }
   if (has_history_grown_) keep_to_limits();
 }

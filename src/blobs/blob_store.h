@@ -114,10 +114,10 @@ class BlobStore {
     on_files_removed_ = std::move(listener);
   }
 
-  // Before all else: a complete blob that the disk has, an unfinished one, and a saved floor.
+  // Before all else: a complete blob that the disk has, an unfinished one, and saved floors.
   void restore(const FoundBlob& found);
   void restore_unfinished(const BlobId& id);
-  void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor, floor}; }
+  void restore_floors(Source source, Floors floors) { floors_[source] = {floors, floors}; }
   // For a log that has no room to open, once all messages and all state have been noted. It deletes
   // the first blob that may give way, and waits for that. False if history takes no more than
   // `spare_bytes`, or if all of it is young.
@@ -190,10 +190,8 @@ class BlobStore {
   void clear_news() { has_news_ = false; }
 
  private:
-  struct Floor {
-    Seq seq;
-    Seq saved;
-    Seq for_good;  // it leaves out what has given way to other files in this run
+  struct Floor : Floors {
+    Floors saved;
   };
 
   struct Stream {
@@ -210,11 +208,11 @@ class BlobStore {
   void remove_files(const BlobId& id, const Blob& blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id, Rival rival = Rival::kBlob);
-  void forget(BlobId id);
+  void forget(BlobId id, Rival rival = Rival::kBlob);
   void lapse_offers();
   void trim_history();
   void keep_to_limits();
-  void save_floor(Source source);
+  void save_floors(Source source);
   Seq seq_to_save(const BlobId& id, const Blob& blob) const;
   void save_seq(const BlobId& id, Blob& blob);
 
@@ -224,7 +222,7 @@ class BlobStore {
   std::function<void(const BlobId&)> on_files_removed_;
   Blobs blobs_;
   std::set<BlobId> pending_;
-  std::map<Source, Floor> floors_;  // the last message of each source whose blob was dropped
+  std::map<Source, Floor> floors_;
   std::map<Source, Stream> streams_;
   std::map<Source, BlobOffers> offers_;
   std::map<Source, Time> offered_at_;  // until those offers have had their lifetime

@@ -19,8 +19,10 @@ using blobs::Layout;
 constexpr std::string_view kPrefix = "blob-";
 constexpr std::string_view kUnfinished = ".part";
 constexpr std::string_view kTable = ".table";
-// An empty file, whose name ends in a source and its floor.
-constexpr std::string_view kFloorPrefix = "blobs-trimmed-";
+// Empty files, whose names end in a source and one of its floors. The second exists only while its
+// floor is the higher.
+constexpr std::string_view kForGoodPrefix = "blobs-trimmed-";
+constexpr std::string_view kDroppedPrefix = "blobs-displaced-";
 
 // Room is taken a piece at a time, so that another writer on the same disk is noticed in time.
 constexpr uint64_t kAllocationStepBytes = 2 * MiB;
@@ -33,10 +35,6 @@ constexpr uint64_t kUploadedChunksInFlight = 32;
 std::string name_of(const BlobId& id) {
   return fmt::format("{}{}-{}-{}-{}", kPrefix, id.source, id.ref.size, to_hex(id.ref.sha256),
                      to_hex(id.ref.table));
-}
-
-std::string floor_name(Source source, Seq floor) {
-  return fmt::format("{}{}-{}", kFloorPrefix, source, floor);
 }
 
 // Takes the next field of a name.
@@ -63,9 +61,9 @@ std::optional<BlobId> parse_name(const std::string& name) {
   return id.ref.is_valid() && name.starts_with(name_of(id)) ? std::optional(id) : std::nullopt;
 }
 
-std::optional<std::pair<Source, Seq>> parse_floor(const std::string& name) {
-  if (!name.starts_with(kFloorPrefix)) return std::nullopt;
-  std::string_view rest = std::string_view(name).substr(kFloorPrefix.size());
+std::optional<std::pair<Source, Seq>> parse_floor(std::string_view name, std::string_view prefix) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  std::string_view rest = name.substr(prefix.size());
   std::pair<Source, Seq> floor;
   const bool is_floor =
       parse_number(take_field(rest), floor.first.value) && parse_number(rest, floor.second.value);
@@ -186,18 +184,22 @@ Result<> BlobFiles::sync_folder() const {
 
 Result<BlobFiles::Inventory> BlobFiles::scan(uint64_t keep_free) const {
   std::set<BlobId> found;
-  std::map<Source, Seq> floors;
+  Inventory inventory;
   std::error_code error;
   for (std::filesystem::directory_iterator file(folder_, error), end; !error && file != end;
        file.increment(error)) {
     const std::string name = file->path().filename();
     if (const std::optional<BlobId> id = parse_name(name)) found.insert(*id);
-    if (const auto floor = parse_floor(name))
-      floors[floor->first] = std::max(floors[floor->first], floor->second);
+    for (const std::string_view prefix : {kForGoodPrefix, kDroppedPrefix}) {
+      const auto floor = parse_floor(name, prefix);
+      if (!floor) continue;
+      blobs::Floors& floors = inventory.floors[floor->first];
+      floors.dropped = std::max(floors.dropped, floor->second);
+      if (prefix == kForGoodPrefix) floors.for_good = std::max(floors.for_good, floor->second);
+    }
   }
   if (error) return fail("cannot list {}: {}", folder_.native(), error.message());
 
-  Inventory inventory{.floors = {floors.begin(), floors.end()}};
   for (const BlobId& id : found) {
     // An upload has no digests in its name until it has ended, and its publisher is gone.
     const bool is_upload = id.ref.table == Digest{};
@@ -291,10 +293,20 @@ void BlobFiles::remove(const BlobId& id) const {
 }
 
 // If this is lost, the node only asks its neighbours for some blobs in vain.
-void BlobFiles::save_floor(Source source, Seq earlier, Seq floor) const {
-  const std::string name = folder_ / floor_name(source, floor);
-  if (::rename((folder_ / floor_name(source, earlier)).c_str(), name.c_str()) != 0)
-    open_file(name, O_WRONLY | O_CREAT);
+void BlobFiles::save_floors(Source source, blobs::Floors earlier, blobs::Floors floors) const {
+  const auto path_of = [&](std::string_view prefix, Seq floor) {
+    return fmt::format("{}/{}{}-{}", folder_.native(), prefix, source, floor);
+  };
+  const auto move = [&](std::string_view prefix, Seq from, Seq to) {
+    if (::rename(path_of(prefix, from).c_str(), path_of(prefix, to).c_str()) != 0)
+      open_file(path_of(prefix, to), O_WRONLY | O_CREAT);
+  };
+  move(kForGoodPrefix, earlier.for_good, floors.for_good);
+  if (floors.dropped > floors.for_good) {
+    move(kDroppedPrefix, earlier.dropped, floors.dropped);
+  } else if (earlier.dropped > earlier.for_good) {
+    ::unlink(path_of(kDroppedPrefix, earlier.dropped).c_str());
+  }
 }
 
 blobs::BlobDisk::Write BlobFiles::write(const BlobId& id, blobs::ChunkNumber chunk,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "base/fd.h"
 #include "blobs/blob_disk.h"
@@ -14,7 +15,7 @@ class BlobFiles {
   struct Inventory {
     std::vector<blobs::FoundBlob> complete;
     std::vector<blobs::BlobId> unfinished;
-    std::vector<std::pair<Source, Seq>> floors;
+    std::map<Source, blobs::Floors> floors;
   };
   struct Opened {
     Fd file;  // for reading, or none
@@ -38,7 +39,7 @@ class BlobFiles {
   Result<> rename(const blobs::BlobId& from, const blobs::BlobId& to) const;
   Result<> commit(const blobs::BlobId& id) const;
   void remove(const blobs::BlobId& id) const;
-  void save_floor(Source source, Seq earlier, Seq floor) const;
+  void save_floors(Source source, blobs::Floors earlier, blobs::Floors floors) const;
   void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) const;
   uint64_t measure_free() const;
   blobs::BlobDisk::Write verify(const blobs::BlobId& id) const;

@@ -163,7 +163,7 @@ void BlobWorkers::collect() {
 
 Result<BlobFiles::Inventory> BlobWorkers::scan(uint64_t keep_free) {
   Result<BlobFiles::Inventory> inventory = shared_->files.scan(keep_free);
-  if (inventory) floors_.insert(inventory->floors.begin(), inventory->floors.end());
+  if (inventory) floors_ = inventory->floors;
   return inventory;
 }
 
@@ -187,10 +187,9 @@ void BlobWorkers::remove(const BlobId& id) {
   folder_->push([shared = shared_, id] { shared->files.remove(id); });
 }
 
-void BlobWorkers::save_floor(Source source, Seq floor) {
-  folder_->push([shared = shared_, source, earlier = std::exchange(floors_[source], floor), floor] {
-    shared->files.save_floor(source, earlier, floor);
-  });
+void BlobWorkers::save_floors(Source source, blobs::Floors floors) {
+  folder_->push([shared = shared_, source, earlier = std::exchange(floors_[source], floors),
+                 floors] { shared->files.save_floors(source, earlier, floors); });
 }
 
 void BlobWorkers::save_seq(const BlobId& id, Seq seq, bool is_young) {

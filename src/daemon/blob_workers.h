@@ -23,7 +23,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   void rename(const blobs::BlobId& from, const blobs::BlobId& to, Done<Result<>> done) override;
   void commit(const blobs::BlobId& id, Done<Result<>> done) override;
   void remove(const blobs::BlobId& id) override;
-  void save_floor(Source source, Seq floor) override;
+  void save_floors(Source source, blobs::Floors floors) override;
   void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) override;
   void measure_free(Done<uint64_t> done) override;
   void flush() override;
@@ -63,7 +63,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   std::shared_ptr<Queue> readers_;
   std::unique_ptr<ReaderLane> short_reads_;
   std::unique_ptr<ReaderLane> long_reads_;
-  std::map<Source, Seq> floors_;  // as the names of their files have them
+  std::map<Source, blobs::Floors> floors_;  // as the names of their files have them
 };
 
 }  // namespace toruscast

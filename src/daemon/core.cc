@@ -136,7 +136,8 @@ Result<> Core::find_blobs() {
   TRY(found);
   for (const blobs::FoundBlob& blob : found->complete) large_values().store().restore(blob);
   for (const blobs::BlobId& id : found->unfinished) large_values().store().restore_unfinished(id);
-  for (const auto& [source, seq] : found->floors) large_values().store().restore_floor(source, seq);
+  for (const auto& [source, floors] : found->floors)
+    large_values().store().restore_floors(source, floors);
   return {};
 }
 

@@ -357,18 +357,26 @@ TEST(LowDisk, PushesNoNewerOrderOutForOneThatHasGivenWay) {
   EXPECT_TRUE(torus.run(5s, [&] { return torus[4].holds(id_of(old)); }));
 }
 
-// See journal/bugs/full-disk-cost-waiting-orders.md.
-TEST(KnownIssue, AnOrderThatHasGivenWayIsFetchedAgainAfterARestart) {
+TEST(LowDisk, FetchesAnOrderThatHasGivenWayAfterRestartsOnceAReaderAsks) {
   Torus torus("3x3");
-  ASSERT_EQ(torus.publish(0, Value(4 * MiB, 1)), "");
+  const Value order(4 * MiB, 1);
+  ASSERT_EQ(torus.publish(0, order), "");
   torus.run(1s);
   squeeze(torus[4], MiB);
   torus.run(2 * kLeastRetention);
+  const auto restart_and_ask = [&] {
+    torus.kill(4);
+    torus.start(4);
+    torus.run(2s);
+    EXPECT_TRUE(torus[4].store->blobs().empty());
+    EXPECT_FALSE(torus[4].store->is_gone_for_good(Source(0), Seq(1)));
+    torus[4].store->note_message(id_of(order), Seq(1), std::nullopt, /*is_revoked=*/false);
+  };
+  restart_and_ask();
+  torus.run(2s);
   squeeze(torus[4], 100 * MiB);
-  torus.kill(4);
-  torus.start(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(torus[4].store->is_gone_for_good(Source(0), Seq(1))),
-                          "is_gone_for_good");
+  restart_and_ask();
+  EXPECT_TRUE(torus.run(5s, [&] { return torus[4].holds(id_of(order)); }));
 }
 
 TEST(LowDisk, RefusesAPublishWhoseUploadIsUnfinished) {

@@ -92,7 +92,7 @@ class Torus {
       if (files.is_committed) store.restore({blob, files.seq, 1h, files.is_young});
       if (!files.is_committed) store.restore_unfinished(blob);
     }
-    for (const auto& [source, floor] : member.disk.floors) store.restore_floor(source, floor);
+    for (const auto& [source, floor] : member.disk.floors) store.restore_floors(source, floor);
     for (size_t index = 0; index < member.logged; ++index) entries_[index](member);
     store.start([this](Source source) { return seqs_[source]; }, now);
     member.service.emplace(member.settings, store, member.disk, member.host, member);

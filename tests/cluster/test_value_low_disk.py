@@ -1,14 +1,16 @@
 """State that needs a new large order's room waits until the order's readers have had their time."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from faults import configure
 from harness import BIN, PATIENCE_S, message_line, wait_until
-from test_large_values import MIB, ValueCluster
+from test_large_values import MIB, ValueCluster, sha256
 
 LEAST_RETENTION_S = 20
 KEYS, BATCH = 1088, 16
@@ -43,6 +45,37 @@ class StateBesideANewOrder(ValueCluster):
         wait_until(lambda: not has_order(), "the order has given way")
         node.wait_delivered(0, 1 + KEYS)
         node.wait_ready()
+
+
+class OtherFilesBesideAnOrder(ValueCluster):
+    def test_the_order_is_fetched_again_after_a_restart(self):
+        node, mount = self.far, self.far.folder / "small"
+        mount.mkdir()
+        holder = self.enterContext(subprocess.Popen(
+            ["unshare", "--map-root-user", "--mount", "sh", "-ec", f"mount -t tmpfs -o size=128m none {mount}; echo; exec cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        if not holder.stdout.readline():
+            self.skipTest("this user may not mount a tmpfs")
+        disk = Path(f"/proc/{holder.pid}/root{mount}")
+
+        def start():
+            node.start(["nsenter", "--target", str(holder.pid), "--user", "--mount", "--preserve-credentials",
+                        BIN / "toruscastd"])
+            node.wait_ready()
+
+        node.stop(signal.SIGTERM)
+        configure(node, data_dir=str(mount / "data"), allow_volatile_log=True, log={"retain_bytes": 16 * MIB})
+        start()
+        order = os.urandom(24 * MIB)
+        self.controller.publish(order, "--wait", "all", "--timeout", PATIENCE_S)
+        with open(disk / "other", "wb") as other:
+            os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - 4 * MIB)
+        wait_until(lambda: not any((disk / "data").glob("blob-*")), "the order has given way")
+        node.stop(signal.SIGTERM)
+        (disk / "other").unlink()
+        start()
+        self.controller.publish(b"next")
+        self.assertEqual(self.subscribe(node, 1), [(1, sha256(order))])
 
 
 if __name__ == "__main__":
