@@ -543,3 +543,7 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - **`Cost.OfSavingTheValuesOfOneEntryIsOneRead`** counted reads by making the disk cold, and the keeper no longer reads from a cold disk. It now counts bytes: exactly one read of that entry for saving, and one for the search for deletions, which the cold disk had held back.
 - `Revoked.NoneOfItsStateIsHandedOver` demanded that a listing of only withheld keys be refused, which held the successor's orders for ever. It now demands that the listing is empty.
 - The random procedures demanded that every order up to a fence run. They now excuse one that lies after the good seq, if `apply` has named it as withheld.
+
+## Restarts of the daemon and of its host
+
+- `test_after_a_clean_reboot_the_installer_is_missed_and_awaited` and `test_an_apply_that_has_done_its_count_is_not_missed` played a reboot by restarting the processes. They now also give the daemon a new boot id, as a reboot does. What they demand is the same.

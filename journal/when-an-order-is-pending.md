@@ -29,7 +29,7 @@ The seeded test of the store found two faults in the first draft. An order whose
 | Ask systemd whether it is stopping. | It ties `apply` to one init system, and helps no `Reporter`. |
 | Save a stop only once it has lasted an hour. | This was chosen. It errs towards an alarm. |
 
-A test of that rule showed jobs waiting for a retired `apply` after a plain restart of the daemon. So a process that outlasts the restart now counts as proof that there was no reboot, and the stop then stands.
+A test of that rule showed jobs waiting for a retired `apply` after a plain restart of the daemon. So a process that outlasts the restart now counts as proof that there was no reboot, and the stop then stands. So does [an unchanged boot id](bugs/retired-apply-is-expected-back.md).
 
 ## What it costs
 

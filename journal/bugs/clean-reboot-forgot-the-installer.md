@@ -8,6 +8,6 @@
 
 **Fix.** A stop reaches the file only once the daemon has outlasted it by an hour, which is longer than systemd lets a shutdown take. The end of `--count` is saved at once. [When an order is pending](../when-an-order-is-pending.md#telling-a-shutdown-from-a-stop) has the options.
 
-**Cost.** An `apply` that is retired less than an hour before its daemon restarts shows as dead until `forget-apply`, unless another has kept running. The same holds for a `Reporter` that has left.
+**Cost.** An `apply` that is retired less than an hour before [its host or container restarts](retired-apply-is-expected-back.md) shows as dead until `forget-apply`. The same holds for a `Reporter` that has left.
 
 **Test.** `Reboots` in `tests/cluster/test_waits_across_restarts.py`, and `AStopOutlastsTheDaemonOnlyIfItWasNoPartOfAShutdown` in `tests/results/order_status_test.cc`.

@@ -6,6 +6,7 @@
 
 #include "config/log_storage.h"
 #include "config/options.h"
+#include "daemon/boot_id.h"
 #include "daemon/memory_bounds.h"
 #include "daemon/process.h"
 #include "log/level_mark.h"
@@ -102,6 +103,7 @@ Result<> Core::open() {
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   suspended_time_ = suspended_time();
   replica_.start(log(), links, std::chrono::steady_clock::now());
+  replica_.result_store().set_boot_id(read_boot_id(), std::chrono::steady_clock::now());
   clerk().reporter().delivered_unix_ns =
       std::bind_front(&DeliveryTimes::unix_ns, &log_feed_.delivery_times());
   clerk().on_giving_up = [](std::span<const NodeId> nodes, std::string_view reason) {

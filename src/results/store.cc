@@ -96,6 +96,15 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
   }
 }
 
+void ResultStore::set_boot_id(uint64_t boot_id, Time now) {
+  boot_id_ = boot_id;
+  for (auto& [name, applier] : appliers_) {
+    if (boot_id == 0 || applier.stopped_in_boot != boot_id) continue;
+    applier.stopped_in_boot.reset();
+    disconnect(name, Departure::kStopped, now);
+  }
+}
+
 void ResultStore::set_clock(Time now, WallTime wall_time) {
   clock_zero_ = wall_time - (now - Time());
   if (now < next_lasting_stop_at_) return;
@@ -136,7 +145,7 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
       applier.histories[source].joined_after = seq;
     }
   }
-  applier.had_stopped = false;
+  applier.stopped_in_boot.reset();
   if (is_known && !applier.has_greeted && applier.run == greeting.run) restore_stops(now);
   applier.note_run(greeting.run);
   applier.has_left = applier.has_spoken = false;
@@ -153,7 +162,7 @@ Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting,
 // A process has outlasted the daemon's restart, so the host has not been shut down.
 void ResultStore::restore_stops(Time now) {
   for (auto& [name, applier] : appliers_) {
-    if (std::exchange(applier.had_stopped, false)) disconnect(name, Departure::kStopped, now);
+    if (std::exchange(applier.stopped_in_boot, {})) disconnect(name, Departure::kStopped, now);
   }
 }
 
@@ -410,7 +419,7 @@ void ResultStore::disconnect(const ApplierName& name, Departure departure, Time 
 void ResultStore::note_failed_start(const ApplierName& name, Time now) {
   const auto found = appliers_.find(name);
   if (found == appliers_.end()) return;
-  const bool had_stopped = std::exchange(found->second.had_stopped, false);
+  const bool had_stopped = std::exchange(found->second.stopped_in_boot, {}).has_value();
   if (!std::exchange(found->second.has_left, false) && !had_stopped) return;
   found->second.has_unsaved_filter = found->second.is_filter_known;
   found->second.was_connected = true;
@@ -554,22 +563,24 @@ bool ResultStore::replay_incidents(Reader& in) {
 }
 
 // The record also has a stop that is not yet lasting. The next daemon does not save that again,
-// unless restore_stops() has found that there was no reboot.
-void ResultStore::write_filter(Bytes& out, const ApplierName& name, const Applier& applier) {
+// unless it has found that there was no reboot.
+void ResultStore::write_filter(Bytes& out, const ApplierName& name, const Applier& applier) const {
   Writer{out}(kFilterRecord, std::string_view(name.topic), std::string_view(name.name),
-              applier.only.keys, applier.only.prefixes, applier.has_left);
+              applier.only.keys, applier.only.prefixes, applier.has_left, boot_id_);
 }
 
 bool ResultStore::replay_filter(Reader& in) {
   ApplierName name;
   KeyFilter only;
   bool had_stopped = false;
-  in(name.topic, name.name, only.keys, only.prefixes, had_stopped);
+  uint64_t boot_id = 0;
+  in(name.topic, name.name, only.keys, only.prefixes, had_stopped, boot_id);
   const auto applier = appliers_.find(name);
   if (!in.ok() || only.bytes() > KeyFilter::kMostBytes || applier == appliers_.end()) return false;
   applier->second.only = std::move(only);
   applier->second.is_filter_known = true;
-  applier->second.had_stopped = had_stopped && !applier->second.has_left;
+  applier->second.stopped_in_boot =
+      had_stopped && !applier->second.has_left ? std::optional(boot_id) : std::nullopt;
   return true;
 }
 

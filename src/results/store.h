@@ -84,8 +84,8 @@ class ResultStore final : public RecordStore {
   // Long enough for monitoring to see it. The warning then ends without an operator.
   static constexpr Duration kWarnOfInterruptionFor = 10min;
   // A host that shuts down stops its programs just as an operator does. So a stop outlasts the
-  // daemon only once it has lasted this long, or if another program has outlasted the daemon too.
-  // systemd ends a shutdown after 30 minutes.
+  // daemon only once it has lasted this long, or if the boot id or another program has outlasted
+  // the daemon too. systemd ends a shutdown after 30 minutes.
   static constexpr Duration kStopIsLastingAfter = 1h;
 
   enum class Departure { kDied, kStopped, kLeftForGood };
@@ -104,6 +104,10 @@ class ResultStore final : public RecordStore {
   // Call it after the last replay(). Results of later messages than `delivered` are dropped: the
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
+
+  // Call it after start(). The id changes when the host or the container restarts, and is 0 if it
+  // is unknown.
+  void set_boot_id(uint64_t boot_id, Time now);
 
   // For the simulator, whose few orders would never fill kMaxResultBytes.
   void set_most_result_bytes(size_t bytes) { most_result_bytes_ = bytes; }
@@ -220,8 +224,8 @@ class ResultStore final : public RecordStore {
     bool has_spoken = false;   // It has said all that it knew when it connected.
     bool gives_order_marks = false;
     Time stop_is_lasting_at = Time::max();  // Until then the file does not say that it has left.
-    bool had_stopped =
-        false;  // shortly before this daemon started, which may have been in a reboot
+    // The boot id at a stop shortly before this daemon started, which may have been in a reboot.
+    std::optional<uint64_t> stopped_in_boot;
     std::string overdue;
     Time heard_at;
     Duration stuck_after{};
@@ -253,7 +257,7 @@ class ResultStore final : public RecordStore {
   Applier* replay_applier(Reader& in);
   void write_incidents(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_incidents(Reader& in);
-  static void write_filter(Bytes& out, const ApplierName& name, const Applier& applier);
+  void write_filter(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_filter(Reader& in);
   void restore_stops(Time now);
   WallTime wall_time_at(Time now) const { return clock_zero_ + (now - Time()); }
@@ -275,6 +279,7 @@ class ResultStore final : public RecordStore {
   std::map<ApplierName, Applier> appliers_;
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   WallTime clock_zero_;                               // when the steady clock began
+  uint64_t boot_id_ = 0;
   Time next_lasting_stop_at_ = Time::max();
   size_t most_result_bytes_ = kMaxResultBytes;
   uint64_t version_ = 0;

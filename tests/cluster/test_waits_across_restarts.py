@@ -4,9 +4,10 @@ import os
 import shutil
 import signal
 import unittest
+import uuid
 
 from faults import copy_folder, start, stop
-from harness import PATIENCE_S, known_issue, message_line, wait_until
+from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
 
@@ -185,6 +186,12 @@ class TrimmedJobs(RestartsTest):
 
 
 class Reboots(RestartsTest):
+    def boot(self):
+        boot_id = self.dir / "boot_id"
+        boot_id.write_text(f"{uuid.uuid4()}\n")
+        self.node.start(["unshare", "--map-root-user", "--mount", "sh", "-ec",
+                         'mount -n --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@"', boot_id, BIN / "toruscastd"])
+
     def test_after_a_clean_reboot_the_installer_is_missed_and_awaited(self):
         applies = self.start_installer(), self.start_other("watcher", "routes", "true"), self.start_apply()
         self.wait_for_appliers(3)
@@ -195,7 +202,7 @@ class Reboots(RestartsTest):
         stop([self.node], signal.SIGTERM)
         self.go.unlink()
         self.notes.write_text("")
-        start([self.node])
+        self.boot()
         self.start_other("watcher", "routes", "true")
         self.start_apply()
         self.launch("job", table)
@@ -204,20 +211,20 @@ class Reboots(RestartsTest):
         self.start_installer()
         self.assert_released("job")
 
-    @known_issue("is expected back")
     def test_an_apply_that_was_retired_is_not_missed_when_only_the_daemon_restarts(self):
         apply = self.start_apply()
         self.wait_for_appliers(1)
         self.end(apply)
-        stop([self.node], signal.SIGTERM)
-        start([self.node])
-        self.assertEqual(self.node.status()["appliers"], [], "it is expected back")
+        for _ in range(2):
+            stop([self.node], signal.SIGTERM)
+            start([self.node])
+            self.assertEqual(self.node.status()["appliers"], [], "it is expected back")
 
     def test_an_apply_that_has_done_its_count_is_not_missed(self):
         self.send(job("once"))
         self.assertEqual(self.apply("--count", 1).returncode, 0)
         stop([self.node], signal.SIGTERM)
-        start([self.node])
+        self.boot()
         self.assertEqual(self.node.status()["appliers"], [])
 
 

@@ -185,6 +185,25 @@ TEST_F(OrderStatus, AProgramThatOutlastsTheDaemonShowsThatAStopWasNoShutdown) {
   }
 }
 
+TEST_F(OrderStatus, AStopStandsForAsLongAsTheBootIdDoes) {
+  const auto expected_after = [this](uint64_t stop_id, std::vector<uint64_t> later_ids) {
+    store.emplace().set_boot_id(stop_id, now);
+    connect(kFirst);
+    store->disconnect(kFirst, kStopped, now);
+    for (const uint64_t id : later_ids) {
+      restart_daemon();
+      store->set_boot_id(id, now);
+    }
+    return store->status(now).size();
+  };
+  EXPECT_EQ(expected_after(7, {7}), 0);
+  EXPECT_EQ(expected_after(7, {7, 7, 7}), 0);
+  EXPECT_EQ(expected_after(7, {8}), 1);
+  EXPECT_EQ(expected_after(7, {8, 8}), 1);
+  EXPECT_EQ(expected_after(7, {0}), 1);
+  EXPECT_EQ(expected_after(0, {0}), 1);
+}
+
 TEST(HeldOrdersNote, AListThatIsCutShortPassesNoOrderThatItLeavesOut) {
   HeldOrdersNote held{Seq(1'000'000)};
   for (uint64_t seq = 10; seq <= 655'360; seq += 10) held.seqs.emplace_back(seq);
