@@ -190,7 +190,8 @@ class Reboots(RestartsTest):
         boot_id = self.dir / "boot_id"
         boot_id.write_text(f"{uuid.uuid4()}\n")
         self.node.start(["unshare", "--map-root-user", "--mount", "sh", "-ec",
-                         'mount -n --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@"', boot_id, BIN / "toruscastd"])
+                         'mount -n --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@"', boot_id,
+                         BIN / "toruscastd"])
 
     def test_after_a_clean_reboot_the_installer_is_missed_and_awaited(self):
         applies = self.start_installer(), self.start_other("watcher", "routes", "true"), self.start_apply()
