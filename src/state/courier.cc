@@ -83,6 +83,7 @@ Time Courier::step(Time now) {
   return questioned_ ? std::min(wake, now + kPause) : wake;
 }
 
+// This also checks every table against its newest stamp, so a false one shows within a second.
 void Courier::watch_progress(Time now) {
   watch_at_ = now + kWatchEvery;
   std::pair<size_t, size_t> lacking;
@@ -206,7 +207,7 @@ std::optional<ValueWanted> Courier::next_lacking(Time now) {
 
 bool Courier::is_fetching() const {
   return std::ranges::any_of(keeper_.tables(), [this](const auto& each) {
-    return !each.second.is_proven() || !keeper_.lacking(each.first).empty();
+    return each.second.may_lack_rows() || !keeper_.lacking(each.first).empty();
   });
 }
 

@@ -43,7 +43,7 @@ bool Inquiry::choose_table(Time now) {
   auto table = tables.lower_bound(source_);
   for (size_t left = tables.size(); left > 0; --left, ++table) {
     if (table == tables.end()) table = tables.begin();
-    if (now < retry_at_[table->first] || table->second.is_proven()) continue;
+    if (now < retry_at_[table->first] || !table->second.may_lack_rows()) continue;
     source_ = table->first;
     return true;
   }

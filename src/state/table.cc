@@ -7,13 +7,8 @@ namespace toruscast::state {
 namespace {
 
 // The fingerprint is the root of a Merkle tree, so that a controller need not hash its whole table
-// for each entry. A node at depth d covers the slots that start with the same d hex digits.
-constexpr uint32_t kLeafDepth = 3;
-constexpr uint32_t kDigitBits = 4;
-
-uint32_t prefix_of(const Slot& slot, uint32_t depth) {
-  return static_cast<uint32_t>(slot[0] << 8 | slot[1]) >> (16 - kDigitBits * depth);
-}
+// for each entry.
+constexpr uint32_t kDigitBits = MerkleCache::kDigitBits;
 
 Slot first_slot(uint32_t depth, uint32_t prefix) {
   const uint32_t bits = prefix << (16 - kDigitBits * depth);
@@ -29,10 +24,25 @@ class Covered {
         depth_(depth),
         prefix_(prefix) {}
 
-  bool empty() const { return row_ == end_ || prefix_of(row_->first, depth_) != prefix_; }
+  bool empty() const {
+    return row_ == end_ || MerkleCache::prefix_of(row_->first, depth_) != prefix_;
+  }
   const Slot& slot() const { return row_->first; }
   const Row& row() const { return row_->second; }
   void pop() { ++row_; }
+  uint32_t prefix() const { return prefix_; }
+  // Those that share a leaf with the first.
+  Covered first_leaf() const {
+    Covered leaf = *this;
+    leaf.depth_ = MerkleCache::kLeafDepth;
+    leaf.prefix_ = MerkleCache::prefix_of(slot(), leaf.depth_);
+    return leaf;
+  }
+  Covered none() const {
+    Covered none = *this;
+    none.row_ = end_;
+    return none;
+  }
 
  private:
   Rows::const_iterator row_;
@@ -43,6 +53,7 @@ class Covered {
 
 // Where both have a row for one slot, that of `news` counts.
 Digest leaf_digest(Covered known, Covered news) {
+  if (known.empty() && news.empty()) return {};
   Bytes bytes;
   bytes.reserve(512);  // enough for a leaf of a table of usual size
   while (!known.empty() || !news.empty()) {
@@ -55,6 +66,25 @@ Digest leaf_digest(Covered known, Covered news) {
   return bytes.empty() ? Digest{} : sha256(bytes);
 }
 
+Digest inner_digest(const MerkleCache::Children& children) {
+  if (children == MerkleCache::Children{}) return {};
+  return sha256({reinterpret_cast<const uint8_t*>(&children), sizeof children});
+}
+
+// Of a node just above the leaves, unless it has more than a few rows. Most of those nodes have one
+// or two in a small table, and to remember their children would take more memory than the rows.
+std::optional<Digest> sparse_digest(Covered rows) {
+  constexpr int kMostRows = 4;
+  MerkleCache::Children children{};
+  for (int count = 0; !rows.empty(); rows.pop()) {
+    if (++count > kMostRows) return std::nullopt;
+    const Covered leaf = rows.first_leaf();
+    Digest& digest = children[leaf.prefix() % children.size()];
+    if (digest == Digest()) digest = leaf_digest(leaf, leaf.none());
+  }
+  return inner_digest(children);
+}
+
 std::optional<std::string> cached(std::string_view key) {
   return key.size() <= kMaxCachedKeyBytes ? std::optional<std::string>(key) : std::nullopt;
 }
@@ -62,6 +92,7 @@ std::optional<std::string> cached(std::string_view key) {
 }  // namespace
 
 void Table::apply(const Entry& entry, const OnChange& on_change) {
+  bool follows_proof = follows_proof_ && entry.index() == at_ + 1;
   if (entry.index() > at_) {
     // The entries that it has not been shown may have deleted keys that it never had.
     if (entry.index() > at_ + 1) {
@@ -70,21 +101,35 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
     }
     at_ = entry.index();
     const Seq before = std::exchange(last_seq_, entry.header().last_seq());
-    Stamp stamp = decode_stamp(entry.stamp());
-    stamp_.fingerprint = stamp.fingerprint;
-    stamp_.dropped = std::move(stamp.dropped);
-    stamp_.approval_roots = std::move(stamp.approval_roots);
-    version_at_ = entry.header().manifest;
-    manifest_ = stamp.chosen_under(entry.header().manifest);
-    keep_only(std::move(stamp.topics), on_change);
+    follows_proof &= take_stamp(entry, on_change);
     note_restored_topics(last_seq_ > before);
   }
-  if (!entry.has_topic([&](std::string_view topic) { return keeps(topic, entry.index()); })) return;
-  Seq seq = entry.header().first_seq;
-  for (const StoredMessage& message : entry.messages()) {
-    put({entry.index(), seq, message}, true, on_change);
-    ++seq;
+  if (entry.has_topic([&](std::string_view topic) { return keeps(topic, entry.index()); })) {
+    Seq seq = entry.header().first_seq;
+    for (const StoredMessage& message : entry.messages()) {
+      put({entry.index(), seq, message}, true, on_change);
+      ++seq;
+    }
   }
+  follows_proof_ = follows_proof;
+}
+
+// True if it differs from the one before in no more than its fingerprint, as nearly all do.
+bool Table::take_stamp(const Entry& entry, const OnChange& on_change) {
+  const ByteSpan bytes = entry.stamp();
+  const ByteSpan tail = bytes.subspan(std::min(bytes.size(), sizeof(Digest)));
+  const bool is_alike = !stamp_tail_.empty() && std::ranges::equal(tail, stamp_tail_);
+  if (is_alike) {
+    copy_bytes(bytes.first(sizeof(Digest)), stamp_.fingerprint.data());
+  } else {
+    Stamp stamp = decode_stamp(bytes);
+    keep_only(stamp.topics, on_change);
+    stamp_ = std::move(stamp);
+    stamp_tail_.assign(tail.begin(), topics().empty() ? tail.begin() : tail.end());
+  }
+  version_at_ = entry.header().manifest;
+  manifest_ = stamp_.chosen_under(version_at_);
+  return is_alike;
 }
 
 // An attacker can leave a topic out of one stamp, and then keep it from the old entry again. Its
@@ -181,11 +226,9 @@ void Table::unlist(const Slot& slot, const Row& row) {
 }
 
 void Table::forget_digests(const Slot& slot) {
-  for (uint32_t depth = 0; depth < kLeafDepth; ++depth) {
-    const auto node = digests_.find({depth, prefix_of(slot, depth)});
-    if (node != digests_.end())
-      node->second[prefix_of(slot, depth + 1) % node->second.size()].reset();
-  }
+  digests_.invalidate(slot);
+  ++unhashed_changes_;
+  follows_proof_ = false;
 }
 
 void Table::note_unreadable(const Slot& slot, const OnChange& on_change) {
@@ -201,6 +244,7 @@ void Table::note_unreadable(const Slot& slot, const OnChange& on_change) {
 void Table::keep_only(Topics topics, const OnChange& on_change) {
   if (topics == stamp_.topics) return;
   stamp_.topics = std::move(topics);
+  stamp_tail_.clear();
   for (auto& [topic, keys] : by_seq_) {
     while (!keys.empty()) {
       const auto oldest = rows_.find(keys.begin()->second);
@@ -237,6 +281,20 @@ bool Table::keeps(std::string_view topic, Index index) const {
   return kept != topics().end() && index >= kept->second;
 }
 
+Digest Table::fingerprint() const {
+  if (!digests_.is_fresh(0, 0)) {
+    digests_.root() = subtree_digest(0, 0, {});
+    digests_.set_fresh(0, 0);
+    unhashed_changes_ = 0;
+  }
+  return digests_.root();
+}
+
+bool Table::is_proven() const {
+  const bool has_fingerprint = fingerprint() == stamp_.fingerprint;
+  return follows_proof_ = topics().empty() || (rows_.size() <= max_keys_ && has_fingerprint);
+}
+
 bool Table::would_be_proven_by(const Rows& news) const {
   const size_t added =
       std::ranges::count_if(news, [this](const auto& row) { return !rows_.contains(row.first); });
@@ -248,21 +306,27 @@ bool Table::would_be_proven_by(const Rows& news) const {
 
 // As it would be with `news` in the table. Only digests that do not depend on `news` are kept.
 Digest Table::subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) const {
-  const Covered known(rows_, depth, prefix);
   const Covered offered(news, depth, prefix);
-  if (known.empty() && offered.empty()) return {};
-  if (depth == kLeafDepth) return leaf_digest(known, offered);
+  if (depth == MerkleCache::kLeafDepth) return leaf_digest({rows_, depth, prefix}, offered);
+  if (!digests_.has(depth, prefix) && offered.empty()) {
+    const Covered known(rows_, depth, prefix);
+    if (known.empty()) return {};
+    const auto digest = depth + 1 == MerkleCache::kLeafDepth ? sparse_digest(known) : std::nullopt;
+    if (digest) return *digest;
+  }
 
-  Children& children = digests_[{depth, prefix}];
-  std::array<uint8_t, sizeof(Digest) << kDigitBits> bytes;
+  MerkleCache::Children& cached = digests_.children(depth, prefix);
+  MerkleCache::Children children = cached;
   for (uint32_t digit = 0; digit < children.size(); ++digit) {
     const uint32_t child = prefix << kDigitBits | digit;
     const bool has_news = !offered.empty() && !Covered(news, depth + 1, child).empty();
-    if (!has_news && !children[digit]) children[digit] = subtree_digest(depth + 1, child, news);
-    const Digest digest = has_news ? subtree_digest(depth + 1, child, news) : *children[digit];
-    std::ranges::copy(digest, &bytes[digit * sizeof(Digest)]);
+    if (!has_news && digests_.is_fresh(depth + 1, child)) continue;
+    children[digit] = subtree_digest(depth + 1, child, news);
+    if (has_news) continue;
+    cached[digit] = children[digit];
+    digests_.set_fresh(depth + 1, child);
   }
-  return bytes == decltype(bytes){} ? Digest{} : sha256(bytes);  // `news` may remove all its rows
+  return inner_digest(children);
 }
 
 void append_row(Bytes& out, const Slot& slot, const Row& row) {

@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "state/approval_index.h"
+#include "state/merkle_cache.h"
 #include "state/tombstones.h"
 #include "wire/stamp.h"
 
@@ -102,19 +103,24 @@ class Table {
   // No later entry has changed the topic's rows.
   Index last_change(std::string_view topic) const;
   // It hashes only the paths to the rows that have changed since the last call.
-  Digest fingerprint() const { return subtree_digest(0, 0, {}); }
+  Digest fingerprint() const;
   // Whether these are exactly the rows that the controller had at().
-  bool is_proven() const {
-    return topics().empty() || (rows_.size() <= max_keys_ && fingerprint() == stamp_.fingerprint);
-  }
+  bool is_proven() const;
+  // Whether it was proven when that was last checked, and has since taken only a few changes, from
+  // the very next entries. It then lacks nothing, and only a false stamp can leave it unproven.
+  // This hashes nothing, and no answer to a reader may rest on it.
+  bool follows_proof() const { return follows_proof_ && unhashed_changes_ < kMostUnhashedChanges; }
+  // For those who only look for something to fetch. A false stamp shows at the next is_proven().
+  bool may_lack_rows() const { return !follows_proof() && !is_proven(); }
   // Whether it would be proven after putting these rows, each of which is news. The cost
   // depends on them, and not on the size of the table.
   bool would_be_proven_by(const Rows& news) const;
 
  private:
-  // The digests of a node's children in the Merkle tree, as far as they are up to date.
-  using Children = std::array<std::optional<Digest>, 16>;
+  // This bounds the work of one check, and lets busy keys and the top of the tree share a hash.
+  static constexpr uint32_t kMostUnhashedChanges = 48;
 
+  bool take_stamp(const Entry& entry, const OnChange& on_change);
   bool keeps(std::string_view topic, Index index) const;
   void note_restored_topics(bool has_new_seqs);
   void erase(Rows::iterator row, const OnChange& on_change);
@@ -129,7 +135,10 @@ class Table {
   Seq last_seq_;
   ManifestVersion manifest_ = kFirstManifest;
   ManifestVersion version_at_;  // that of the newest entry
+  mutable uint32_t unhashed_changes_ = 0;
+  mutable bool follows_proof_ = false;
   Stamp stamp_;
+  Bytes stamp_tail_;  // What follows the fingerprint in its encoding. Empty if that is not known.
   ApprovalIndex approvals_;
   Rows rows_;
   Tombstones tombstones_;
@@ -137,8 +146,7 @@ class Table {
   bool has_loss_without_seq_ = false;  // See note_restored_topics().
   // The same rows again, for each topic in the order of their seqs.
   std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
-  // The inner nodes of the fingerprint's Merkle tree, by depth and prefix.
-  mutable std::map<std::pair<uint32_t, uint32_t>, Children> digests_;
+  mutable MerkleCache digests_;
 };
 
 void append_row(Bytes& out, const Slot& slot, const Row& row);

@@ -6,6 +6,7 @@ namespace toruscast::state {
 
 Slot slot_of(std::string_view topic, std::string_view key) {
   Bytes bytes;
+  bytes.reserve(2 * sizeof(uint32_t) + topic.size() + key.size());
   Writer{bytes}(topic, key);
   return sha256(bytes);
 }

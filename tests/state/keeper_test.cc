@@ -201,6 +201,45 @@ TEST(Keeper, APowerCutAtAnyWriteLosesNothingThatWasDelivered) {
   }
 }
 
+// The table passes through every density, and is asked after any number of changes.
+TEST(Table, HasThePlainFingerprintHoweverSeldomItIsAsked) {
+  std::mt19937_64 random(1);
+  Table table;
+  table.keep_only({{"routes", Index(1)}});
+  Seq seq;
+  for (int look = 0; look < 60; ++look) {
+    for (uint64_t left = random() % 200; left > 0; --left) {
+      const std::string key = std::to_string(random() % 1500);
+      const Change change{.is_deletion = random() % 60 < uint64_t(look)};
+      table.put({Index(1), ++seq, {.topic = "routes", .key = key, .change = change}}, true);
+    }
+    ASSERT_EQ(table.fingerprint(), plain_fingerprint(table.rows())) << look;
+  }
+}
+
+TEST(Keeper, ChecksAStampWhenItIsAskedAndAtLeastOnceASecond) {
+  for (const bool is_asked : {false, true}) {
+    Author author;
+    Holder node;
+    Void outside;
+    Courier courier(kOnARing, *node.keeper, outside);
+    for (const char* key : {"a", "b", "c"})
+      ASSERT_TRUE(node.deliver(author.publish("routes", key, "1")));
+    courier.step(node.now);
+    Bytes body;
+    append_stamp(body, encode_stamp({node.table().topics(), sha256(as_bytes("of no table"))}));
+    const Header header = header_after(kKeeping, author.last.get(), Incarnation(1));
+    ASSERT_TRUE(node.deliver(Entry::seal(header, body, {}, Unsigned())));
+    ASSERT_TRUE(node.table().follows_proof());
+    if (is_asked) {
+      EXPECT_FALSE(node.table().is_proven());
+    } else {
+      courier.step(node.now + 1s);
+    }
+    EXPECT_TRUE(courier.is_fetching());
+  }
+}
+
 TEST(Keeper, AKeyThatChangesEverySecondIsNeverWritten) {
   Author author;
   Holder node;
