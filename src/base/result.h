@@ -15,7 +15,8 @@ template <class T = void>
 using Result = tl::expected<T, std::string>;
 
 template <class... Args>
-tl::unexpected<std::string> fail(fmt::format_string<Args...> format, Args&&... args) {
+[[gnu::cold, gnu::noinline]] tl::unexpected<std::string> fail(fmt::format_string<Args...> format,
+                                                              Args&&... args) {
   return tl::unexpected(fmt::format(format, std::forward<Args>(args)...));
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/working_set.h"
 
 namespace toruscast {
 
@@ -27,6 +28,12 @@ class SourceMap {
     T* value = find(source);
     return value ? *value : add(source);
   }
+
+  void prefetch(Source source) const {
+    if (const T* value = find(source)) toruscast::prefetch(*value);
+  }
+  // Adds the hash table, and none of the values.
+  void add_to(WorkingSet& set) const { set.add(slots_); }
 
   // Pairs of a source and its value, in the order of the sources.
   auto begin() { return values_.begin(); }

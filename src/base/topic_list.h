@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <numeric>
+#include <span>
 #include <string>
 #include <vector>
+
+#include "base/prefetch.h"
 
 namespace toruscast {
 
@@ -32,6 +35,13 @@ class TopicList {
   iterator end() const { return topics_.end(); }
   bool empty() const { return topics_.empty(); }
   const std::string& front() const { return topics_.front(); }
+
+  // It asks for all of a short list, and for the start of a long one.
+  void prefetch() const {
+    constexpr size_t kMostTopics = 8;
+    prefetch_elements(std::span(topics_).first(std::min(topics_.size(), kMostTopics)));
+    prefetch_elements(std::span(sorted_).first(std::min(sorted_.size(), kMostTopics)));
+  }
 
  private:
   std::string_view name(uint32_t place) const { return topics_[place]; }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "base/working_set.h"
 
 namespace toruscast {
 
@@ -90,6 +91,11 @@ class Agenda {
       return !item->is_listed_;
     });
     return wake_at;
+  }
+
+  void add_to(WorkingSet& set) const {
+    set.add(listed_.data(), listed_.capacity() * sizeof(Item*));
+    for (const Item& item : items_) set.add(item);
   }
 
  private:

@@ -1,6 +1,7 @@
 // Fills the holes in one source's history, beside the live stream and without holding it up.
 #pragma once
 
+#include "base/prefetch.h"
 #include "broadcast/context.h"
 #include "fetch/chain_walk.h"
 #include "fetch/fetcher.h"
@@ -28,6 +29,8 @@ class Backfill {
   bool is_busy() const;
   // For an operator. False unless most neighbours lack the same entry, and have long done so.
   bool give_up_shared_hole();
+
+  void prefetch() const { prefetch_elements(neighbours_); }
 
  private:
   struct Neighbour {

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "wire/frames.h"
 
 namespace toruscast {
@@ -57,6 +58,10 @@ class ChildProgress {
   void retract(Index from);
   bool owes_retraction() const { return retract_from_ != kNoRetraction; }
   Index take_retraction() { return std::exchange(retract_from_, kNoRetraction); }
+
+  void prefetch() const {
+    toruscast::prefetch(sent_.data(), std::min(sent_.size() + 1, sent_.capacity()) * sizeof(Sent));
+  }
 
  private:
   struct Sent {

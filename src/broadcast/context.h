@@ -65,7 +65,8 @@ struct Context {
     return entry;
   }
 
-  Settings settings;  // only Node::adopt() changes them
+  Settings settings;                                      // only Node::adopt() changes them
+  size_t least_lane_bytes = settings.least_lane_bytes();  // It follows the settings.
   Store& store;
   LinkScheduler links;
   const Quorum* quorum = nullptr;  // set before the first step

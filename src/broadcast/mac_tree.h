@@ -13,6 +13,8 @@ namespace toruscast {
 // that has a good MAC from neither tree checks the signature.
 class MacTree {
  public:
+  static constexpr size_t kTableBytes = kWindowEntries / 2 * sizeof(ReceivedMacs);
+
   // The children's windows in `relay` tell how far each neighbour has decided.
   MacTree(Context& context, const Controller& controller, const Relay& relay);
 
@@ -41,7 +43,7 @@ class MacTree {
   // At the controller, for each node in the second tree's preorder: its place in the first's.
   std::vector<uint32_t> places_;
   // Half a window is enough, since a node that is further behind checks few signatures anyway.
-  std::array<ReceivedMacs, kWindowEntries / 2> own_{};
+  std::array<ReceivedMacs, kTableBytes / sizeof(ReceivedMacs)> own_{};
 };
 
 }  // namespace toruscast

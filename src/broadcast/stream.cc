@@ -13,7 +13,7 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       controller_(controller),
       source_(controller.source),
       restarted_at_(controller.restarted_at),
-      own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
+      own_(context, source(), kOwnFamily, controller.node, context.least_lane_bytes),
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
@@ -22,12 +22,12 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       pull_server_(context, source()),
       heads_(context.settings),
       gaps_(context, controller, own_, heads_),
-      macs_(context, controller, own_.relay()),
       puller_(context, source(), own_, spares_, heads_),
       run_(source(), next()),
       bulk_sender_(context, source(), own_, run_),
       bulk_(context, controller, own_, spares_, heads_, bulk_sender_, run_),
-      backfill_(context, source(), routes(), is_own()) {
+      backfill_(context, source(), routes(), is_own()),
+      macs_(context, controller, own_.relay()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
   stir();
@@ -56,18 +56,26 @@ void Stream::link_down(Port port) {
   stir();
 }
 
-// At the first frame that will make for a step.
 void Stream::prefetch() const {
-  if (agenda_.need() != Agenda::Need::kNothing) return;
-  toruscast::prefetch(this, &heads_);
+  toruscast::prefetch(this, sizeof *this - MacTree::kTableBytes);
   own_.tally().prefetch();
+  for (Port port : context_.ports) own_.relay().child(port).prefetch();
   toruscast::prefetch(controller_);
-  if (previous_) toruscast::prefetch(*previous_);
   context_.store.prefetch(source_);
 }
 
+// The steps of one decision read these one after another.
+void Stream::prefetch_for_decision() {
+  if (previous_) toruscast::prefetch(*previous_);
+  if (const EntryPtr& entry = run_.find(next())) entry->prefetch();
+  toruscast::prefetch(macs_.mac_for(next()));
+  prefetch_elements(controller_.keys);
+  controller_.topics.prefetch();
+  context_.recent_votes.prefetch(source_);
+  context_.store.prefetch_for_append(source_);
+}
+
 void Stream::receive(Port port, const Copy& copy) {
-  if (copy.index >= next()) prefetch();
   // planted: families-share-a-tally
   ++context_.port_status[port.value].copies;
   const bool is_counted =
@@ -194,6 +202,7 @@ EntryPtr Stream::decide() {
   yields_ = waits_for_disk_ = false;
   if (!own_.tally().may_decide() && spares_.active().empty() && !bulk_.has_entries())
     return nullptr;
+  prefetch_for_decision();
   waits_for_disk_ = context_.store.congested(source());
   if (waits_for_disk_) {
     lag_balancer_.note_wait_for_disk();

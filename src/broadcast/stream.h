@@ -51,6 +51,10 @@ class Stream final : public Flow {
   // Whether that neighbour and this node speak of the stream. See Context::shares().
   bool is_shared_with(Port port) const { return context_.adopted[port.value] >= restarted_at_; }
 
+  // Hints that it is about to get frames or a step; and a review.
+  void prefetch() const;
+  void prefetch_for_review() const { backfill_.prefetch(); }
+
   void link_down(Port port);
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Retract& retract);
@@ -123,7 +127,7 @@ class Stream final : public Flow {
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
   void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
-  void prefetch() const;
+  void prefetch_for_decision();
   void reconsider();
   EntryPtr decide_by(TreeFamily& family);
   EntryPtr decide_in_bulk();
@@ -156,7 +160,6 @@ class Stream final : public Flow {
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
-  // Every entry touches the members from here to `heads_`, so prefetch() asks for them.
   Context& context_;
   Agenda::Item& agenda_;
   const Controller& controller_;
@@ -197,7 +200,6 @@ class Stream final : public Flow {
   PullServer pull_server_;
   HeadTracker heads_;
   GapPolicy gaps_;
-  MacTree macs_;
   Puller puller_;
   EntryRun run_;
   BulkSender bulk_sender_;
@@ -213,6 +215,7 @@ class Stream final : public Flow {
   std::string alarm_;
   // A family's entry at next(), if it is.
   std::optional<std::pair<const TreeFamily*, Digest>> of_another_history_;
+  MacTree macs_;  // It comes last, because prefetch() leaves out the table at its end.
 };
 
 }  // namespace toruscast

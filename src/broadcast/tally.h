@@ -97,7 +97,7 @@ class Tally {
 
   // The places of the next entry's votes.
   void prefetch() const {
-    toruscast::prefetch(votes_.data(), votes_.data() + std::min(votes_.capacity(), kMaxLinks));
+    toruscast::prefetch(votes_.data(), std::min(votes_.capacity(), kMaxLinks) * sizeof(Vote));
   }
   bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;

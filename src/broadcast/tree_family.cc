@@ -152,7 +152,7 @@ void TreeFamily::pass_gap(Index next) {
 }
 
 size_t TreeFamily::offered_lane_bytes() const {
-  return vote_stride_ > 0 ? std::min(tally_.lane_bytes(), context_.settings.least_lane_bytes())
+  return vote_stride_ > 0 ? std::min(tally_.lane_bytes(), context_.least_lane_bytes)
                           : tally_.lane_bytes();
 }
 

@@ -194,6 +194,13 @@ Time ClientServer::serve(Time now) {
   return wake;
 }
 
+void ClientServer::add_to(WorkingSet& set) const {
+  constexpr size_t kMostSessions = 8;
+  if (sessions_.size() > kMostSessions) return;
+  set.add(sessions_);
+  for (const auto& session : sessions_) set.add(session);
+}
+
 void ClientServer::take_last_reports(Time now) {
   for (const auto& session : sessions_) {
     if (session->socket().gone())

@@ -36,6 +36,9 @@ class ClientServer {
   // Before the node goes away: answers every publish that it has admitted.
   void settle_publishes(std::string_view reason);
 
+  // Adds the sessions, unless there are many.
+  void add_to(WorkingSet& set) const;
+
  private:
   struct Listener {
     OwnedFile file;

@@ -30,6 +30,10 @@ using std::chrono::steady_clock;
 constexpr Duration kLongestSleep = 1s;
 // Shorter than the longest sleep, so that an idle node checks each time it wakes.
 constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
+// Few of the objects that a turn uses ever move.
+constexpr Duration kListWorkingSetEvery = 2s;
+// About as deep as the calls of a turn go.
+constexpr size_t kUsualStackBytes = 4 * KiB;
 // A stop waits this long for a reload.
 constexpr auto kReloadPatience = 1s;
 
@@ -91,6 +95,7 @@ class Daemon {
         interrupt(steady_clock::now());
       } else if (phase_ == Phase::kRead) {
         urgent_events_ = rest();
+        working_set_.prefetch();
         if (urgent_events_ > 0) continue;
         loop_.poll(wake_);
         phase_ = Phase::kStep;
@@ -185,11 +190,25 @@ class Daemon {
       pacer_.note_core_waits(take_core_waits(), now);
       ask_for_time_slice(time_slice_for(core_.settings(), pacer_.long_interval()));
     }
+    if (now >= next_working_set_) list_working_set(now);
     news_.report(core_.replica(), now);
     const Time watchdog = supervisor_.step(core_.replica(), now);
     if (core_.replica().has_new_damage()) wake_ = now;  // so that its repair begins at once
     wake_ = std::min({wake_, clients, watchdog, now + kLongestSleep});
     return {};
+  }
+
+  // It is in the order in which a turn first needs the parts.
+  void list_working_set(Time now) {
+    next_working_set_ = now + kListWorkingSetEvery;
+    working_set_.clear();
+    working_set_.add(*this);
+    working_set_.add(static_cast<const char*>(__builtin_frame_address(0)) - kUsualStackBytes,
+                     kUsualStackBytes);
+    loop_.add_to(working_set_);
+    core_.mesh().add_to(working_set_);
+    core_.replica().add_to(working_set_);
+    clients_.add_to(working_set_);
   }
 
   // The thread starts with the first chore.
@@ -261,6 +280,8 @@ class Daemon {
     return {};
   }
 
+  WorkingSet working_set_;
+  Time next_working_set_;
   EventLoop loop_;
   Core core_;
   Standby standby_;

@@ -155,8 +155,7 @@ size_t Subscription::queue_messages(const Entry& entry, const LogFeed& log_feed,
            is_state(message.topic);
   };
   // Each message is found from the one before, so the walk would wait for memory at every step.
-  if (with_data_ && !topics_ && seq >= position.next)
-    prefetch(entry.body().data(), entry.body().data() + entry.body().size());
+  if (with_data_ && !topics_ && seq >= position.next) prefetch_elements(entry.body());
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
     if (seq >= position.next && wants(message.topic) && !is_hidden(message)) {

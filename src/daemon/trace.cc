@@ -55,6 +55,7 @@ class TracedMesh final : public Mesh, private LinkListener {
   }
   Duration path_round_trip(Port port) const override { return mesh_->path_round_trip(port); }
   LinkStatus status(Port port) const override { return mesh_->status(port); }
+  void add_to(WorkingSet& set) const override { mesh_->add_to(set); }
 
  private:
   void link_up(Port port) override { listener_->link_up(port); }

@@ -44,6 +44,9 @@ class BacklogShares {
     return total_bytes + own / 2 >= kLogBacklogBytes;
   }
 
+  void prefetch(Source source) const { waiting_.prefetch(source); }
+  void add_to(WorkingSet& set) const { waiting_.add_to(set); }
+
  private:
   struct Waiting {
     size_t pending = 0;

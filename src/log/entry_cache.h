@@ -80,6 +80,9 @@ class EntryCache {
     return cached.index == index ? cached.entry : nullptr;
   }
 
+  void prefetch(Source source) const { by_source_.prefetch(source); }
+  void add_to(WorkingSet& set) const { by_source_.add_to(set); }
+
   static size_t cost(const Entry& entry) { return entry.bytes().size() + kRecordOverheadBytes; }
 
  private:

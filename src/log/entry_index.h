@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/prefetch.h"
 #include "log/paged_runs.h"
 
 namespace toruscast {
@@ -70,6 +71,12 @@ class EntryIndex {
   std::optional<Location> missing_page(Seq seq) const;
   // False if it is not a page of this index. It may take the place of the page loaded longest ago.
   bool load(const IndexPage& page, Location location);
+
+  // Asks for what add() reads of the newest entries.
+  void prefetch() const {
+    if (!runs_.empty()) toruscast::prefetch(runs_.back());
+    paged_.prefetch();
+  }
 
   size_t slots_in_memory() const;
   size_t bytes_in_memory() const;

@@ -8,6 +8,7 @@
 
 #include "base/source_rate.h"
 #include "base/time.h"
+#include "base/working_set.h"
 #include "log/disk.h"
 #include "ports/store.h"
 
@@ -250,6 +251,7 @@ class Log : public Store {
   virtual uint64_t least_history_bytes() const = 0;
   // What commits have written since the log was opened, with their padding.
   virtual uint64_t committed_bytes() const = 0;
+  virtual void add_to(WorkingSet& set) const = 0;
 };
 
 }  // namespace toruscast

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "log/payloads.h"
 
 namespace toruscast {
@@ -42,6 +43,9 @@ class PagedRuns {
   std::vector<PlacedRun> touching(SegmentNumber segment) const;
 
   size_t bytes_in_memory() const;
+  void prefetch() const {
+    if (!blocks_.empty()) toruscast::prefetch(blocks_.back());
+  }
 
  private:
   struct Delta {

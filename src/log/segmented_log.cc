@@ -225,6 +225,20 @@ bool SegmentedLog::lacks_all_from(Cursor cursor) const {
          !from.has_open_hole_between(cursor.next, from.next());
 }
 
+void SegmentedLog::prefetch_for_append(Source source) const {
+  cache_.prefetch(source);
+  backlog_.prefetch(source);
+  stream(source).held().prefetch();
+}
+
+void SegmentedLog::add_to(WorkingSet& set) const {
+  set.add(*this);
+  if (!segments_.empty()) set.add(segments_.back());
+  streams_.add_to(set);
+  cache_.add_to(set);
+  backlog_.add_to(set);
+}
+
 void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());

@@ -59,7 +59,9 @@ class SegmentedLog final : public Log {
 
   IdHistory& id_history(Source source) override { return ids_.history(source); }
 
-  void prefetch(Source source) const override { toruscast::prefetch(stream(source)); }
+  void prefetch(Source source) const override { streams_.prefetch(source); }
+  void prefetch_for_append(Source source) const override;
+  void add_to(WorkingSet& set) const override;
 
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }

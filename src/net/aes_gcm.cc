@@ -106,6 +106,8 @@ class IpsecMbGcm final : public AesGcm {
     return crypto_verify_16(tag.data(), &text[size]) == 0;
   }
 
+  void add_to(WorkingSet& set) const override { set.add(*this); }
+
  private:
   const GcmFunctions functions_;
   gcm_context_data state_{};

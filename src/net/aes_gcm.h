@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/working_set.h"
 
 namespace toruscast {
 
@@ -27,6 +28,8 @@ class AesGcm {
   // it returns false, and what it wrote must not be used.
   [[nodiscard]] virtual bool decrypt(const Nonce& nonce, ByteSpan associated, ByteSpan text,
                                      uint8_t* plain) = 0;
+
+  virtual void add_to(WorkingSet& set) const { set.add(*this); }
 };
 
 }  // namespace toruscast

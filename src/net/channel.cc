@@ -175,6 +175,7 @@ void Channel::finish_connecting() {
 
 void Channel::read() {
   auto& buffer = scratch().ciphertext;
+  tls_.prefetch();  // A link that brings frames is nearly always written in the same turn.
   while (is_open() && !connecting_ && has_share()) {
     const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (count == 0) return close("the other end closed the connection");
@@ -215,6 +216,12 @@ void Channel::pass_on(ByteSpan plain) {
 void Channel::release_memory() {
   tls_.release_memory();
   decoder_.release_memory();
+}
+
+void Channel::add_to(WorkingSet& set) const {
+  if (!is_open()) return;
+  loop_.add_to(set, socket_.get());
+  tls_.add_to(set);
 }
 
 void Channel::close(std::string reason) {

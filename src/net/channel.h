@@ -65,6 +65,8 @@ class Channel {
   void read();
   // Frees buffers that a busy spell has grown.
   void release_memory();
+  // Adds what it points to, and not the channel itself.
+  void add_to(WorkingSet& set) const;
 
   // See Links::path_round_trip().
   Duration path_round_trip() const { return least_round_trip(socket_.get()); }

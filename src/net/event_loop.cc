@@ -94,6 +94,15 @@ void EventLoop::set_urgent(int fd, bool urgent) {
   if (urgent) parts_->urgent.push_back({fd});
 }
 
+void EventLoop::add_to(WorkingSet& set) const {
+  set.add_all(parts_, parts_->urgent);
+  set.add(parts_->ready.front());
+}
+
+void EventLoop::add_to(WorkingSet& set, int fd) const {
+  set.add_all(parts_->watches[fd], parts_->watches[fd].handler);
+}
+
 // The set changes all the time, which costs ppoll nothing and would cost epoll a system call.
 size_t EventLoop::poll_urgent(Duration time) {
   static_assert(EPOLLIN == POLLIN && EPOLLOUT == POLLOUT && EPOLLHUP == POLLHUP &&

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "base/working_set.h"
 
 namespace toruscast {
 
@@ -27,6 +28,10 @@ class EventLoop {
   // Returns how many were ready, which is none if the time ran out first.
   size_t poll_urgent(Duration time);
   void set_urgent(int fd, bool urgent);
+
+  // The second adds what the loop has for one descriptor that it watches.
+  void add_to(WorkingSet& set) const;
+  void add_to(WorkingSet& set, int fd) const;
 
  private:
   struct Parts;

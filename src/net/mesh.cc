@@ -165,6 +165,15 @@ class TlsMesh final : public Mesh {
     return status;
   }
 
+  void add_to(WorkingSet& set) const override {
+    set.add_all(*this, links_);
+    for (const Link& link : links_) {
+      if (!link.current) continue;
+      set.add(*link.current);
+      link.current->channel->add_to(set);
+    }
+  }
+
   void set_urgent(PortSet ports) override {
     for (size_t port = 0; port < links_.size(); ++port) {
       if (Connection* up = links_[port].current)

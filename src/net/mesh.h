@@ -69,6 +69,7 @@ class Mesh : public Links {
   // release that lacks the options' level.
   virtual Result<> adopt(const MeshOptions& options, PortSet cut_off) = 0;
   virtual LinkStatus status(Port port) const = 0;
+  virtual void add_to(WorkingSet& set) const = 0;
 };
 
 }  // namespace toruscast

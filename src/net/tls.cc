@@ -176,6 +176,11 @@ void TlsSession::mark_sent(size_t count) {
   writer_.mark_sent(count - part);
 }
 
+void TlsSession::add_to(WorkingSet& set) const {
+  writer_.add_to(set);
+  if (reader_) reader_->add_to(set);
+}
+
 void TlsSession::release_memory() {
   handshake_output_.shrink_to_fit();
   writer_.release_memory();

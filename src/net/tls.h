@@ -55,6 +55,8 @@ class TlsSession {
   void take_back(TlsWriter& borrower) { writer_.take_back(borrower); }
 
   void release_memory();
+  void add_to(WorkingSet& set) const;
+  void prefetch() const { writer_.prefetch(); }
 
  private:
   friend class TlsContext;

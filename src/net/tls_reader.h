@@ -27,6 +27,7 @@ class TlsReader {
   std::optional<tls::Alert> alert() const { return alert_; }
 
   void release_memory() { partial_record_.shrink_to_fit(); }
+  void add_to(WorkingSet& set) const { key_.add_to(set); }
 
  private:
   Result<> check_header(const uint8_t* header);

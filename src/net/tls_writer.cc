@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kRecordsPerKey = 1 << 22;
 // No record is begun in less room than this, so any control record fits.
 constexpr size_t kLeastRoom = 256;
+// About what a turn sends on a link that carries only votes.
+constexpr size_t kUsualBatchBytes = 512;
 // Enough for all that the protocol queues before it stops.
 constexpr size_t kMaxSpareBlocks = (kLinkQueueBytes + kMaxFrameBytes) / tls::kMaxContentBytes + 2;
 
@@ -116,6 +118,19 @@ void TlsWriter::mark_sent(size_t count) {
     spare_blocks_.splice(spare_blocks_.begin(), blocks_, blocks_.begin());
     if (spare_blocks_.size() > kMaxSpareBlocks) spare_blocks_.pop_back();
   }
+}
+
+void TlsWriter::add_to(WorkingSet& set) const {
+  if (!key_) return;
+  set.add(key_);
+  key_->add_to(set);
+}
+
+// The list's own pointers lie just before a block.
+void TlsWriter::prefetch() const {
+  if (spare_blocks_.empty()) return;
+  prefetch_line(reinterpret_cast<uintptr_t>(&spare_blocks_.front()) - 2 * sizeof(void*));
+  toruscast::prefetch(&spare_blocks_.front(), kUsualBatchBytes);
 }
 
 void TlsWriter::lend(TlsWriter& borrower) {

@@ -40,6 +40,9 @@ class TlsWriter {
 
   size_t queued_bytes() const { return closed_bytes_ + (cursor_ - open_record_); }
   void release_memory() { spare_blocks_.clear(); }
+  void add_to(WorkingSet& set) const;
+  // Asks for the memory that the next frames will be copied to.
+  void prefetch() const;
 
  private:
   // Whole records, back to back. Always, sent <= encrypted <= closed.

@@ -48,6 +48,8 @@ class TrafficKey {
   // Moves on to the next secret, as both ends do after a KeyUpdate message.
   void update();
 
+  void add_to(WorkingSet& set) const { cipher_->add_to(set); }
+
  private:
   void derive_key();
   AesGcm::Nonce next_nonce();

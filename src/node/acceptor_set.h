@@ -45,6 +45,11 @@ class AcceptorSet {
     return wake;
   }
 
+  void add_to(WorkingSet& set) const {
+    set.add(members_);
+    for (const Member& member : members_) set.add(member.acceptor);
+  }
+
  private:
   struct Member {
     const Stream* stream;

@@ -43,6 +43,7 @@ struct Node::Parts {
   void begin_step(Time now);
   void find_distant_links();
   Stream* find(Source source);
+  void prefetch_once(const Stream& stream);
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
   bool route(Port port, const Kind& frame);
@@ -61,7 +62,8 @@ struct Node::Parts {
   Context context;
   Agenda agenda;  // in the order of `streams`
   SourceMap<std::optional<Stream>> streams_by_source;
-  std::vector<Stream*> streams;  // each keeps its place
+  std::vector<Stream*> streams;           // each keeps its place
+  std::vector<const Stream*> prefetched;  // since the streams were last stepped
   AcceptorSet acceptors;
   DetourForwarder forwarder{context};
   std::array<Stream*, kMaxLinks> streams_by_port{};  // of the neighbours that run as controllers
@@ -182,6 +184,13 @@ Stream* Node::Parts::find(Source source) {
   return found ? &**found : nullptr;
 }
 
+// It reads nothing of a stream before it has asked for all of it.
+void Node::Parts::prefetch_once(const Stream& stream) {
+  if (std::ranges::find(prefetched, &stream) != prefetched.end()) return;
+  prefetched.push_back(&stream);
+  stream.prefetch();
+}
+
 template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
@@ -198,6 +207,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     return true;
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
+    if (stream) prefetch_once(*stream);
     if (stream && stream->is_shared_with(port)) stream->receive(port, frame);
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
@@ -281,11 +291,14 @@ void Node::Parts::bound_tallies() {
 Time Node::Parts::step_streams(Time now) {
   agenda.run(now, [&](size_t place, bool is_tick) {
     Stream& stream = *streams[place];
+    prefetch_once(stream);
+    if (is_tick) stream.prefetch_for_review();
     decide(place);
     stream.report(now, is_tick);
     context.links.wake(stream);
     if (stream.source_port()) acceptors.wake(stream);
   });
+  prefetched.clear();
   send_flows();
   const Time wake = agenda.prune();
   return std::exchange(wake_again, false) ? now : wake;
@@ -389,6 +402,7 @@ void Node::adopt(Settings next, Time now) {
   // The parts that begin anew are new runs, and their peers tell runs apart by this number.
   Reader{sha256(FixedBuffer<sizeof settings.nonce>(settings.nonce).bytes())}(next.nonce);
   settings.adopt(std::move(next));
+  parts.context.least_lane_bytes = settings.least_lane_bytes();
 
   for (const Controller& controller : settings.controllers) {
     if (controller.restarted_at > before) {
@@ -444,6 +458,16 @@ void Node::receive(Port port, ByteSpan bytes) {
                                      : BroadcastFrames::dispatch(bytes, route);
   if (!is_sound) count_bad_frame(port);
   parts_->bound_tallies();
+}
+
+void Node::add_to(WorkingSet& set) const {
+  const Context& context = parts_->context;
+  set.add_all(*this, parts_, context.links, context.ports, context.reads, parts_->streams);
+  set.add(parts_->prefetched.data(), parts_->prefetched.capacity() * sizeof(Stream*));
+  context.recent_votes.add_to(set);
+  parts_->streams_by_source.add_to(set);
+  parts_->agenda.add_to(set);
+  parts_->acceptors.add_to(set);
 }
 
 void Node::count_bad_frame(Port port) { ++parts_->context.port_status[port.value].bad_frames; }

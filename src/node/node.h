@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/working_set.h"
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
@@ -43,6 +44,7 @@ class Node final : public LinkListener {
   void link_held_by_twin(Port port) override;
   void link_damaged(Port port) override;
   void receive(Port port, ByteSpan frame) override;
+  void add_to(WorkingSet& set) const;
   // A service has had a frame that no healthy neighbour sends.
   void count_bad_frame(Port port);
 

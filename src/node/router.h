@@ -29,6 +29,7 @@ class Router final : public LinkListener {
   Time step(Time now);
 
   uint64_t frames_received() const { return frames_received_; }
+  void add_to(WorkingSet& set) const { set.add_all(*this, before_, after_); }
 
  private:
   Node& protocol_;

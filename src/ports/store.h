@@ -132,8 +132,9 @@ class Store {
   // node's own source and for the neighbouring controllers.
   virtual IdHistory& id_history(Source) = 0;
 
-  // A hint that this source is about to be asked for and appended to.
+  // Hints that this source is about to be asked for; and appended to.
   virtual void prefetch(Source) const {}
+  virtual void prefetch_for_append(Source) const {}
 
   // How far the log has come towards the nearest of its limits. At about 1 it trims.
   virtual double retention_used() const = 0;

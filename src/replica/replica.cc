@@ -396,6 +396,14 @@ Status Replica::status(Time now) const {
   return status;
 }
 
+void Replica::add_to(WorkingSet& set) const {
+  router_->add_to(set);
+  node_->add_to(set);
+  log_->add_to(set);
+  set.add_all(quorum_, clerk_, result_service_, cursors_, manifests_, courier_, large_values_,
+              keeper_, logged_results_, version_marks_file_, unsettled_trims_file_, result_file_);
+}
+
 void Replica::note_suspension(Duration length) {
   node_->note_suspension(length);
   quorum_->note_suspension(length);

@@ -66,6 +66,9 @@ class Replica {
   // The node's status, and what it lacks besides the streams that it knows of.
   Status status(Time now) const;
 
+  // Adds what the parts use in every turn.
+  void add_to(WorkingSet& set) const;
+
   // For clients. What the gate admits is answered by publishes(), which is null unless this node is
   // a controller. The rules in src/read answer readers from reads().
   publish::PublishGate publish_gate() const;

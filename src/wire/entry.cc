@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/parse_number.h"
+#include "base/prefetch.h"
 #include "wire/closing_entry.h"
 #include "wire/codec.h"
 #include "wire/forced_jump.h"
@@ -226,7 +227,7 @@ void append_stored(Bytes& body, const StoredMessage& message) {
   });
 }
 
-StoredMessage read_stored(Reader& in) {
+[[gnu::flatten]] StoredMessage read_stored(Reader& in) {
   StoredMessage message;
   read_names(in, message);
   in(message.expires_unix_ms, message.data.size, message.data.stored);
@@ -447,6 +448,12 @@ const IdChain& Entry::ids_after() const {
 std::optional<BlobOffers> Entry::offers() const {
   ByteSpan stamp;
   return header_.count == 0 ? read_offers_body(body(), stamp) : std::nullopt;
+}
+
+void Entry::prefetch() const {
+  toruscast::prefetch(*this);
+  for (const uint32_t place : topic_places_)
+    prefetch_line(reinterpret_cast<uintptr_t>(body().data() + place));
 }
 
 bool Entry::body_matches() const { return sha256(body()) == header_.body; }

@@ -264,6 +264,9 @@ class Entry {
   const Digest& seal_digest() const { return seal_digest_; }
   size_t stretch_entries() const;
 
+  // Asks for all that a node reads when it decides the entry.
+  void prefetch() const;
+
   bool body_matches() const;
   // Whether its seal names this very header, with this predecessor. If so, the entry is signed by
   // whoever has signed another entry with the same seal_digest().
