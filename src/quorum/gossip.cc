@@ -176,6 +176,7 @@ uint64_t Gossip::time_us(SentinelId sentinel) const {
 
 // A subscription grows at once, but shrinks only when it has brought a duplicate. A wish for prompt
 // or interim statements goes on only to the feeder, which had the news sooner, so it cannot circle.
+// Only a node's own wish for overdue interim statements goes to all, and that ends by itself.
 // A node that has lost its feeder asks everybody until the next news. Returns false if it waits for
 // room on the link.
 bool Gossip::subscribe(Port port, const Needs& needs) {
@@ -189,7 +190,7 @@ bool Gossip::subscribe(Port port, const Needs& needs) {
     interim |= other.wants_interim;
     promptly |= other.wants_promptly;
   }
-  interim &= relied_on;
+  interim = (interim & relied_on) | (needs.interim & wanted);
   promptly &= relied_on;
   const bool may_shrink = std::exchange(peer.has_sent_duplicate, false) || needs.is_resting;
   if (!peer.must_subscribe && (wanted & ~peer.asked).none() && interim == peer.asked_interim &&

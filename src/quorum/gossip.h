@@ -14,7 +14,7 @@ namespace toruscast::quorum {
 // them, but sparingly: the news may be late only because it waits in this node's own queues.
 //
 // A node takes interim statements only while it waits for them, or feeds a neighbour that takes
-// them. That happens only if a response has lost its enclosure on the way.
+// them. They therefore cost nothing off the paths from the sentinels to the waiting readers.
 class Gossip {
  public:
   struct News {
@@ -63,6 +63,10 @@ class Gossip {
   }
   // The sentinel's own time at the last heartbeat of that statement.
   uint64_t time_us(SentinelId sentinel) const;
+  bool has_interim_subscriber(SentinelId sentinel) const {
+    return std::ranges::any_of(peers_,
+                               [=](const Peer& peer) { return peer.wants_interim[sentinel]; });
+  }
   uint64_t statements_checked() const { return statements_checked_; }
 
   // What this node wants for itself.

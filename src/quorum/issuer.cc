@@ -127,9 +127,13 @@ void Issuer::refresh(Position& position, Time now) {
     position.lacks_state = lacks_state_ && lacks_state_(source);
   }
   has_news_ |= position != before;
-  const auto awaited = awaited_.find(source);
-  must_speak_ |= awaited != awaited_.end() &&
-                 before.last.index < std::min(awaited->second, position.last.index);
+  const auto has_gained = [&](const Awaited& awaited) {
+    const auto found = awaited.find(source);
+    return found != awaited.end() &&
+           before.last.index < std::min(found->second, position.last.index);
+  };
+  must_speak_ |= has_gained(awaited_by_all_);
+  owes_interim_ |= has_gained(awaited_by_subscribers_);
 }
 
 bool Issuer::refresh_all(Time now) {
@@ -138,15 +142,23 @@ bool Issuer::refresh_all(Time now) {
   return has_news_ || has_caught_up_ != gossip_.statement(self_).has_caught_up;
 }
 
-void Issuer::refresh_awaited(Time now) {
-  for (auto each = awaited_.begin(); each != awaited_.end();) {
+void Issuer::hurry(Source source, Index index, Audience audience) {
+  Awaited& awaited = audience == Audience::kAllNodes ? awaited_by_all_ : awaited_by_subscribers_;
+  awaited[source] = std::max(awaited[source], index);
+  ++awaited_entries_;
+  is_streaming_ = audience == Audience::kSubscribers;
+}
+
+// `is_owed` is the flag that refresh() sets for these entries. One is enough to cause a statement.
+void Issuer::refresh_awaited(Awaited& awaited, const bool& is_owed, Time now) {
+  for (auto each = awaited.begin(); each != awaited.end();) {
     const auto [source, index] = *each;
     Position& position = positions_.at(source);
-    if (!must_speak_ && index > position.last.index &&
+    if (!is_owed && index > position.last.index &&
         store_.durable_next(source) > position.last.index + 1) {
       refresh(position, now);
     }
-    each = index <= position.last.index ? awaited_.erase(each) : std::next(each);
+    each = index <= position.last.index ? awaited.erase(each) : std::next(each);
   }
 }
 
@@ -185,8 +197,8 @@ Time Issuer::step(Time now) {
     version_.era = shown.era + 1;
     must_speak_ = true;
   }
-  refresh_awaited(now);
-  if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
+  refresh_awaited(awaited_by_all_, must_speak_, now);
+  if (!must_speak_ && now < next_heartbeat_) return std::min(next_heartbeat_, step_interim(now));
   if (now < allowance_.available_at()) return allowance_.available_at();
 
   // Most nodes have not had the news of an interim statement.
@@ -196,9 +208,12 @@ Time Issuer::step(Time now) {
   const std::optional<Beat>& beat = settings_.beat;
   if (must_speak_ || changes_phase || count > kHeartbeatsPerStatement) {
     const bool is_busy = must_speak_ && count == 1;
+    // A stream of state begins with changes that count as lone, and those put all in step.
+    const bool is_in_step =
+        (was_hurried_ && is_streaming_) || (beat && beat->since_last(now) < kOnTheBeat);
     issue(now);
     // Busy sentinels take turns, or each node would check all their signatures in one step.
-    if (is_busy && beat && beat->since_last(now) < kOnTheBeat)
+    if (is_busy && is_in_step)
       next_heartbeat_ -= kHeartbeatInterval * self_ / std::ssize(settings_.sentinels);
   } else {
     gossip_.publish({self_, version_, static_cast<uint8_t>(count),
@@ -211,14 +226,36 @@ Time Issuer::step(Time now) {
   return next_heartbeat_;
 }
 
+Time Issuer::step_interim(Time now) {
+  if (!has_subscribers_) return Time::max();
+  refresh_awaited(awaited_by_subscribers_, owes_interim_, now);
+  if (!owes_interim_) return Time::max();
+  if (const Time due = std::max(next_interim_, allowance_.available_at()); now < due) return due;
+  refresh_all(now);
+  if (must_speak_) {
+    issue(now);
+    return next_heartbeat_;
+  }
+  owes_interim_ = false;
+  next_interim_ = now + interim_spacing_;
+  spend_allowance(now);
+  gossip_.publish(self_, make_interim(now));
+  return Time::max();
+}
+
+void Issuer::spend_allowance(Time now) {
+  allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
+                   now);
+}
+
 void Issuer::issue(Time now) {
-  must_speak_ = is_interim_ = false;
+  must_speak_ = is_interim_ = owes_interim_ = false;
+  was_hurried_ = now < next_heartbeat_;
   version_.number = std::max(series_of(version_.number) + kSeriesLength, kFirstSeries);
   issued_at_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
   chain_seed_ = secrets_.next();
-  allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
-                   now);
+  spend_allowance(now);
   const ShortDigest anchor = hash_repeatedly(chain_seed_, kHeartbeatsPerStatement);
   gossip_.publish(self_, make_statement(anchor, now));
 }
@@ -229,9 +266,13 @@ void Issuer::issue(Time now) {
 void Issuer::state_for_response(Time now) {
   if (!refresh_all(now)) return;
   if (must_speak_) return issue(now);
+  gossip_.keep(self_, make_interim(now));
+}
+
+Statement Issuer::make_interim(Time now) {
   is_interim_ = true;
   ++version_.number;
-  gossip_.keep(self_, make_statement(ShortDigest(), now));
+  return make_statement(ShortDigest(), now);
 }
 
 Statement Issuer::make_statement(const ShortDigest& anchor, Time now) {

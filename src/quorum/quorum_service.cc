@@ -18,13 +18,23 @@ std::vector<SentinelSet> planes_through(const Settings& settings, NodeId node) {
   return planes;
 }
 
-// A reader on any node may wait for state to settle, or for an entry of toruscast's own.
-bool has_only_orders(const Entry& entry, const Controller& controller) {
-  if (entry.header().count == 0) return false;
-  return !entry.has_topic([&](std::string_view topic) {
-    return topic.starts_with("toruscast.") ||
-           std::ranges::count(controller.state_topics, topic) > 0;
+// Every node may wait for an entry of toruscast's own.
+bool concerns_all_nodes(const Entry& entry) {
+  return entry.header().count == 0 ||
+         entry.has_topic([](std::string_view topic) { return topic.starts_with("toruscast."); });
+}
+
+bool changes_state(const Entry& entry, const Controller& controller) {
+  return entry.has_topic([&](std::string_view topic) {
+    return std::ranges::count(controller.state_topics, topic) > 0;
   });
+}
+
+// Acks do not tell whether a standby has taken the topic over.
+bool do_acks_suffice(const Entry& entry, const Controller& controller, const Settings& settings) {
+  return controller.ack_keys.size() >= settings.sentinel_quorum &&
+         !entry.has_topic(
+             [&](std::string_view topic) { return settings.standby_groups.contains(topic); });
 }
 
 }  // namespace
@@ -161,19 +171,63 @@ void QuorumService::note_logged(const Entry& entry) {
   // and cannot count that statement. It therefore speaks at once until it has drawn level, unless
   // a quorum are ahead of it and do without its word.
   if (issuer_ && entry.index() > stream.next && entry.index() > held_by_quorum(entry.source())) {
-    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())));
+    issuer_->hurry(entry.source(), std::max(entry.index(), logged_elsewhere(entry.source())),
+                   Issuer::Audience::kAllNodes);
     has_work_ = true;
   }
   const bool is_newest = entry.index() >= stream.next;
   stream.next = std::max(stream.next, entry.index() + 1);
-  if (!entry.is_awaited() || entry.index() <= stream.awaited) return;
+  if (!entry.is_awaited() || !is_newest) return;
   const Controller& controller = *settings_.controller(entry.source());
-  if (issuer_ && is_newest) issuer_->owe_ack(controller, entry.index());
-  if (has_only_orders(entry, controller)) return;
-  stream.awaited = entry.index();
-  waits_.try_emplace(entry.source(), Wait{entry.index()});
-  if (issuer_) issuer_->hurry(entry.source(), entry.index());
+  if (issuer_) issuer_->owe_ack(controller, entry.index());
+  if (concerns_all_nodes(entry)) return state_to_all(entry.source(), entry.index());
+  if (!changes_state(entry, controller)) return;
+  const bool is_own = acks_of(entry.source()) != nullptr;
+  changes_.push_back(
+      {entry.source(), entry.index(), is_own && !do_acks_suffice(entry, controller, settings_)});
+}
+
+// If the entry is not stated in time, the node asks all its neighbours. Returns whether it is new.
+bool QuorumService::expect(Source source, Index index) {
+  Stream& stream = **streams_.find(source);
+  if (index <= stream.awaited) return false;
+  stream.awaited = index;
+  waits_.try_emplace(source, Wait{index});
   has_work_ = true;
+  return true;
+}
+
+void QuorumService::state_to_all(Source source, Index index) {
+  expect(source, index);
+  if (issuer_) issuer_->hurry(source, index, Issuer::Audience::kAllNodes);
+  has_work_ = true;
+}
+
+// All nodes see the same changes, and so mostly agree on which are lone. The others use the ration
+// up as well, so a steady stream has none that are.
+void QuorumService::hurry_changes(Time now) {
+  const bool is_lone = lone_changes_.try_spend(now);
+  if (!is_lone) {
+    lone_changes_.refund(kLoneChangeBurst);
+    lone_changes_.spend(kLoneChangeBurst, now);
+  }
+  for (const Change& change : changes_) {
+    if (change.has_waiting_publisher) await(change.source, change.index, now - suspended_);
+    if (is_lone) {
+      state_to_all(change.source, change.index);
+    } else if (issuer_) {
+      issuer_->hurry(change.source, change.index, Issuer::Audience::kSubscribers);
+      has_work_ |= issuer_->is_hurried();
+    }
+  }
+  changes_.clear();
+}
+
+bool QuorumService::await(Source source, Index index, Time now) {
+  now += suspended_;
+  const bool begins = now >= std::exchange(interim_until_, now + kInterimLease + round_trip_);
+  has_work_ |= begins;
+  return (streams_.find(source) && expect(source, index)) || begins;
 }
 
 void QuorumService::note_suspension(Duration length) {
@@ -196,6 +250,7 @@ void QuorumService::challenge_older_than(Time time) {
 Time QuorumService::step(Time now) {
   now += suspended_;
   checker_.set_time(now);
+  if (!changes_.empty()) hurry_changes(now);
   if (issuer_ && std::exchange(durable_, store_.durable()) != store_.durable()) {
     issuer_->make_acks([this](const Ack& ack) { ack_relay_.send(ack); }, now);
     has_work_ |= issuer_->is_hurried() || issuer_->is_about_to_speak();
@@ -212,7 +267,11 @@ void QuorumService::date_own_statement(Time now) {
 
 Time QuorumService::work(Time now) {
   has_work_ = false;
-  Time wake = issuer_ ? issuer_->step(now) : Time::max();
+  Time wake = Time::max();
+  if (issuer_) {
+    issuer_->set_demand(takes_interim(now) || gossip_.has_interim_subscriber(*self_), round_trip_);
+    wake = issuer_->step(now);
+  }
   take_news(now);
   date_own_statement(now);
   wake = std::min(wake, adjust_forced_quorum(now));
@@ -390,10 +449,14 @@ Time QuorumService::spread(Time now) {
     if (due > now) wake = std::min(wake, due);
     return due <= now;
   };
+  // An interim statement waits for the sentinel's pace, and the first also for the subscription.
+  const bool is_subscribed = !has_come(interim_until_) && takes_interim(now);
+  const Duration timeout = kSettleTimeout + round_trip_ +
+                           (is_subscribed ? std::max(kPipelinedInterval, round_trip_) : Duration());
   SentinelSet overdue;
   for (const auto& [source, wait] : waits_) {
     if (is_lagging_) break;  // It is more likely to wait for its own queues than for a liar.
-    if (has_come(*wait.since + kSettleTimeout)) overdue |= yet_to_state(source, wait.index);
+    if (has_come(*wait.since + timeout)) overdue |= yet_to_state(source, wait.index);
   }
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     if (sentinel == self_) {
@@ -412,7 +475,7 @@ Time QuorumService::spread(Time now) {
       .overdue = overdue, .is_lagging = is_lagging_, .is_resting = !has_come(rests_until_)};
   // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
-    needs.interim[sentinel] = remotes_[sentinel].dating.awaits_interim();
+    needs.interim[sentinel] = is_subscribed || remotes_[sentinel].dating.awaits_interim();
   // A step follows anyway when a full link drains.
   const Time sending = gossip_.send(needs, now);
   has_work_ |= sending == now;

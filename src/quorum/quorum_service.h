@@ -81,6 +81,13 @@ class QuorumService final : public Service, public Quorum {
     const bool is_starved = !self_ && lag >= (is_starved_ ? kRestFromLag / 2 : kRestFromLag);
     has_work_ |= std::exchange(is_starved_, is_starved) != is_starved;
   }
+  // A hop takes about half of this.
+  void note_turn_interval(Duration interval) {
+    round_trip_ = std::min<Duration>(interval * diameter_, kLongestRoundTrip);
+  }
+  // A reader waits for statements that hold this entry, so the node asks for interim ones. Call it
+  // in each turn of the wait. Returns whether a step must follow.
+  bool await(Source source, Index index, Time now);
   // The neighbour has yet to read what was sent to it this long ago.
   void note_link_wait(Port port, Duration wait) {
     has_work_ |= gossip_.set_clogged(port, wait > kCloggedAfter);
@@ -168,7 +175,7 @@ class QuorumService final : public Service, public Quorum {
     std::vector<SentinelSet> planes;  // those in each plane through its controller
     ManifestVersion first_version;
     Index next;                            // of this node's log
-    Index awaited;                         // the last entry that any node may wait for
+    Index awaited;                         // the last entry that should be stated here promptly
     Index held_by_quorum_before{};         // when this node last judged whether it lags
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
@@ -185,6 +192,13 @@ class QuorumService final : public Service, public Quorum {
     std::optional<Time> since;
   };
 
+  // An entry with a message on a state topic.
+  struct Change {
+    Source source;
+    Index index;
+    bool has_waiting_publisher = false;  // on this node, to whom acks are not enough
+  };
+
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
   const AckTally* acks_of(Source source) const;
   StreamTracker::Mark settled_mark(Source source) const;
@@ -198,6 +212,11 @@ class QuorumService final : public Service, public Quorum {
   SentinelTimes has_manifest_times(bool trusting) const;
   SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
+
+  bool expect(Source source, Index index);
+  void state_to_all(Source source, Index index);
+  void hurry_changes(Time now);
+  bool takes_interim(Time now) const { return now < interim_until_ && !is_lagging_; }
 
   void take_ack(const Ack& ack);
   void take_response(Port port, const Response& response);
@@ -224,6 +243,7 @@ class QuorumService final : public Service, public Quorum {
   const Settings& settings_;
   Store& store_;
   const Time started_;
+  const uint32_t diameter_ = settings_.shape.diameter();
   std::optional<SentinelId> self_;
 
   // All times in here count the suspensions too, and so are this much ahead of the caller's.
@@ -248,6 +268,10 @@ class QuorumService final : public Service, public Quorum {
   std::set<Source> to_update_;
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
+  std::vector<Change> changes_;  // logged since the last step
+  RateLimit lone_changes_ = RateLimit::per_second(kLoneChangesPerS, kLoneChangeBurst);
+  Time interim_until_ = Time::min();
+  Duration round_trip_{};  // across the torus, if all nodes' turns are like this one's
   bool is_lagging_ = false;
   bool is_starved_ = false;
   Time rests_until_ = Time::min();

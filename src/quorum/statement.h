@@ -57,8 +57,8 @@ struct Statement {
   Ballot ballot{};
 };
 
-// A general statement goes to every node. An interim one is made only for the response to a
-// challenge, and goes only to the nodes that ask for it. The signed number tells them apart: from
+// A general statement goes to every node. An interim one goes only to the nodes that ask
+// for it, with a challenge or a subscription. The signed number tells them apart: from
 // kFirstSeries on, each general statement begins a series of this many numbers.
 constexpr uint64_t kSeriesLength = 256;
 // Every number below this one is a series by itself. Release 0.2.0 never counts so far.

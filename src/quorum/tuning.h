@@ -9,14 +9,24 @@ namespace toruscast::quorum {
 // therefore costs every node one signature check a minute.
 constexpr uint8_t kHeartbeatsPerStatement = 60;
 
-// How often a sentinel speaks for entries that any node may wait for, as for state. Each statement
-// costs every node a signature check.
+// Changes of state that come no faster than this are stated to all nodes at once, which costs each
+// a signature check for each sentinel. A denser stream is stated promptly only to the nodes that
+// ask for interim statements. See journal/statements-on-demand.md.
+constexpr int kLoneChangesPerS = 3;
+constexpr int kLoneChangeBurst = 6;
+// A node goes on asking for this long after a reader has last waited, since more are likely to.
+constexpr Duration kInterimLease = 500ms;
+// How often a sentinel speaks for entries that a node waits for, whether to all nodes or to some.
 constexpr int kStatementsPerS = 50;
 constexpr int kStatementBurst = 24;
 // A statement that covers so many such entries counts as several. A steady load of them then costs
 // a third as much.
 constexpr size_t kPipelinedEntries = 2;
 constexpr int kPipelinedCost = 3;
+constexpr Duration kPipelinedInterval = Duration(1s) * kPipelinedCost / kStatementsPerS;
+// On long turns a round trip across the torus takes longer than that, and sets the pace of interim
+// statements instead. It counts up to this much.
+constexpr Duration kLongestRoundTrip = 250ms;
 // A statement may name this many streams more than this node's config has. The bound is on memory.
 constexpr size_t kMaxUnknownSources = 256;
 // What a node passes on of one sentinel on one link. It is a little more than an honest sentinel
@@ -46,7 +56,8 @@ constexpr int kBadSignatureBurst = 4;
 // A node takes a sentinel's news from one neighbour, until the newest is this old. It then asks
 // them all, and keeps the first that answers.
 constexpr Duration kOverdueAfter = kHeartbeatInterval + 400ms;
-// It also asks them all while an entry that somebody waits for has been unsettled for this long.
+// It also asks them all while an entry that somebody waits for has been unsettled for this long,
+// besides the time that the statements need.
 constexpr Duration kSettleTimeout = 60ms;
 // A controller takes acks for no more than this many of its newest entries, which bounds its
 // memory.

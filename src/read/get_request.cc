@@ -181,10 +181,13 @@ bool GetRequests::list_keys(const request::ListKeys& request, const Parts& parts
   return page && finish(replies, *page);
 }
 
-bool GetRequests::is_awaited(const Parts& parts, Time now) const {
-  const Wait& wait = *wait_;
-  return !is_settled_here(wait.source, wait.index, parts) ||
-         (wait.owner && !parts.owners.is_final(wait.topic, *wait.owner, wait.index, now));
+bool GetRequests::is_awaited(const Parts& parts, Time now) {
+  Wait& wait = *wait_;
+  const bool lacks_statements =
+      wait.index > parts.quorum.settled(wait.source) ||
+      (wait.owner && !parts.owners.is_final(wait.topic, *wait.owner, wait.index, now));
+  if (lacks_statements) wait.needs_step |= parts.quorum.await(wait.source, wait.index, now);
+  return lacks_statements || !is_settled_here(wait.source, wait.index, parts);
 }
 
 // A deletion is no more to be seen before it has settled than a value is.

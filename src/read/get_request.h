@@ -25,7 +25,7 @@ class GetRequests {
   // each turn. Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
   bool answer(const Request& request, size_t room_bytes, const Parts& parts, ReplySink& replies,
               Time now);
-  // Whether the last call has made a challenge, which goes out only with the next step.
+  // Whether the last call has asked for statements, which takes a step of the node.
   bool needs_step() const { return wait_ && wait_->needs_step; }
   size_t memory_bytes() const { return wait_ ? sizeof(Wait) + wait_->value.capacity() : 0; }
 
@@ -55,7 +55,7 @@ class GetRequests {
   bool renew(Duration max_age, const Parts& parts, ReplySink& replies, Time now);
   bool refuse(std::string_view reason, const Status& status, const Parts& parts, ReplySink& replies,
               Time now);
-  bool is_awaited(const Parts& parts, Time now) const;
+  bool is_awaited(const Parts& parts, Time now);
   state::Question question_of(const Request& request) const;
   // How long ago the node was certain of the topic's owner.
   Duration age_of_owner(const Parts& parts, Time now) const;

@@ -59,7 +59,12 @@ bool SnapshotRequest::answer(const request::ReadKeys& request, const Parts& part
     done = fail("a takeover of the topic has begun while its keys were being read; ask again");
   }
   if (done && phase_ == Phase::kSending) done = send(request, parts, replies, now);
-  if (done && phase_ == Phase::kSettling) done = is_settled(request.topic, parts, now);
+  if (done && phase_ == Phase::kSettling) {
+    done = is_settled(request.topic, parts, now);
+    for (const Scan& scan : scans_) {
+      if (!*done) needs_step_ |= parts.quorum.await(scan.source, scan.ended_at, now);
+    }
+  }
   if (done && !*done && now >= moved_at_.value_or(now) + kGetPatience) {
     done = fail("{}; see its status", phase_ == Phase::kSending
                                           ? "this node's disk has not read a value in time"

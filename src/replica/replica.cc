@@ -348,6 +348,7 @@ void Replica::begin_turn(Time now, WallTime wall_time) {
   links.set_packet_wait(pacer_.packet_wait());
   links.set_interval(pacer_.long_interval());
   node_->set_turn_interval(pacer_.interval(), now);
+  quorum_->note_turn_interval(pacer_.interval());
 }
 
 Time Replica::step(Time now) {

@@ -67,6 +67,10 @@ class Rig {
       service->ack_service().step(rig.now);
       wake_at = clock_lead > 0s ? rig.now : wake;
     }
+    // As a reader does in each turn while it waits for that entry to settle.
+    void await(Index index) {
+      if (service->await(kSource, index, rig.now + clock_lead)) wake_at = rig.now;
+    }
     // Of what it knows of the stream. Duration::max() if it has never been fresh.
     Duration age() const {
       const std::optional<Time> as_of = service->fresh_as_of(kSource);
