@@ -63,7 +63,7 @@ We had suspected that a node which is behind makes work for others. Forbidding i
 Eight round trips did as well as four here, and on 12x8x6 nodes too. We did not change that figure, since the runs at full size have proven four, and the spares are a small part of the frames.
 
 The request gains its turn by giving the timer a time in the future. The timer keeps that time, so its decay runs backwards once, and the timeout can pass its upper bound of 2 s. By arithmetic that adds 0.2% where a round trip takes 10 ms, and 19% at the longest of 1 s.
-[A patch](patches/timer-on-the-true-time.patch) passes the lead apart from the time, and the table's runs had it. **It is not in the product.** With it, the case of `StormBesideSlowLiars` that pulls delivered 412 messages beside liars that wait 35 ms, and needs 432. We infer that this rate varies widely with small changes of timing, and have not found out why.
+A patch passed the lead apart from the time, and the table's runs had it. It [came into the product later](bugs/timer-fired-early.md). With it, the case of `StormBesideSlowLiars` that pulls delivered 412 messages beside liars that wait 35 ms, and needs 432. We infer that this rate varies widely with small changes of timing, and have not found out why.
 
 ## Emptied nodes
 

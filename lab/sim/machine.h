@@ -22,6 +22,8 @@ struct MachineOptions {
   Duration pace_jitter{};  // each turn comes up to this much earlier or later than that
   // By default work takes no time. With costs, the node also rests when its pacer says so.
   CpuCosts costs;
+  // With costs, the pacer also hears how long the turns wait for a core, and may lengthen them.
+  bool paces_by_core_waits = false;
   ReplicaOptions replica;
 };
 

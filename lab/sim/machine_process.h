@@ -41,6 +41,7 @@ struct Machine::Process {
   bool has_urgent_work = false;  // a seal is ready, or a commit that a controller waits for
   bool is_interrupted = false;   // the present step is not a turn, and reads only the urgent links
   SealPacer seal_pacer;
+  CoreWaits core_waits;  // since the pacer was last told
   Time turn_began{};
   Time turn_due = Time::max();  // while a turn waits for its cost to be paid
   Time timer = Time::max();

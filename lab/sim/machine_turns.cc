@@ -60,7 +60,10 @@ void Machine::begin_turn() {
   }
   process_->turn_began = clock_.now();
   const FrameCount input = network_.unread(id(), clock_.now(), ports_to_read());
-  process_->turn_due = spend(costs_.step + costs_.of(input));
+  const Duration work = costs_.step + costs_.of(input);
+  process_->turn_due = spend(work);
+  ++process_->core_waits.count;
+  process_->core_waits.time += process_->turn_due - clock_.now() - work;
   schedule<&Machine::finish_turn>(process_->turn_due);
 }
 
@@ -69,6 +72,9 @@ void Machine::finish_turn() {
   if (process_->turn_due > clock_.now()) return;
   process_->turn_due = Time::max();
   if (process_->paused) return step();
+  Pacer& pacer = process_->replica->pacer();
+  if (options_.paces_by_core_waits && pacer.wants_core_waits(clock_.now()))
+    pacer.note_core_waits(std::exchange(process_->core_waits, {}), clock_.now());
   const FrameCount sent_before = network_.sent_by(id());
   network_.read(id(), process_->turn_began, ports_to_read());
   step();

@@ -12,6 +12,7 @@
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/shard_pool.h"
+#include "broadcast/spare_backoff.h"
 #include "broadcast/status.h"
 #include "ports/store.h"
 #include "wire/erasure_coder.h"
@@ -80,6 +81,7 @@ struct Context {
   Time storm_until;                              // likewise
   // Positive if the sources on which it is behind have lately had a quarter of the decided bytes.
   int64_t pulled_surplus_bytes = 0;
+  SpareBackoff spare_backoff;
   NodeLag lag;
   Time waits_for_disk_until;  // for any source
   // These six are for the bulk path: see BulkReceiver.

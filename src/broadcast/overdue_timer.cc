@@ -29,12 +29,11 @@ void OverdueTimer::advance(Index next, bool was_needed, Time now) {
   if (!watched_ || *watched_ >= next) return;
   watched_.reset();
   // If it is past its deadline and has not fired, this node itself was held up.
-  // A timer that was fired ahead of the clock may have come to more than the longest timeout.
-  timeout_ = std::min(std::max(2 * std::min(now - since_, timeout_), timeout_), kLongestTimeout);
+  timeout_ = std::clamp(2 * std::min(now - since_, timeout_), timeout_, kLongestTimeout);
 }
 
-std::optional<Index> OverdueTimer::fire(Time now) {
-  if (now < deadline()) return std::nullopt;
+std::optional<Index> OverdueTimer::fire(Time now, Duration early) {
+  if (now + early < deadline()) return std::nullopt;
   has_fired_ = true;
   timeout_ = std::min(2 * timeout_, kLongestTimeout);
   since_ = now;

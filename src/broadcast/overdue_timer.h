@@ -32,11 +32,14 @@ class OverdueTimer {
 
   // Cuts the present wait short, if it is to be longer than this.
   void hasten(Duration at_most) { deadline_ = std::min(deadline_, since_ + at_most); }
+  // The opposite.
+  void prolong(Duration at_least) { deadline_ = std::max(deadline_, since_ + at_least); }
 
+  Time watched_since() const { return since_; }
   std::optional<Index> watched() const { return watched_; }
   Time deadline() const { return watched_ ? deadline_ : Time::max(); }
-  // The entry that is overdue, once.
-  std::optional<Index> fire(Time now);
+  // The entry that is overdue, or will be within `early`, once.
+  std::optional<Index> fire(Time now, Duration early = {});
 
  private:
   Duration timeout_{};  // as of since_

@@ -126,7 +126,7 @@ Time SpareFamily::serve_children(Time now) {
     if (asked > lane.overdue) lane.timer.rearm();
     lane.timer.watch(asked, kShortestTimeoutForChild, now);
     // The next turn may be half a round trip away, and a request would lose that at each hop.
-    if (lane.timer.fire(now + context_.round_trips.round_trip() / 2)) {
+    if (lane.timer.fire(now, /*early=*/context_.round_trips.round_trip() / 2)) {
       lane.for_children.begin_trial(now);
       // planted: requests-for-spares-are-not-passed-up
       // planted: a-request-opens-every-lane

@@ -70,6 +70,12 @@ void SpareTrees::link_down(Port port) {
 
 void SpareTrees::decided(const Entry& entry, Family by, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
+  if (opened_for_ && (by != kOwnFamily || opened_for_->entry.index <= entry.index())) {
+    // A liar can make any wait long with a copy that it has invented, so only a true one counts.
+    if (by == kOwnFamily && opened_for_->entry == entry.id())
+      context_.spare_backoff.note_vain_opening(now - opened_for_->since, now);
+    opened_for_.reset();
+  }
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
   std::erase_if(active_, [](const SpareFamily* spare) { return spare->is_idle(); });
   for (SpareFamily* spare : active_) {
@@ -88,6 +94,36 @@ void SpareTrees::close_all() {
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
+void SpareTrees::start_timer(Port port, Duration usual, Duration shortest, Time now) {
+  const Tree tree = own_.routes().in[port.value];
+  const std::optional<Index> newest = own_.tally().newest(tree);
+  if (!newest) return;
+  timers_[port.value].watch(*newest, usual, shortest, now);
+  if (const Tally::Vote* vote = own_.tally().find(tree, *newest))
+    timed_digests_[port.value] = vote->digest;
+}
+
+// Where the node or the torus is late, the spares are late too, and only add to the load. So the
+// bulk path's timeouts stay below the `usual` one only while they do not fire in vain. Liars cannot
+// raise the usual one, so it bounds what a slow source can do to the others.
+void SpareTrees::open_if_overdue(Port port, Duration usual, Time now) {
+  OverdueTimer& timer = timers_[port.value];
+  const SpareBackoff& backoff = context_.spare_backoff;
+  const Time since = timer.watched_since();
+  if (now >= next_probe_ && backoff.allows_probe(now)) timer.hasten(std::max(kLongWait, usual));
+  if (now < timer.deadline()) return;
+  if (own_.vote_stride() == 1) timer.prolong(std::min(usual, backoff.timeout(now)));
+  const std::optional<Index> overdue = timer.fire(now);
+  if (!overdue) return;
+  if (!opened_for_ || *overdue < opened_for_->entry.index)
+    opened_for_ = {{*overdue, timed_digests_[port.value]}, since};
+  next_probe_ = now + kProbeInterval;
+  for (SpareFamily& spare : families_) {
+    activate(spare);
+    spare.open_all(*overdue, now);
+  }
+}
+
 Time SpareTrees::open_lanes(bool is_held_up, bool awaits_bytes, Time now) {
   const Tally& tally = own_.tally();
   // Each timer would learn of an overload by firing, so all of them also follow the round trips.
@@ -108,18 +144,10 @@ Time SpareTrees::open_lanes(bool is_held_up, bool awaits_bytes, Time now) {
       // reset the timer of a later entry, this node would follow the slow one for good.
       if (timer.watched() && (context_.is_congested() || tally.majority_for(*timer.watched())))
         timer.stop();
-    } else if (const auto newest = tally.newest(own_.routes().in[port.value])) {
-      timer.watch(*newest, timeout, shortest, now);
+    } else if (!timer.watched()) {
+      start_timer(port, timeout, shortest, now);
     }
-    if (timer.deadline() == Time::max()) continue;
-    if (now >= next_probe_) timer.hasten(std::max(kLongWait, timeout));
-    if (const auto overdue = timer.fire(now)) {
-      next_probe_ = now + kProbeInterval;
-      for (SpareFamily& spare : families_) {
-        activate(spare);
-        spare.open_all(*overdue, now);
-      }
-    }
+    if (timer.watched()) open_if_overdue(port, timeout, now);
     wake = std::min(wake, timer.deadline());
   }
   for (SpareFamily* spare : active_) wake = std::min(wake, spare->serve_children(now));

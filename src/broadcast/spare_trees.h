@@ -42,6 +42,14 @@ class SpareTrees {
   size_t tally_bytes() const;
 
  private:
+  // The copy that a timer has been started for.
+  struct TimedCopy {
+    EntryId entry;
+    Time since;
+  };
+
+  void start_timer(Port port, Duration usual, Duration shortest, Time now);
+  void open_if_overdue(Port port, Duration usual, Time now);
   SpareFamily* find(Port port, Family family);
   void activate(SpareFamily& spare);
 
@@ -54,6 +62,8 @@ class SpareTrees {
   Time next_probe_;
   // One for the copies that come on each port, so that a liar can make only its own slower.
   std::array<OverdueTimer, kMaxLinks> timers_;
+  std::optional<TimedCopy> opened_for_;          // until that entry is decided
+  std::array<Digest, kMaxLinks> timed_digests_;  // by port
 };
 
 }  // namespace toruscast

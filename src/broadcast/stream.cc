@@ -119,7 +119,7 @@ void Stream::receive(Port port, const Retract& retract) {
 void Stream::receive(Port port, const Window& window) {
   if (window.family != kOwnFamily) {
     spares_.receive(port, window);
-    return stir();
+    return ask_for_step();
   }
   ChildProgress& child = own_.relay().child(port);
   const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling(),

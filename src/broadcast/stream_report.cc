@@ -104,13 +104,15 @@ void Stream::review(Time now, bool tick) {
 void Stream::report_windows(Port port, bool tick) {
   const Tree tree = routes().in[port.value];
   const Index start = heads_.start(tree);
-  const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
-  report_window(own_, port, urgent);
+  const bool is_served_again = own_.reported_next(port) < start && start <= next();
+  report_window(own_, port, tick || is_served_again);
   // A node that is short of room may open the spares in vain, so it takes only their votes.
   const TreeSet for_spares = std::get<TreeSet>(demand_).all() ? TreeSet().set() : TreeSet();
+  // A window that has only moved saves the parent shards, but costs as much as the vote it saves.
+  const bool is_urgent = is_served_again || (tick && !bulk_.is_active());
   for (SpareFamily* spare : spares_.active()) {
     spare->trees().set_demand(for_spares, /*is_pulling=*/false, bulk_.is_active() ? 1 : 0);
-    report_window(spare->trees(), port, urgent, spare->overdue(port));
+    report_window(spare->trees(), port, is_urgent, spare->overdue(port));
   }
 }
 

@@ -5,6 +5,9 @@
 namespace toruscast {
 namespace {
 
+// A parent hears of its child's window at the latest when that has moved by so many entries.
+constexpr uint64_t kMostUnreportedEntries = kWindowEntries / 4;
+
 // A neighbour that declines shards, or whose link is slow, has no room for frames that it can do
 // without.
 bool keeps_up(Port port, const ChildProgress& child, const Context& context) {
@@ -166,7 +169,8 @@ size_t TreeFamily::unreported_limit() const {
 
 // A node also takes the votes that its children in that tree need from it. Two nodes that waited
 // for votes on different entries could otherwise each wait for the other to decide. A child that is
-// further ahead has decided what this node waits for, and goes round it.
+// further ahead has decided what this node waits for, and goes round it. One that seems to be
+// behind may be level, and not have said so yet.
 uint8_t TreeFamily::vote_stride_for(Port parent) const {
   const uint64_t stride_reach = 2 * uint64_t{vote_stride_};
   uint8_t stride = vote_stride_;
@@ -174,7 +178,7 @@ uint8_t TreeFamily::vote_stride_for(Port parent) const {
     const ChildProgress& child = relay_.child(port);
     if (child.is_open() && routes_.out[port.value] == routes_.in[parent.value] &&
         child.next() < tally_.next() + stride_reach &&
-        tally_.next() < child.next() + stride_reach) {
+        tally_.next() < child.next() + kMostUnreportedEntries + stride_reach) {
       stride = std::gcd(stride, std::max<uint8_t>(child.vote_stride(), 1));
     }
   }
@@ -203,10 +207,11 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
   if (told.next == window.next) return false;
   const ChildProgress& child = relay_.child(port);
   const bool has_freed_much =
-      vote_stride_ > 0 ? (window.next - told.next) * lane_cost(kVoteBytes) >= window.lane_bytes / 4
-                       : decided_bytes_ - parent.decided_bytes >= unreported_limit();
+      vote_stride_ > 0 && parent.decided_bytes >= room_kept_until_
+          ? (window.next - told.next) * lane_cost(kVoteBytes) >= window.lane_bytes / 4
+          : decided_bytes_ - parent.decided_bytes >= unreported_limit();
   return urgent || parent.is_waiting || (child.is_pulling() && child.next() < window.next) ||
-         window.next - told.next >= kWindowEntries / 4 || has_freed_much;
+         window.next - told.next >= kMostUnreportedEntries || has_freed_much;
 }
 
 void TreeFamily::send_window(Port port, Index overdue) {

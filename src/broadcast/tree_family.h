@@ -30,6 +30,7 @@ class TreeFamily {
   void set_demand(TreeSet shards, bool is_pulling, uint8_t vote_stride) {
     wanted_shards_ = shards;
     is_pulling_ = is_pulling;
+    if (vote_stride_ == 0) room_kept_until_ = decided_bytes_ + tally_.lane_bytes();
     vote_stride_ = vote_stride;
     tally_.keep_room_for_shards(vote_stride == 0);
   }
@@ -96,6 +97,8 @@ class TreeFamily {
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port
   uint64_t decided_bytes_ = 0;
+  // Votes from before the bulk path keep room for their shards. They end by these decided bytes.
+  uint64_t room_kept_until_ = 0;
   TreeSet wanted_shards_ = TreeSet().set();
   bool is_pulling_ = false;
   uint8_t vote_stride_ = 0;

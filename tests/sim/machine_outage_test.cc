@@ -93,5 +93,18 @@ TEST(OverdueTimerOfAQuietSource, RemembersItsUsualWait) {
   EXPECT_TRUE(timer.fire(now + 180ms));
 }
 
+// A starved node's next turn may be half a second away.
+TEST(OverdueTimerThatFiresEarly, StaysWithinTheLongestTimeout) {
+  OverdueTimer timer;
+  Time now = Time() + 1h;
+  for (int request = 0; request < 20; ++request) {
+    timer.rearm();
+    timer.watch(Index(1), 500us, now);
+    ASSERT_LE(timer.deadline(), now + OverdueTimer::kLongestTimeout);
+    now = std::max(now, timer.deadline() - 500ms);
+    ASSERT_TRUE(timer.fire(now, /*early=*/500ms));
+  }
+}
+
 }  // namespace
 }  // namespace toruscast::lab::machine_outage_test
