@@ -7,6 +7,7 @@ namespace {
 
 // The bytes, and zeros to the end of their last block.
 ByteSpan in_blocks(BlockBuffer& buffer, ByteSpan bytes) {
+  if ((reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kBlockBytes == 0) return bytes;
   const std::span<uint8_t> blocks =
       buffer.take((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
   copy_bytes(bytes, blocks.data());
