@@ -53,6 +53,7 @@ Replica::Replica(Settings& settings, Disk& disk, ReplicaOptions options)
       options_(std::move(options)),
       pacer_(settings.shape, settings.self, options_.pace),
       keeper_(std::make_unique<state::Keeper>(disk, most_state_keys(settings))) {
+  if (settings.level >= kFourthLevel) keeper_->shelf().allow_packs();
   if (!options_.blob_disk) return;
   large_values_ = std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk,
                                                 *keeper_, disk_budget_);
@@ -266,6 +267,7 @@ void Replica::adopt(Settings next, Time now) {
   log_->set_node_key_tag(settings_.node_key_tag);
   own_up_to_lost_pledges(before);
   keeper_->raise_max_keys(most_state_keys(settings_));
+  if (settings_.level >= kFourthLevel) keeper_->shelf().allow_packs();
   quorum_->adopt(now);
   node_->adopt(settings_, now);
   if (steps_down) {

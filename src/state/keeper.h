@@ -11,6 +11,8 @@ namespace toruscast::state {
 
 // A value is at first only in the log, which keeps it for as long as keep_from() says. If it is
 // still the newest after a second or two, it is copied to the shelf. So a busy key costs no writes.
+// While many values come they go sooner, straight from memory and many to a file, since to read
+// them back would cost the disk far more than to write them.
 // All work after the start is in proportion to the rows that change, and not to those that stay.
 //
 // Until an entry has a stamp this holds no table, and writes nothing.
@@ -84,6 +86,7 @@ class Keeper {
     Slot slot{};
     Row row;
     IndexedApproval approval{};
+    bool is_replaced = false;  // by a newer value of its key, which a start would prefer
 
     bool is_damaged() const { return row.index == Index(); }
   };
@@ -101,6 +104,13 @@ class Keeper {
     // The oldest entry with a deletion in this round, and in each of the two before it. The log
     // keeps those until the deleted values' files are gone, or a start would bring their keys back.
     std::array<Index, 3> deleting{kNoIndex, kNoIndex, kNoIndex};
+  };
+
+  // The copy of an unsaved value, which spares reading it from the log.
+  struct Buffered {
+    Lsn written;  // The log has the value once it is durable up to here.
+    Bytes value;
+    size_t cost = 0;
   };
 
   struct Shown {
@@ -126,6 +136,9 @@ class Keeper {
 
   // And these in keeper_saving.cc.
   class DueValues;
+  void buffer_value(const Shelf::Label& label, Bytes value);
+  std::optional<Bytes> take_buffered(const Shelf::Label& label);
+  void flush_full_buffer(Time now);
   Time save_due_values(Time now);
   void read_ahead(DueValues& due);
 
@@ -167,6 +180,9 @@ class Keeper {
   std::map<Source, Search> searches_;  // For each table that is unproven since the start.
   std::vector<std::pair<Source, Slot>> suspects_;  // whose files are yet to be read again
   Time pass_suspect_at_ = Time::max();
+  std::map<Shelf::Label, Buffered> buffer_;
+  size_t buffered_bytes_ = 0;
+  Time next_flush_ = Time::min();
   bool may_have_due_values_ = false;
   std::pair<Source, Index> awaited_entry_;  // the last that had to come from the disk to be saved
   uint64_t round_removals_ = 0;             // that the shelf had been asked for at the last round

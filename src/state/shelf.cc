@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/parse_number.h"
+#include "log/level_mark.h"
 #include "log/replace_file.h"
 #include "wire/codec.h"
 
@@ -19,6 +20,10 @@ constexpr std::string_view kLimitPrefix = "max-state-keys-";
 // At most one chore begins in a turn. So the files of a large table take a small part of many
 // turns, and the log's own chores do not wait behind hundreds of syncs.
 constexpr size_t kFilesPerChore = 16;
+// Fewer values get their own files, which never have to be compacted.
+constexpr size_t kLeastPackValues = 8;
+// What a value for a pack counts for beside its bytes. It bounds how many of them one step saves.
+constexpr size_t kPackedOverheadBytes = 512;
 
 std::string name_of(const Shelf::Label& label) {
   return fmt::format("{}{}-{}", kPrefix, label.first, to_hex(label.second));
@@ -84,29 +89,42 @@ struct Shelf::Chore final : Commit {
     if (limit) TRY(with_advice(write_limit(disk, *limit)));
     TRY(with_advice(write_checkpoints(disk, checkpoints)));
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
+    TRY(with_advice(packs.remove(disk)));
     if (may_defer) defer_if_room_is_short();
     std::vector<NamedBytes> files;
     for (const auto& [label, value] : to_write) files.push_back(file_of(label, *value));
     TRY(with_advice(replace_files(disk, kDraftName, files)));
-    if (!to_write.empty()) free_bytes = disk.free_bytes();
+    if (marks_level && packs.bytes() > 0) TRY(with_advice(write_level_mark(disk, kFourthLevel)));
+    TRY(with_advice(packs.write(disk, kDraftName)));
+    if (bytes() > 0) free_bytes = disk.free_bytes();
     return with_advice(disk.sync_directory());
+  }
+
+  uint64_t bytes() const {
+    uint64_t sum = packs.bytes();
+    for (const auto& [label, value] : to_write) sum += kBlockBytes + value->size();
+    return sum;
   }
 
   // Another writer may have filled the disk since it was last measured. The log and the large
   // values then hear what these files would leave free, and make room for them first if they can.
   void defer_if_room_is_short() {
-    uint64_t bytes = 0;
-    for (const auto& [label, value] : to_write) bytes += kBlockBytes + value->size();
-    const std::optional<uint64_t> free = to_write.empty() ? std::nullopt : disk.free_bytes();
-    if (!free || *free >= bytes + kLogBacklogBytes) return;
-    free_bytes = *free - std::min(*free, bytes);
+    const uint64_t needed = bytes();
+    const std::optional<uint64_t> free = needed == 0 ? std::nullopt : disk.free_bytes();
+    if (!free || *free >= needed + kLogBacklogBytes) return;
+    free_bytes = *free - std::min(*free, needed);
     to_write.clear();
+    packs.drop_writes();
   }
 
   Disk& disk;
   bool may_defer = false;
-  decltype(unsaved_) to_write;
+  bool marks_level = false;
+  std::map<Label, std::shared_ptr<const Bytes>> to_write;  // each to its own file
+  std::vector<std::shared_ptr<const Bytes>> packed;        // which `packs` points into
+  PackSet::Job packs;
   std::vector<Label> to_remove;
+  size_t removals = 0;
   std::optional<size_t> limit;
   CheckpointChanges checkpoints;
   std::optional<uint64_t> free_bytes;
@@ -122,18 +140,49 @@ Result<> Shelf::open(const OnFile& on_file) {
   was_read_whole_ = true;
   for (const std::string& name : *names) {
     if (name.starts_with(kDraftName)) (void)disk_.remove(name);
-    const std::optional<Label> label = label_of(name);
-    if (!label) continue;
-    Result<Bytes> content = read_file(disk_, name);
-    if (!content && first_read_error_.empty()) first_read_error_ = content.error();
-    const Bytes bytes = std::move(content).value_or(Bytes());
-    const auto value = sha256(bytes) == label->second ? decode_value(bytes) : std::nullopt;
-    was_read_whole_ &= value.has_value();
-    if (value) saved_.insert(*label);
-    if (value && observer_) observer_(label->first, *value);
-    on_file(*label, value ? &*value : nullptr);
+    Result<> read;
+    if (const std::optional<Label> label = label_of(name)) {
+      Result<Bytes> content = read_file(disk_, name);
+      if (!content) read = tl::unexpected(content.error());
+      take_found(*label, {}, std::move(content).value_or(Bytes()), on_file);
+    } else if (const std::optional<PackName> pack = PackName::parse(name)) {
+      read = packs_.open(*pack, [&](const Label& each, PackSet::Place place, const Bytes& bytes) {
+        take_found(each, place, bytes, on_file);
+      });
+    }
+    if (!read && first_read_error_.empty()) first_read_error_ = read.error();
   }
+  was_read_whole_ &= !packs_.has_damaged();
   return {};
+}
+
+// A crash in a compaction leaves two copies.
+void Shelf::take_found(const Label& label, PackSet::Place place, const Bytes& bytes,
+                       const OnFile& on_file) {
+  if (saved_.contains(label)) return discard(label, place);
+  const auto value = sha256(bytes) == label.second ? decode_value(bytes) : std::nullopt;
+  was_read_whole_ &= value.has_value();
+  if (value) {
+    note_saved(label, place);
+    if (observer_) observer_(label.first, *value);
+  } else {
+    damaged_.emplace(label, place);
+  }
+  on_file(label, value ? &*value : nullptr);
+}
+
+// A value's own file has taken the place of a damaged one by that name.
+void Shelf::note_saved(const Label& label, PackSet::Place place) {
+  saved_.emplace(label, place);
+  while (const auto copy = damaged_.extract(label)) {
+    if (copy.mapped() != place) discard(label, copy.mapped());
+  }
+}
+
+void Shelf::discard(const Label& label, PackSet::Place place) {
+  if (place.pack != 0) return packs_.remove(place);
+  unwanted_.emplace_back(label);
+  ++removals_asked_;
 }
 
 size_t Shelf::recorded_limit() const {
@@ -153,21 +202,33 @@ void Shelf::set_checkpoint(Source source, std::optional<Seq> seq) {
 }
 
 std::optional<Bytes> Shelf::read(const Label& label) {
-  if (const auto waiting = unsaved_.find(label); waiting != unsaved_.end()) return *waiting->second;
-  if (!saved_.contains(label)) return std::nullopt;
-  Bytes value = read_file(disk_, name_of(label)).value_or(Bytes());
+  if (const auto waiting = unsaved_.find(label); waiting != unsaved_.end())
+    return *waiting->second.bytes;
+  const auto saved = saved_.find(label);
+  if (saved == saved_.end()) return std::nullopt;
+  const PackSet::Place place = saved->second;
+  Bytes value =
+      (place.pack == 0 ? read_file(disk_, name_of(label)) : packs_.read(place)).value_or(Bytes());
   if (sha256(value) == label.second) return value;
-  saved_.erase(label);
+  damaged_.insert(saved_.extract(saved));
   return std::nullopt;
 }
 
 bool Shelf::is_at_hand(const Label& label) {
-  if (!saved_.contains(label)) return true;
-  const auto file = disk_.open(name_of(label));
+  const auto saved = saved_.find(label);
+  if (saved == saved_.end()) return true;
+  const auto& [pack, item] = saved->second;
+  const auto file =
+      pack == 0 ? disk_.open(name_of(label)).value_or(nullptr) : packs_.file_of(saved->second);
   if (!file) return true;  // read() will fail at once
-  const uint64_t bytes = std::clamp<uint64_t>((*file)->size().value_or(0), 1, kMaxEntryBytes);
-  (*file)->prefetch(0, bytes);
-  return (*file)->is_cached(0) && (*file)->is_cached(bytes - 1);
+  const uint64_t bytes =
+      std::clamp<uint64_t>(pack == 0 ? file->size().value_or(0) : item.size, 1, kMaxEntryBytes);
+  file->prefetch(item.offset, bytes);
+  return file->is_cached(item.offset) && file->is_cached(item.offset + bytes - 1);
+}
+
+size_t Shelf::cost_of(ByteSpan value) const {
+  return (allows_packs_ ? kPackedOverheadBytes : kBlockBytes) + value.size();
 }
 
 bool Shelf::has_room(size_t after_bytes) const {
@@ -176,71 +237,128 @@ bool Shelf::has_room(size_t after_bytes) const {
 
 void Shelf::add(const Label& label, Bytes value) {
   if (has(label)) return;
-  if (const auto decoded = observer_ ? decode_value(value) : std::nullopt)
-    observer_(label.first, *decoded);
-  unsaved_bytes_ += kBlockBytes + value.size();
-  unsaved_.emplace(label, std::make_shared<const Bytes>(std::move(value)));
+  const std::optional<Value> decoded = decode_value(value);
+  if (decoded && observer_) observer_(label.first, *decoded);
+  // A start keeps the large value of each message that it finds, so those must go at once.
+  const bool is_packable =
+      value.size() <= kMaxPackedValueBytes && decoded && decoded->message.blob.empty();
+  const size_t cost = cost_of(value);
+  unsaved_bytes_ += cost;
+  unsaved_.emplace(label,
+                   Waiting{std::make_shared<const Bytes>(std::move(value)), cost, is_packable});
 }
 
 Result<> Shelf::save_now(const Label& label, ByteSpan value) {
   TRY(replace_files(disk_, kDraftName, std::array{file_of(label, value)}));
   TRY(disk_.sync_directory());
-  saved_.insert(label);
+  note_saved(label, {});
   return {};
 }
 
 void Shelf::remove(const Label& label) {
-  if (const auto waiting = unsaved_.extract(label))
-    unsaved_bytes_ -= kBlockBytes + waiting.mapped()->size();
-  saved_.erase(label);
-  unwanted_.push_back(label);
+  if (const auto waiting = unsaved_.extract(label)) {
+    unsaved_bytes_ -= waiting.mapped().cost;
+    if (waiting.mapped().has_file) discard(label, {});
+  }
+  if (const auto saved = saved_.extract(label)) discard(label, saved.mapped());
+  while (const auto copy = damaged_.extract(label)) discard(label, copy.mapped());
+}
+
+// A chore under way may be writing a value that has been removed since it began.
+void Shelf::record_removals() {
+  if (!busy_ && !failed_chore_ && !packs_.has_unrecorded_removals()) return;
+  if (!unwanted_.empty() && !unwanted_.back()) return;
+  unwanted_.emplace_back();
   ++removals_asked_;
 }
 
-bool Shelf::has_work() const {
+bool Shelf::has_work(bool may_compact) const {
   return !unsaved_.empty() || !unwanted_.empty() || limit_to_record_ ||
-         !checkpoint_changes_.empty();
+         !checkpoint_changes_.empty() || packs_.has_work(may_compact);
 }
 
 Result<> Shelf::run_chores_now() {
-  while (auto chore = begin_chore()) {
-    busy_ = false;
-    TRY(chore->run());
+  while (auto chore = plan_chore(/*may_compact=*/false)) {
+    if (Result<> ran = chore->run(); !ran) {
+      busy_ = false;
+      failed_chore_ = std::move(chore);
+      return ran;
+    }
     finish_chore(std::move(chore));
   }
   return {};
 }
 
-std::unique_ptr<Commit> Shelf::begin_chore() {
-  if (busy_ || !has_work()) return nullptr;
+std::unique_ptr<Commit> Shelf::begin_chore() { return plan_chore(/*may_compact=*/true); }
+
+std::unique_ptr<Commit> Shelf::plan_chore(bool may_compact) {
+  if (busy_ || (!failed_chore_ && !has_work(may_compact))) return nullptr;
+  busy_ = true;
+  if (failed_chore_) return std::move(failed_chore_);
   auto chore = std::make_unique<Chore>(disk_);
   chore->limit = std::exchange(limit_to_record_, {});
   chore->checkpoints = checkpoint_changes_;
   chore->may_defer = !has_deferred_;
+  chore->marks_level = !has_level_mark_;
   // All removals go first, since a file that was found rotten may be waiting to be written again.
-  const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
-  chore->to_remove.assign(unwanted_.begin(), unwanted_.begin() + removals);
-  unwanted_.erase(unwanted_.begin(), unwanted_.begin() + removals);
-  const auto end = std::ranges::next(unsaved_.begin(), kFilesPerChore - removals, unsaved_.end());
-  chore->to_write.insert(unsaved_.begin(), end);
-  busy_ = true;
+  for (; !unwanted_.empty() && chore->to_remove.size() < kFilesPerChore; unwanted_.pop_front()) {
+    if (unwanted_.front()) chore->to_remove.push_back(*unwanted_.front());
+    ++chore->removals;
+  }
+  chore->packs = packs_.begin_job(chore->removals > chore->to_remove.size(), may_compact);
+  if (unwanted_.empty()) choose_values(*chore, kFilesPerChore - chore->to_remove.size());
   return chore;
+}
+
+void Shelf::choose_values(Chore& chore, size_t most_files) {
+  const auto packable = std::ranges::count_if(unsaved_ | std::views::values, &Waiting::is_packable);
+  const bool has_pack = allows_packs_ && std::cmp_greater_equal(packable, kLeastPackValues);
+  for (auto& [label, waiting] : unsaved_) {
+    if (has_pack && waiting.is_packable) {
+      if (chore.packed.size() == kMaxPackValues) continue;
+      chore.packed.push_back(waiting.bytes);
+      chore.packs.values().add(label, *waiting.bytes);
+    } else if (chore.to_write.size() < most_files) {
+      chore.to_write.emplace(label, waiting.bytes);
+      waiting.has_file = true;
+    }
+  }
+}
+
+// The value may have been removed meanwhile, or have been found damaged.
+void Shelf::note_written(const Label& label, PackSet::Place from, PackSet::Place to) {
+  const auto move = [&](auto& places) {
+    for (auto [copy, end] = places.equal_range(label); copy != end; ++copy) {
+      if (copy->second != from) continue;
+      packs_.remove(std::exchange(copy->second, to));
+      return true;
+    }
+    return false;
+  };
+  if (from.pack != 0) {
+    if (!move(saved_) && !move(damaged_)) packs_.remove(to);
+  } else if (const auto waiting = unsaved_.extract(label)) {
+    unsaved_bytes_ -= waiting.mapped().cost;
+    note_saved(label, to);
+  } else {
+    packs_.remove(to);
+  }
 }
 
 std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   const auto& finished = static_cast<const Chore&>(*chore);
   for (const auto& [label, value] : finished.to_write) {
     const auto waiting = unsaved_.find(label);
-    if (waiting == unsaved_.end() || waiting->second != value) continue;  // It has been removed.
-    unsaved_bytes_ -= kBlockBytes + value->size();
-    unsaved_.erase(waiting);
-    saved_.insert(label);
+    // Otherwise it has been removed, and so will its file be.
+    if (waiting != unsaved_.end() && waiting->second.bytes == value) note_written(label, {}, {});
   }
+  packs_.finish_job(finished.packs, std::bind_front(&Shelf::note_written, this));
+  has_level_mark_ |= finished.packs.bytes() > 0;
   for (const auto& [source, seq] : finished.checkpoints) {
     if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);
   }
-  removals_done_ += finished.to_remove.size();
-  has_deferred_ = finished.to_write.empty() && finished.free_bytes;
+  removals_done_ += finished.removals;
+  has_deferred_ = finished.bytes() == 0 && finished.free_bytes;
   busy_ = false;
   return finished.free_bytes;
 }

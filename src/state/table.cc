@@ -91,7 +91,7 @@ std::optional<std::string> cached(std::string_view key) {
 
 }  // namespace
 
-void Table::apply(const Entry& entry, const OnChange& on_change) {
+void Table::apply(const Entry& entry, const OnChange& on_change, const OnValue& on_value) {
   bool follows_proof = follows_proof_ && entry.index() == at_ + 1;
   if (entry.index() > at_) {
     // The entries that it has not been shown may have deleted keys that it never had.
@@ -107,7 +107,7 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
   if (entry.has_topic([&](std::string_view topic) { return keeps(topic, entry.index()); })) {
     Seq seq = entry.header().first_seq;
     for (const StoredMessage& message : entry.messages()) {
-      put({entry.index(), seq, message}, true, on_change);
+      put({entry.index(), seq, message}, true, on_change, on_value);
       ++seq;
     }
   }
@@ -142,7 +142,8 @@ void Table::note_restored_topics(bool has_new_seqs) {
   if (has_new_seqs) has_loss_without_seq_ = false;
 }
 
-void Table::put(const Value& value, bool logged, const OnChange& on_change) {
+void Table::put(const Value& value, bool logged, const OnChange& on_change,
+                const OnValue& on_value) {
   const StoredMessage& message = value.message;
   if (!keeps(message.topic, value.index)) return;
   const Slot slot = slot_of(message.topic, message.key);
@@ -154,14 +155,17 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change) {
     tombstones_.add({slot, std::move(topic), std::string(message.key), value.index, value.seq},
                     std::max(max_keys_, kDefaultStateKeys));
   } else if (!was_deleted_since(slot, value.index)) {
-    put(slot,
-        {.topic = std::move(topic),
-         .index = value.index,
-         .seq = value.seq,
-         .hash = sha256(encode_value(value)),
-         .logged = logged,
-         .key = cached(message.key)},
-        on_change);
+    Bytes encoded = encode_value(value);
+    const Digest hash = sha256(encoded);
+    const bool is_taken = put(slot,
+                              {.topic = std::move(topic),
+                               .index = value.index,
+                               .seq = value.seq,
+                               .hash = hash,
+                               .logged = logged,
+                               .key = cached(message.key)},
+                              on_change);
+    if (is_taken && on_value) on_value(hash, std::move(encoded));
     if (IndexedApproval approval = IndexedApproval::of(message); approval.record) {
       const auto row = rows_.find(slot);
       if (row != rows_.end() && row->second.seq == value.seq)
@@ -192,24 +196,27 @@ bool Table::is_news(const Slot& slot, const Row& row) const {
   return !row.is_removal && (!tombstone || tombstone->seq < row.seq);
 }
 
-void Table::put(const Slot& slot, Row row, const OnChange& on_change) {
+bool Table::put(const Slot& slot, Row row, const OnChange& on_change) {
   const auto known = rows_.find(slot);
   Row* before = known == rows_.end() ? nullptr : &known->second;
   if (row.is_removal) {
-    if (!is_news(slot, row)) return;
+    if (!is_news(slot, row)) return false;
     erase(known, on_change);
     tombstones_.note_missed(at_, last_seq_);
-  } else if (would_take(slot, row)) {
+  } else if (before ? keeps(row.topic, row.index) && before->seq < row.seq
+                    : would_take(slot, row)) {
     if (!before) tombstones_.erase(slot);
     if (on_change) on_change(slot, before, &row);
     before ? unlist(slot, *before) : forget_digests(slot);
     auto& keys = by_seq_[row.topic];
     keys.emplace_hint(keys.end(), row.seq, slot);
     rows_.insert_or_assign(known, slot, std::move(row));
+    return true;
   } else if (before && before->is_same_message(row) && row.logged && !before->logged) {
     if (on_change) on_change(slot, before, &row);
     before->logged = true;
   }
+  return false;
 }
 
 void Table::erase(Rows::iterator row, const OnChange& on_change) {

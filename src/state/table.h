@@ -48,19 +48,23 @@ class Table {
  public:
   // Told of each row that comes, goes or changes. `before` or `after` is null if there is none.
   using OnChange = std::function<void(const Slot&, const Row* before, const Row* after)>;
+  // Is handed the encoding of each value that gets a row, after that change.
+  using OnValue = std::function<void(const Digest& hash, Bytes value)>;
 
   explicit Table(size_t max_keys = kDefaultStateKeys) : max_keys_(max_keys) {}
   void set_max_keys(size_t max_keys) { max_keys_ = max_keys; }
 
   // A decided entry.
-  void apply(const Entry& entry, const OnChange& on_change = {});
+  void apply(const Entry& entry, const OnChange& on_change = {}, const OnValue& on_value = {});
   // False if the row is of a topic or a time that is not kept, if the table has as new a row or
   // tombstone for its slot, or if the table is full. Then put() leaves the fingerprint as it is.
   bool would_take(const Slot& slot, const Row& row) const;
   // The same, but for whether the table is full.
   bool is_news(const Slot& slot, const Row& row) const;
-  void put(const Slot& slot, Row row, const OnChange& on_change = {});
-  void put(const Value& value, bool logged, const OnChange& on_change = {});
+  // True if the slot has got that row by this call.
+  bool put(const Slot& slot, Row row, const OnChange& on_change = {});
+  void put(const Value& value, bool logged, const OnChange& on_change = {},
+           const OnValue& on_value = {});
   void note_key(const Slot& slot, std::string_view key);
   // For the value of the row in that slot, if it has not come by put().
   void note_approval(const Slot& slot, IndexedApproval approval) {

@@ -83,6 +83,7 @@ struct Holder {
     log.reset();
     keeper.emplace(disk, max_keys);
     keeper->expect_trimming();
+    if (allows_packs) keeper->shelf().allow_packs();
     LogOptions options{.limits = limits, .staging_for = staging_for, .salt = ++starts};
     options.rates = rates;
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
@@ -144,6 +145,7 @@ struct Holder {
   std::vector<std::pair<Source, SourceRate>> rates;
   std::function<Index(Source)> settled;
   size_t max_keys = kDefaultStateKeys;
+  bool allows_packs = false;
   std::optional<Keeper> keeper;
   std::unique_ptr<Log> log;
   uint64_t starts = 0;
