@@ -34,7 +34,8 @@ class DoubleDamage(ClusterTest):
 
     def test_all_files_of_state_once_one_has_been_found_out(self):
         node = self.nodes[8]
-        self.nodes[0].publish_lines(message_line(b"x", topic="routes", key=f"k{n}") for n in range(20))
+        data = os.urandom(32 * 1024)  # too large for a pack
+        self.nodes[0].publish_lines(message_line(data, topic="routes", key=f"k{n}") for n in range(20))
 
         def files():
             return {file: file.read_bytes() for file in node.data.glob("state-*")}
@@ -46,6 +47,30 @@ class DoubleDamage(ClusterTest):
         def is_mended():
             node.try_command("get", "routes", "k0")
             return all(file.exists() and file.read_bytes() == content for file, content in sound.items())
+
+        wait_until(is_mended, "all are sound again")
+
+    def test_all_values_of_a_pack_once_one_has_been_found_out(self):
+        node = self.nodes[8]
+        values = [os.urandom(100) for _ in range(60)]
+        self.nodes[0].publish_lines(message_line(data, topic="routes", key=f"k{n}") for n, data in enumerate(values))
+
+        def places():
+            try:
+                files = {file: file.read_bytes() for file in node.data.glob("state-*")}
+            except FileNotFoundError:
+                return None
+            found = [(file, content.find(data)) for data in values for file, content in files.items() if data in content]
+            return len(found) == len(values) and found
+
+        saved = wait_until(places, "they are saved")
+        self.assertTrue(any(file.name.startswith("state-pack-") for file, _ in saved))
+        for file, at in saved:
+            damage(file, at)
+
+        def is_mended():
+            self.assertIn(node.try_command("get", "routes", "k0").stdout, (b"", values[0]))
+            return places()
 
         wait_until(is_mended, "all are sound again")
 

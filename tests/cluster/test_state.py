@@ -103,11 +103,22 @@ class StateTest(StateCluster):
         self.assertEqual(node.command("get", "policy", ""), self.newest["policy", ""][1])
         self.assert_fails(node.try_command("get", "routes", "none"), "has not been published")
         self.assert_fails(node.try_command("get", "launch", "job"), "does not keep it")
+        old = [data for (topic, _), (_, data) in self.newest.items() if topic == "routes"]
         self.put(f"rack-{rack}" for rack in range(12))
         self.outlast_retention([node])
         self.assert_has_state([node])
-        wait_until(lambda: len(list(node.data.glob("state-*"))) == len(self.newest),
-                   "the old values' files are gone")
+        newest = [data for _, data in self.newest.values()]
+
+        def has_only_the_newest():
+            try:
+                files = [file.read_bytes() for file in node.data.glob("state-*")]
+            except FileNotFoundError:
+                return False
+            copies = [sum(file.count(data) for file in files) for data in newest + old]
+            return copies == [1] * len(newest) + [0] * len(old) and \
+                all(any(data in file for data in newest) for file in files)
+
+        wait_until(has_only_the_newest, "the old values' files are gone")
 
     def test_log_dump_takes_a_segment_that_is_trimmed_under_it_for_no_damage(self):
         node = self.nodes[13]
