@@ -60,7 +60,7 @@ class DoubleDamage(ClusterTest):
                 files = {file: file.read_bytes() for file in node.data.glob("state-*")}
             except FileNotFoundError:
                 return None
-            found = [(file, content.find(data)) for data in values for file, content in files.items() if data in content]
+            found = [(file, held.find(data)) for data in values for file, held in files.items() if data in held]
             return len(found) == len(values) and found
 
         saved = wait_until(places, "they are saved")
