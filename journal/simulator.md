@@ -272,7 +272,7 @@ controller's. Such copies are now [retracted](mended-faults.md).
 
   Changes of timing move these from seed to seed. `sim_known_issue` runs seed 1000000400875, in which a controller on a ring of five answers its client too late, and is expected to fail. Three of its five sentinels have lost their disks, which leaves too few to [end their doubt](../docs/design/quorum.md#a-sentinel-that-has-lost-its-disk).
 - **A message may wait over 100 ms just after an outage.** Seed 3430 did so at 7ed0818, and has not since. Its controller had probably been held back by a round of back-pressure that began during the outage.
-- **The storms do not reach [the backstop](../docs/design/back-pressure.md#what-is-promised).** Their logs keep either everything or less than 1 MiB. The worlds in `tests/sim/back_pressure_test.cc` do.
+- **The storms do not reach [the backstop](../docs/design/back-pressure.md#the-rule).** Their logs keep either everything or less than 1 MiB. The worlds in `tests/sim/back_pressure_test.cc` do.
 - **To a node that is behind, a neighbour that has trimmed is a fault.** If that takes its faults past the budget, the node
   [asks to leap](../docs/design/protocol.md#gaps-gap_policy) after 3.5 s. The simulator then allows it three times the usual bound, and does not excuse it.
 - **A neighbour that has restarted is a fault** until it has heard from four of the other five. Beside two lasting faults the stream need not move. If it waits after two neighbours have been down, lied

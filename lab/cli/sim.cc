@@ -26,6 +26,7 @@ struct SimArguments {
   bool full_size = false;
   bool apply = false;
   bool trials = false;
+  bool slow_nodes = false;
   bool trace = false;
   bool keep_going = false;
   bool early_answers = false;
@@ -133,11 +134,12 @@ Result<std::vector<uint64_t>> read_seeds(const std::string& path) {
 // Runs the `listed` seeds, or else the range in `options`. Seeds are handed out in order, so the
 // first that fails is found however many jobs there are.
 Totals run_all(const SimArguments& options, const std::vector<uint64_t>& listed) {
-  const auto run = options.pairs       ? run_pair
-                   : options.full_size ? run_full_size
-                   : options.apply     ? run_apply_storm
-                   : options.trials    ? run_trial_storm
-                                       : run_storm;
+  const auto run = options.pairs        ? run_pair
+                   : options.full_size  ? run_full_size
+                   : options.apply      ? run_apply_storm
+                   : options.trials     ? run_trial_storm
+                   : options.slow_nodes ? run_slow_nodes
+                                        : run_storm;
   std::atomic<uint64_t> next = 0;
   const uint64_t end = listed.empty() ? options.count : listed.size();
   std::mutex mutex;
@@ -251,6 +253,8 @@ Action define_sim(CLI::App& command) {
       ->excludes(pairs, "--full-size");
   command.add_flag("--trials", options->trials, "Run `apply` through a thief's rollouts")
       ->excludes(pairs, "--full-size", "--apply");
+  command.add_flag("--slow-nodes", options->slow_nodes, "Turn the logs over beside slow nodes")
+      ->excludes(pairs, "--full-size", "--apply", "--trials");
   command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--early-answers", options->early_answers,

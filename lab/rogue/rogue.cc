@@ -90,7 +90,7 @@ void Rogue::send(Port port, const Frame& frame) {
     }
   }
   if (const auto* answer = std::get_if<RollAnswer>(&frame);
-      answer && answer->question == kPositionQuestion && answer->first == 0) {
+      answer && answer->question != kHealthQuestion && answer->first == 0) {
     if (const Act* slow = acting(Act::kClaimSlow, port))
       return claim_to_be_slow(*slow, port, *answer);
   }
@@ -179,7 +179,7 @@ void Rogue::change_acts(Time now) {
 
 // The first report of an answer is the node's own.
 void Rogue::claim_to_be_slow(const Act& act, Port port, RollAnswer answer) {
-  rollcall::PositionReport own = rollcall::read_position(answer.reports, 0);
+  rollcall::PositionReport own = rollcall::read_position(answer.reports, 0, answer.question);
   auto& from = stream_of(*newest_settings_.controller(answer.source)).slow_from;
   if (!from) from.emplace(own.next_seq, stepped_at_);
   const auto [first_seq, since] = *from;

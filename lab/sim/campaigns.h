@@ -70,6 +70,10 @@ Outcome conclude(World& world, Outcome outcome);
 // The seed picks the shape, the traffic and the faults.
 Outcome run_storm(uint64_t seed, SimOptions run = {});
 
+// The seed picks slow nodes, the limits of retention, the load and the controllers' restarts. At
+// most two nodes may lose messages, and only if they take less than the declared rate.
+Outcome run_slow_nodes(uint64_t seed, SimOptions run = {});
+
 // On 3x3x3, every pair out of the 26 nodes besides the source and the 81 cables.
 constexpr uint64_t kPairs = (26 + 81) * (26 + 81 - 1) / 2;
 Outcome run_pair(uint64_t pair, SimOptions run = {});

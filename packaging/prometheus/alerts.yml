@@ -275,6 +275,15 @@ groups:
           summary: "{{ $labels.instance }} has no room for as much history as it should keep"
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdisktoosmall'
 
+      # Each controller names the same nodes.
+      - alert: ToruscastSlowNodes
+        expr: min by (job, cluster) (toruscast_slow_node{rank="0"})
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "node {{ $value | printf \"%.0f\" }} is the slowest of those that will make publishers wait, or miss messages"
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastslownodes'
+
       - alert: ToruscastHeldBack
         expr: rate(toruscast_held_back_seconds_total[5m]) > 0.5
         for: 5m

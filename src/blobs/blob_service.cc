@@ -50,6 +50,27 @@ const Transfer* BlobService::transfer(const BlobId& id) const {
   return found == transfers_.end() ? nullptr : found->second.get();
 }
 
+uint64_t BlobService::fetched_chunks(Source source) const {
+  uint64_t chunks = 0;
+  for (auto each = transfers_.lower_bound({source});
+       each != transfers_.end() && each->first.source == source; ++each) {
+    chunks += each->second->picker.held_count();
+  }
+  return chunks;
+}
+
+uint64_t BlobService::lacking_bytes(Source source) const {
+  uint64_t bytes = 0;
+  const std::set<BlobId>& pending = store_.pending();
+  for (auto id = pending.lower_bound({source}); id != pending.end() && id->source == source; ++id) {
+    if (!store_.blobs().at(*id).is_lacking()) continue;
+    const Transfer* fetch = transfer(*id);
+    const uint64_t held = fetch ? uint64_t{fetch->picker.held_count()} * kChunkBytes : 0;
+    bytes += id->ref.size - std::min(id->ref.size - 1, held);
+  }
+  return bytes;
+}
+
 void BlobService::link_up(Port port) { peers_[port.value].is_up = true; }
 
 void BlobService::link_down(Port port) {
@@ -129,6 +150,7 @@ void BlobService::finish_write(Port port, const Request& request, const BlobDisk
     transfer->picker.note_failure(port, request.chunk, now_);
   } else {
     transfer->picker.finish_write(request.chunk);
+    fetched_bytes_ += Layout(transfer->id.ref.size).extent(request.chunk).size;
     transfer->tell_all(now_ + kStatusInterval);
     for (Port each; each.value < peers_.size(); ++each) {
       if (transfer->picker.is_awaited_at(each, request.chunk))

@@ -70,6 +70,11 @@ class BlobService final : public Service {
 
   // Null unless the blob is being fetched or is offered.
   const Transfer* transfer(const BlobId& id) const;
+  // That it holds of the source's transfers.
+  uint64_t fetched_chunks(Source source) const;
+  // What has yet to come of the values that the source's messages name.
+  uint64_t lacking_bytes(Source source) const;
+  uint64_t fetched_bytes() const { return fetched_bytes_; }  // since the start
   Allocator& allocator() { return allocator_; }
   // A publisher on this node has supplied all of the blob's unfinished files.
   void note_uploaded(const BlobId& id);
@@ -135,6 +140,7 @@ class BlobService final : public Service {
   std::set<Source> has_queue_;  // the sources with lacking blobs that wait for a transfer
   // When the next suspect blob of each source may be verified. Never, while one is being read.
   std::map<Source, Time> verify_at_;
+  uint64_t fetched_bytes_ = 0;
   Time now_;
   Time scan_at_;
   Time rescan_at_ = Time::max();  // even if the store has no news

@@ -96,6 +96,8 @@ class Stream final : public Flow {
   void charge_entry(size_t bytes) { limiter_.charge(bytes, context_.now); }
   void charge_bytes(size_t bytes) { limiter_.charge_bytes(bytes, context_.now); }
 
+  // How much of their retention the neighbours have spent since the entry that it lacks.
+  double retention_used() const { return heads_.head() < next() ? 0 : heads_.retention_used(); }
   // False if it is not behind retention.
   bool consent_to_skip();
   bool give_up_shared_hole() { return backfill_.give_up_shared_hole(); }

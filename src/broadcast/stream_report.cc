@@ -14,6 +14,9 @@ constexpr Duration kOutpacedLag = 150ms;
 constexpr Duration kLagPastTicks = 400ms;
 // How often between two ticks a child may be told a head that this node is far from reaching.
 constexpr int kMostHeadChangesPerTick = 2;
+// Every child that has used this part of the retention is told so, and passes that on to the
+// controllers.
+constexpr double kNotableRetention = 1.0 / 8;
 
 }  // namespace
 
@@ -195,9 +198,10 @@ RangeAdvert Stream::range_for(Port port) const {
     const Index parents_floor = heads_.floor(routes().out[port.value]);
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
   }
-  if (child_next < next_at_tick_ && context_.now >= advertised_[port.value].tells_retention_from) {
+  if (child_next < next_at_tick_) {
     const double used = std::min(context_.store.retention_used_since(source(), child_next), 2.0);
-    extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
+    if (used >= kNotableRetention || context_.now >= advertised_[port.value].tells_retention_from)
+      extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
   if (controller_.generation() > Generation() && !is_past_fence())
@@ -222,6 +226,7 @@ void Stream::weigh_source_range() {
   if (!source_range_ && !trusts_own_log) return;
 
   RangeAdvert range = source_range_.value_or(RangeAdvert{source()});
+  range.retention_used = {};  // With that it could hold the other controllers back.
   const bool has_source = context_.port_status[source_port()->value].up;
   if (trusts_own_log) {
     // A source that is recovering makes no claim, and may be waiting for this node to pass a gap.

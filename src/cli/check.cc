@@ -143,6 +143,7 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
       judgement.worsen(kWarning, "publishers are held back " + how);
     }
   }
+  if (const std::string slow = node.slow_nodes(); !slow.empty()) judgement.worsen(kWarning, slow);
   if (status.at("log").at("has_holes") == true) {
     judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
   }

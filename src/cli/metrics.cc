@@ -137,10 +137,17 @@ class NodeScrape : public Scrape {
     add("back_pressure_falling_behind_nodes",
         "Nodes that cannot take the load, and are left behind.",
         double(pressure.value("falling_behind", Json()).size()));
-    const Json& slow = pressure.at("held_back_by");
-    for (size_t rank = 0; rank < std::min(slow.size(), kNamedSlowNodes); ++rank) {
-      add("held_back_by_node", "The id of the node that is this far from being the slowest.",
-          slow[rank].get<double>(), {{"rank", std::to_string(rank)}});
+    const Json slow = pressure.value("slow", Json());
+    add("back_pressure_slow_nodes", "Nodes that are at least halfway to making publishers wait.",
+        double(slow.size()));
+    add_slowest("slow_node", slow);
+    add_slowest("held_back_by_node", pressure.at("held_back_by"));
+  }
+
+  void add_slowest(const char* name, const Json& nodes) {
+    for (size_t rank = 0; rank < std::min(nodes.size(), kNamedSlowNodes); ++rank) {
+      add(name, "The id of the node that is this far from being the slowest.",
+          nodes[rank].get<double>(), {{"rank", std::to_string(rank)}});
     }
   }
 

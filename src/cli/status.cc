@@ -71,6 +71,7 @@ void print_back_pressure(const NodeStatus& node) {
     if (const Json& away = pressure.at("left_out"); !away.empty())
       fmt::print("  not waiting for {}, which are away or catching up\n", node.names(away));
   }
+  if (const std::string slow = node.slow_nodes(); !slow.empty()) fmt::print("{}\n", slow);
   if (const Json slow = pressure.value("falling_behind", Json()); !slow.empty()) {
     fmt::print("not waiting for {}, which cannot take the load and may fall past retention\n",
                node.names(slow));

@@ -92,6 +92,12 @@ std::string NodeStatus::crawl() const {
                        : "mend its slow neighbours, or publish elsewhere: " + names(slow));
 }
 
+std::string NodeStatus::slow_nodes() const {
+  const Json slow = json.value("/back_pressure/slow"_json_pointer, Json());
+  if (slow.empty() || !json.at("back_pressure").at("held_back_by").empty()) return {};
+  return names(slow) + " are far behind, and cannot take the load";
+}
+
 std::string NodeStatus::held_back() const {
   const Json pressure = json.value("back_pressure", Json());
   if (pressure.is_null() || pressure.at("held_back") == false) return {};

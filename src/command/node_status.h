@@ -28,7 +28,8 @@ struct NodeStatus {
   std::string time_left() const;
   // The same for a controller whose messages reach the torus seconds late.
   std::string crawl() const;
-  std::string held_back() const;             // how a controller's publishers are, if they are
+  std::string slow_nodes() const;  // those that a controller names before it waits for them
+  std::string held_back() const;   // how a controller's publishers are, if they are
   std::string names(const Json& ids) const;  // as a hostlist
   // For each state topic, the node of its owner, or without standbys those of all who keep it.
   // There is none if its owner has been retired or revoked, or a takeover has not ended.

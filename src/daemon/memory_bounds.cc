@@ -40,11 +40,13 @@ size_t log_entries_bytes(size_t sources) {
 
 // Both kinds of report for each node below this one, in each tree of each controller.
 size_t roll_call_bytes(const Settings& settings) {
-  size_t bytes = rollcall::LowWatermark::most_bytes(settings.controllers.size());
+  size_t bytes = rollcall::LowWatermark::most_bytes(settings.controllers.size()) +
+                 rollcall::RetentionGauge::most_bytes(settings.controllers.size());
   for (const Controller& controller : settings.controllers) {
     for (Tree tree; tree.value < settings.shape.links(); ++tree) {
       const rollcall::Subtree below({settings.shape, controller.node, tree}, settings.self);
-      bytes += below.nodes.size() * (rollcall::Report::kBytes + rollcall::PositionReport::kBytes);
+      bytes += below.nodes.size() *
+               (rollcall::Report::kBytes + rollcall::report_bytes(kRetentionQuestion));
     }
     if (controller.node == settings.self) {
       bytes += settings.shape.nodes() * settings.shape.links() * sizeof(uint32_t) +

@@ -117,6 +117,7 @@ Json describe_back_pressure(const Core& core) {
   return {{"held_back", status.is_held_back},
           {"held_back_by", ids_of(status.held_back_by)},
           {"held_back_ms", status.held_back_for / 1ms},
+          {"slow", ids_of(status.slow)},
           {"left_out", ids_of(status.left_out)},
           {"falling_behind", ids_of(status.falling_behind)},
           {"site_bytes_per_s", core.settings().site_bytes_per_s},

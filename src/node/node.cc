@@ -645,6 +645,11 @@ Duration Node::least_round_trip() const {
   return times.reached_by(context.settings.fault_budget + 1);
 }
 
+double Node::retention_used(Source source) const {
+  const Stream* stream = parts_->find(source);
+  return stream ? stream->retention_used() : 0;
+}
+
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
   if (const Replicator* replicator = parts_->proposer ? parts_->proposer->replicator() : nullptr) {

@@ -119,6 +119,8 @@ class Node final : public LinkListener {
   const RoundTrips& round_trips() const;
   // The round trip without queues on the slowest link, once the fault budget's worth are set aside.
   Duration least_round_trip() const;
+  // See Stream::retention_used().
+  double retention_used(Source source) const;
   // Null unless this node is a neighbour of that revoked controller, and has stopped voting.
   StoppedAcceptor* stopped_acceptor(Source source);
   // The scheduler, through which the parts beside the protocol send their frames too.

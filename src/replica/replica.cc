@@ -184,8 +184,12 @@ void Replica::start(Store& store, Links& links, Time now) {
         return large_values_ ? large_values_->held_around(source, seq)
                              : log_->held_around(source, seq);
       },
-      [this](Source source) {
-        return large_values_ ? large_values_->first_fetching(source) : std::nullopt;
+      [this](Source source) -> std::optional<rollcall::NodeReporter::Fetch> {
+        const auto seq = large_values_ ? large_values_->first_fetching(source) : std::nullopt;
+        if (!seq) return std::nullopt;
+        return {{*seq, *large_values_->first_lacking(source),
+                 large_values_->service().fetched_chunks(source),
+                 large_values_->service().lacking_bytes(source)}};
       },
       [this](Status& status, Time at) {
         if (large_values_) large_values_->add_to(status, at);
@@ -195,6 +199,9 @@ void Replica::start(Store& store, Links& links, Time now) {
   clerk_->describe_stream = [this](Source source) {
     return rollcall::LowWatermark::Stream{source, quorum_->held_by_quorum(source),
                                           log_->next(source) - 1, reporter_->decided(source)};
+  };
+  clerk_->fetched_value_bytes = [this] {
+    return large_values_ ? large_values_->service().fetched_bytes() : 0;
   };
   clerk_->set_retain_value_bytes(options_.blob_limits.retain_bytes, blobs::kMaxHistoryBlobs);
   clerk_->set_history_bytes(log_->least_history_bytes());

@@ -9,14 +9,13 @@
 namespace toruscast::rollcall {
 namespace {
 
-// The window is half of what the logs keep, and other streams' bytes add only this much to the
-// fill. So together they may use seven eighths of the logs. The busiest controller is thus the
-// first to wait, and each has a share of the logs that follows its use.
-constexpr double kWeightOfOthers = 4.0 / 7;
 // The size of an entry that this node lacks is guessed from about so many that it has.
 constexpr double kEntriesInMean = 32;
-// Besides the fault budget, one node in this many may be slow without holding anything back.
+// Besides the fault budget, one node in this many may be slow before the whole cluster counts as
+// such.
 constexpr size_t kSlowMinority = 16;
+// A node's word on its neighbours' retention is up to about twice this old.
+constexpr Duration kFillSampleGap = 250ms;
 // A controller that exceeds its guaranteed rate calls the roll this often. Each call costs every
 // node twelve frames.
 constexpr Duration kCallGap = 4s;
@@ -75,7 +74,7 @@ void BackPressure::set_window(uint64_t window_bytes, bool has_backstop) {
   update_backstops();
 }
 
-size_t BackPressure::few() const { return options_.fault_budget + options_.nodes / kSlowMinority; }
+size_t BackPressure::minority() const { return few() + options_.nodes / kSlowMinority; }
 
 // This is the one rule for slow nodes: a few of them can deny only the surplus.
 double BackPressure::backstop_of_few() const {
@@ -129,6 +128,7 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, boo
   fills_.add(seq, fill_ - older - fills_.end());
   fill_ += options_.retain_age > 0s ? bytes : stored_bytes;
   if (opens_entry) fill_ += kMostEntryPaddingBytes;
+  add_to_own_share(stored_bytes + (opens_entry ? kMostEntryPaddingBytes : 0), /*is_own=*/true);
   fill_after_own_ = fill_;
   if (has_open_backstops_) update_backstops();
   guarantee_.charge(bytes);
@@ -142,6 +142,7 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, boo
 void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
   const size_t padding = std::exchange(has_other_entries_, true) ? 0 : kMostEntryPaddingBytes / 3;
   const size_t logged = (options_.retain_age > 0s ? bytes : stored_bytes) + padding;
+  add_to_own_share(stored_bytes + padding, /*is_own=*/false);
   const auto fill = uint64_t(kWeightOfOthers * double(logged));
   other_entry_fill_ += (double(fill) - other_entry_fill_) / kEntriesInMean;
   const uint64_t counted = std::min(fill, fill_in_advance_);
@@ -151,6 +152,11 @@ void BackPressure::note_other_stream(size_t bytes, size_t stored_bytes) {
   site_rate_.charge_other(bytes);
   overload_.charge_other(bytes);
   values_.note_entries(bytes);
+}
+
+void BackPressure::add_to_own_share(size_t bytes, bool is_own) {
+  const double part = std::min(1.0, double(bytes) / double(options_.window_bytes));
+  own_share_ += (double(is_own) - own_share_) * part;
 }
 
 // Older entries come later, when a hole in the log is filled.
@@ -171,6 +177,10 @@ Time BackPressure::step(Time now, Seq committed) {
   const Duration passed = now - std::exchange(now_, now);
   committed_ = committed;
   has_other_entries_ = false;
+  if (now >= next_sample_at_) {
+    earlier_fills_ = {passed > kFillSampleGap ? fill_ : earlier_fills_[1], fill_};
+    next_sample_at_ = now + kFillSampleGap;
+  }
   const bool waits_for_cluster = is_blocked_ && was_at_cluster_backstop_;
   if (std::exchange(has_lacked_room_, false) || waits_for_cluster) without_room_for_ += passed;
   if (is_blocked_ || has_refused_value_) held_back_for_ += passed;
@@ -191,7 +201,7 @@ Time BackPressure::step(Time now, Seq committed) {
   overload_.step(now, passed, options_.own_part);
 
   is_blocked_ &= !has_room();
-  was_at_cluster_backstop_ = is_cluster_lagging_ && double(fill_) >= backstops_.cluster;
+  was_at_cluster_backstop_ = do_more_than_few_lag_ && double(fill_) >= backstops_.cluster;
   const bool awaits_call = (is_blocked_ || holds_value) && !is_in_round_ && !wants_round();
   return std::min(has_room() ? Time::max() : next_room(),
                   awaits_call ? next_round_at() : Time::max());
@@ -215,7 +225,7 @@ Time BackPressure::next_round_at() const {
   const double least = std::min(cluster_window_ / 8, double(last.fill) / 2);  // less in a young run
   if (double(fill_ - last.fill) > std::max(room / 2, least)) return now_;
 
-  Duration gap = Duration::max();
+  Duration gap = has_slow_nodes_ ? kCallGap : Duration::max();  // or they would stay named
   if (!guarantee_.has_tokens())
     gap = site_rate_.has_tokens() && !overload_.is_in_force() ? kCallGap : kShortCallGap;
   if (calls_again_soon_) gap = kShortCallGap;
@@ -228,7 +238,7 @@ Time BackPressure::next_round_at() const {
 void BackPressure::begin_round(Time now, Seq trimmed) {
   followers_.resize(options_.nodes);
   if (rounds_.size() == kRoundsKept) rounds_.pop_front();
-  rounds_.push_back({now, fill_, total_, committed_, past_jumps(trimmed)});
+  rounds_.push_back({now, fill_, earlier_fills_[0], total_, committed_, past_jumps(trimmed)});
   ++last_round_;
   is_in_round_ = true;
   calls_again_soon_ = false;
@@ -252,14 +262,16 @@ BackPressure::Status BackPressure::status() const {
     const double backstop = backstop_of(node);
     if (node.is_silent || node.is_gone || node.allowed_lag > float(options_.window_bytes))
       status.left_out.push_back(id);
+    if (node.is_slow && !node.is_gone) status.slow.push_back(id);
     if (status.is_held_back && backstop >= obeyed - window / 4) {
       if (backstop < asked_at + window * part_left) status.held_back_by.push_back(id);
     } else if (node.round != 0 && backstop < asked_at) {
       status.falling_behind.push_back(id);
     }
   }
-  std::ranges::stable_sort(status.held_back_by, {},
-                           [this](NodeId id) { return backstop_of(followers_[id.value]); });
+  for (std::vector<NodeId>* ids : {&status.held_back_by, &status.slow})
+    std::ranges::stable_sort(*ids, {},
+                             [this](NodeId id) { return backstop_of(followers_[id.value]); });
   if (now_ < value_held_back_at_ + kHeldBackLingers) {
     status.is_held_back = true;
     if (status.held_back_by.empty()) status.held_back_by = values_.laggards();

@@ -22,8 +22,12 @@ namespace toruscast::rollcall {
 // *backstop*, which is the fill at which that message was admitted, plus a window of half of what
 // the logs keep. The controller admits nothing once the fill has reached a backstop.
 //
-// The backstops of the slowest few nodes bind only above the site's declared rate, or above half of
-// what an overloaded cluster takes. So a few liars or broken nodes can deny only the surplus.
+// A position is a seq of this stream, and shows nothing of what a node lacks from before a lull or
+// a restart. So a node also says how much of its neighbours' retention it has used, and the worse
+// of the two counts.
+//
+// As many nodes as the fault budget may be lying. So the backstops of that many, the slowest *few*,
+// bind only above the site's declared rate, or above half of what an overloaded cluster takes.
 // Whatever the backstops are, the controller may send at its guaranteed rate.
 class BackPressure final : public AdmissionControl {
  public:
@@ -45,6 +49,7 @@ class BackPressure final : public AdmissionControl {
     uint64_t window_bytes = 0;
     uint64_t rounds = 0;
     std::vector<NodeId> held_back_by;    // the slowest first; empty if it only awaits a report
+    std::vector<NodeId> slow;            // the same, of those that are halfway to their backstops
     std::vector<NodeId> left_out;        // away, or catching up, as of the last round
     std::vector<NodeId> falling_behind;  // they are past their backstops, and it goes on anyway
   };
@@ -85,8 +90,11 @@ class BackPressure final : public AdmissionControl {
   void set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s, double own_part);
   // Changes these two options, as when the disk has less room than it had.
   void set_window(uint64_t window_bytes, bool has_backstop);
-  // The most controllers that one of this controller's neighbours accepts entries for.
-  void set_controllers_at_a_neighbour(size_t count) { controllers_at_a_neighbour_ = count; }
+  // How many there are, and the most that one of this controller's neighbours accepts entries for.
+  void set_controllers(size_t count, size_t at_a_neighbour) {
+    controllers_ = count;
+    controllers_at_a_neighbour_ = at_a_neighbour;
+  }
   // How much of this controller's large values a node may lack.
   void set_value_share(ValueBackstop::Share share) { values_.set_share(share); }
 
@@ -112,10 +120,15 @@ class BackPressure final : public AdmissionControl {
   // A node whose lag is unknown may be at its backstop already, and gets only this part of a
   // window.
   static constexpr double kPartBeforeReport = 1.0 / 8;
+  // Other streams' bytes add only this much to the fill. So together they may use seven eighths of
+  // what the logs are sure to keep. The busiest controller is thus the first to wait, and each has
+  // a share of the logs that follows its use.
+  static constexpr double kWeightOfOthers = 4.0 / 7;
 
   struct Round {
     Time begun;
     uint64_t fill = 0;
+    uint64_t earlier_fill = 0;  // from before the neighbours told the nodes what those now report
     uint64_t total = 0;
     Seq committed;
     Seq trimmed;
@@ -132,25 +145,30 @@ class BackPressure final : public AdmissionControl {
   // What the controller knows of one node. Sizes are fills, and floats to save memory.
   struct Follower {
     Seq decided;
-    uint32_t round = 0;  // of its last report, or 0
-    float lag = 0;       // when that round began
-    float rate = 0;      // at which it has lately advanced, for each second
+    double stated_backstop = kNever;  // by its word on its neighbours' retention
+    uint32_t round = 0;               // of its last report, or 0
+    float lag = 0;                    // when that round began
+    float rate = 0;                   // at which it has lately advanced, for each second
     float waited_s = 0;  // since the first round that showed it neither advancing nor up to date
     // Its window, if it came back from an outage with nearly the usual one used up, or more.
     float allowed_lag = 0;
     // What each message counts for that it lacks from before the controller's start.
     uint16_t earlier_message_bytes = 0;
+    uint8_t pace = 0;            // as in its RetentionReport, or 0
     bool lags : 1 = false;       // by more than the time that entries take to travel
     bool is_silent : 1 = false;  // the last round brought no news of it
     // A liar may be on the only path of its reports, and delay them. So it counts as more than the
     // few only while it has itself said that it lags.
     bool is_hidden : 1 = false;
-    bool is_gone : 1 = false;  // it has no backstop
-    uint8_t untold : 4 = 0;    // a bit for each GivenUp that take_given_up() has yet to tell
-    uint8_t told : 4 = 0;      // and for each that has come up since the node was last well
+    bool is_gone : 1 = false;   // it has no backstop
+    bool is_slow : 1 = false;   // it is halfway to its backstop, and not just catching up
+    bool was_slow : 1 = false;  // in this overload
+    uint8_t untold : 4 = 0;     // a bit for each GivenUp that take_given_up() has yet to tell
+    uint8_t told : 4 = 0;       // and for each that has come up since the node was last well
   };
 
-  size_t few() const;
+  size_t few() const { return options_.fault_budget; }
+  size_t minority() const;
   double backstop_of_few() const;
   bool has_room() const;
   Time next_round_at() const;
@@ -164,7 +182,11 @@ class BackPressure final : public AdmissionControl {
   void update_backstops();
 
   const Round* find_round(uint32_t number) const;
-  bool take_report(Follower& node, Seq decided, uint32_t round_number);
+  bool take_report(Follower& node, const Position& report);
+  double usual_window(const Follower& node) const;
+  double stated_backstop(const Follower& node, const RetentionReport& report,
+                         const Round& round) const;
+  void add_to_own_share(size_t bytes, bool is_own);
   float patience_s(const Follower& node) const;
   void give_up(Follower& node, GivenUp reason);
   void tell(Follower& node, GivenUp reason);
@@ -172,9 +194,13 @@ class BackPressure final : public AdmissionControl {
   void measure_cluster(bool was_at_backstop);
 
   Options options_;
+  size_t controllers_ = 1;
   size_t controllers_at_a_neighbour_ = 1;
   Time now_;
   uint64_t fill_ = 0;
+  std::array<uint64_t, 2> earlier_fills_{};  // at the last two samples, the older first
+  Time next_sample_at_;
+  double own_share_ = 0;            // of about the last window's bytes
   bool has_other_entries_ = false;  // since the last step
   double other_entry_fill_ = 0;     // the mean of the latest
   uint64_t fill_in_advance_ = 0;    // for the entries that this node still lacks
@@ -196,10 +222,12 @@ class BackPressure final : public AdmissionControl {
   std::optional<Seq> hidden_position_;
   Backstops backstops_;
   double cluster_window_ = 0;
-  bool has_open_backstops_ = true;  // some node lacks nothing, so the next message fixes its own
-  bool is_cluster_lagging_ = false;
+  bool has_open_backstops_ = true;   // some node lacks nothing, so the next message fixes its own
+  bool is_cluster_lagging_ = false;  // more than a minority lag
+  bool do_more_than_few_lag_ = false;
   uint64_t cluster_total_ = 0;  // what all but the few had at the last round
   bool has_given_up_ = false;
+  bool has_slow_nodes_ = false;
 
   std::deque<Round> rounds_;  // the latest ones
   uint32_t last_round_ = 0;

@@ -13,9 +13,9 @@ constexpr float kLaggingS = 1;
 constexpr float kLaggingPartOfWindow = 1.0f / 8;
 // The cluster is overloaded once more than one node in this many lags.
 constexpr size_t kLaggingMinority = 3;
-// It is also once more than a few lack this part of the window. While the floor is in force, it is
-// enough that they lag. The slowest regain ground only for a fixed time between two rises, so a
-// rise must cost them no more than a few seconds, however long the logs are.
+// It is also once more than a minority lack this part of the window. While the floor is in force,
+// it is enough that they lag. The slowest regain ground only for a fixed time between two rises, so
+// a rise must cost them no more than a few seconds, however long the logs are.
 constexpr float kFullPartOfWindow = 1.0f / 4;
 // Each rise of the overload's floor costs the slowest nodes ground until it has found the cluster
 // full again. So between the rises this part of their windows is kept free.
@@ -35,19 +35,34 @@ constexpr uint64_t kMostFetchedBytes = 2304 * MiB;
 constexpr float kFirstReportWaitS = 1;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr double kPartOfRetainAge = 1.0 / 4;
-// No node is left lacking more than this part of what the controller's log still has of its stream.
+// However much the logs keep, no more than a minority of the nodes may lack more than this.
+constexpr double kMostLeadBytes = 1024 * MiB;
+// No slow node is left lacking more than this part of what the controller's log still has of its
+// stream. From the second part on it is at the very edge.
 constexpr float kSafePartOfRetention = 0.625;
+constexpr float kEdgeOfRetention = 0.875;
+// A node says that it has used this much only if it was not waited for.
+constexpr double kLeftBehindFrom = 0.8;
+// A log that trims has about six eighths of its limit, and the window is half of five eighths.
+constexpr double kWindowsInRetention = 2.4;
 
 float seconds(Duration time) { return std::chrono::duration<float>(time).count(); }
 
 unsigned bit_of(BackPressure::GivenUp reason) { return 1U << static_cast<unsigned>(reason); }
 
-// A node that returns at the edge of retention, as after a skip, would lose more at each trim. So
-// until it is clear of that edge, half of what it takes goes to shorten its lag.
-float clear_of_the_edge(float allowed_lag, float lag, float taken, float retained) {
+// A node that returns at the edge of retention, as after a skip, has little ground to lose. One
+// that catches up by itself holds nothing back. If it loses that ground, up to half of what it
+// takes goes to shorten its lag, until it is clear of the edge.
+float clear_of_the_edge(float allowed_lag, float lag, float taken, float retained, float window) {
   const float safe_lag = kSafePartOfRetention * retained;
   if (allowed_lag <= safe_lag) return allowed_lag;
-  return std::max(safe_lag, std::clamp(allowed_lag - taken / 2, lag - taken / 2, lag + taken / 2));
+  const float least_room = window / 8;
+  allowed_lag = std::min(allowed_lag, lag + std::max(least_room, (retained - lag) / 2));
+  if (lag > allowed_lag - least_room / 2) {
+    const float danger = (lag - safe_lag) / (kEdgeOfRetention * retained - safe_lag);
+    allowed_lag = std::max(allowed_lag, lag) - taken / 2 * std::clamp(danger, 0.0f, 1.0f);
+  }
+  return std::max(safe_lag, allowed_lag);
 }
 
 template <class T>
@@ -74,22 +89,35 @@ double BackPressure::fill_at_first_lacked(const Follower& node) const {
   return -double(node.earlier_message_bytes) * double(first_admitted_ - lacked);
 }
 
+// No wait stops the clock, so a limit on age allows only what the node has shown that it can take.
+double BackPressure::usual_window(const Follower& node) const {
+  const auto window = double(options_.window_bytes);
+  if (options_.retain_age == 0s) return window;
+  const double shown = node.pace > 0 ? double(RetentionReport::bytes_of(node.pace)) : node.rate;
+  const double rate = std::max(shown, double(options_.guaranteed_bytes_per_s * controllers_));
+  const double in_time = rate * seconds(options_.retain_age) * kPartOfRetainAge;
+  return std::min(window, std::max<double>(in_time, kMaxDataBytes));
+}
+
 double BackPressure::window_of(const Follower& node) const {
-  auto window = double(options_.window_bytes);
-  if (options_.retain_age > 0s) {
-    // Only a node that lags has shown all that it can do. Any other takes the declared rate, of
-    // which the fill counts at least half.
-    const double declared = node.lags ? 0 : double(options_.site_bytes_per_s) / 2;
-    const double in_time =
-        std::max<double>(node.rate, declared) * seconds(options_.retain_age) * kPartOfRetainAge;
-    window = std::min(window, std::max<double>(in_time, kMaxDataBytes));
-  }
-  return std::max<double>(window, node.allowed_lag);
+  return std::max<double>(usual_window(node), node.allowed_lag);
 }
 
 double BackPressure::backstop_of(const Follower& node) const {
   if (node.is_gone || !options_.has_backstop) return kNever;
-  return fill_at_first_lacked(node) + window_of(node);
+  return std::min(fill_at_first_lacked(node) + window_of(node), node.stated_backstop);
+}
+
+// The node counts all streams alike, and the fill does not.
+double BackPressure::stated_backstop(const Follower& node, const RetentionReport& report,
+                                     const Round& round) const {
+  const double weight = own_share_ + (1 - own_share_) * kWeightOfOthers;
+  const double windows = report.used / RetentionReport::kWhole * kWindowsInRetention * weight;
+  const double by_use = double(report.used > 0 ? round.earlier_fill : round.fill) +
+                        (1 - windows) * double(options_.window_bytes);
+  if (options_.retain_age == 0s || report.backlog == 0) return by_use;
+  const double backlog = double(RetentionReport::bytes_of(report.backlog)) * weight;
+  return std::min(by_use, double(round.fill) + window_of(node) - backlog);
 }
 
 // A node that lacks three windows has lost messages, unless the logs keep far more than they must.
@@ -102,14 +130,24 @@ void BackPressure::update_backstops() {
   static const Follower kUnheard;
   backstops_ = {};
   has_open_backstops_ = false;
-  std::vector<std::pair<double, double>> of_cluster;  // each backstop with its window
+  // Each backstop with its window, as it counts among more than a few, and more than a minority.
+  std::vector<std::pair<double, double>> among_some;
+  std::vector<std::pair<double, double>> among_many;
   for (const Follower& node : followers_.empty() ? std::span(&kUnheard, 1) : followers_) {
     const double backstop = backstop_of(node);
     has_open_backstops_ |= node.decided >= last_admitted_;
     const double distrust = node.round == 0 ? (1 - kPartBeforeReport) * window_of(node) : 0;
     // After a restart under overload, many nodes are at their backstops and slow to report.
-    const double binding = first_admitted_ > Seq(1) ? backstop - distrust : backstop;
-    of_cluster.emplace_back(node.is_hidden && !node.lags ? kNever : binding, window_of(node));
+    // Some nodes are always off, so those do not hold up a start for long.
+    const double if_unheard = first_admitted_ > Seq(1) ? distrust : 0;
+    const double binding = node.is_hidden && !node.lags ? kNever : backstop;
+    among_some.emplace_back(binding - (node.waited_s < kSilentPatienceS ? if_unheard : 0),
+                            window_of(node));
+    const double lead = std::max<double>(kMostLeadBytes, node.allowed_lag);
+    among_many.emplace_back(binding == kNever
+                                ? kNever
+                                : std::min(binding - if_unheard, fill_at_first_lacked(node) + lead),
+                            std::min(window_of(node), lead));
     const bool is_awaited = node.round == 0 && node.waited_s < kFirstReportWaitS;
     if (is_savable(node)) {
       const double window = std::min(window_of(node), double(options_.window_bytes));
@@ -119,7 +157,8 @@ void BackPressure::update_backstops() {
     }
     backstops_.slowest = std::min(backstops_.slowest, is_awaited ? backstop - distrust : backstop);
   }
-  std::tie(backstops_.cluster, cluster_window_) = nth_lowest(of_cluster, few());
+  std::tie(backstops_.cluster, cluster_window_) =
+      std::min(nth_lowest(among_some, few()), nth_lowest(among_many, minority()));
   if (hidden_position_) {
     const Follower hidden{.decided = *hidden_position_, .round = last_round_};
     backstops_.slowest = std::min(backstops_.slowest, backstop_of(hidden));
@@ -147,8 +186,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const bool was_gone = node.is_gone;
     const Seq had = node.decided;
     const std::optional<Position>& position = positions[id.value];
-    node.is_silent =
-        !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
+    node.is_silent = !position || !take_report(node, *position);
     if (!node.is_silent) node.is_hidden = position->is_hidden;
     if (node.waited_s >= patience_s(node) && !node.is_silent) give_up(node, GivenUp::kStandsStill);
     if (node.waited_s >= patience_s(node)) node.is_gone = true;
@@ -175,15 +213,18 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   const size_t nodes = followers_.size();
   const bool is_outage = missing * kSilentMinority <= nodes ||
                          (lagging <= options_.fault_budget && (nodes - missing) * 4 > nodes);
-  return late <= few() && is_outage;
+  return late <= minority() && is_outage;
 }
 
 // The cluster is all but the slowest few of the nodes that are waited for.
 void BackPressure::measure_cluster(bool was_at_backstop) {
   size_t lagging = 0;
   size_t far_behind = 0;
+  size_t slow_again = 0;
   std::vector<std::pair<Seq, float>> heard;
-  for (const Follower& node : followers_) {
+  for (Follower& node : followers_) {
+    node.was_slow = overload_.is_in_force() && (node.was_slow || node.is_slow);
+    slow_again += node.was_slow && node.lags && !node.is_gone;
     if (!node.is_gone) heard.emplace_back(node.decided, node.rate);
     lagging += !node.is_gone && node.lags;
     const bool is_behind =
@@ -191,7 +232,10 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
     // A node that is back from an outage is far behind for another reason.
     far_behind += is_behind && !node.is_gone && node.allowed_lag <= float(options_.window_bytes);
   }
-  is_cluster_lagging_ = lagging > few();
+  has_slow_nodes_ = std::ranges::any_of(
+      followers_, [](const Follower& node) { return node.is_slow && !node.is_gone; });
+  is_cluster_lagging_ = lagging > minority();
+  do_more_than_few_lag_ = lagging > few();
   const Duration without_room_for = std::exchange(without_room_for_, {});
   held_back_gap_ = Duration::max();
   if (heard.size() <= few()) return;
@@ -207,7 +251,8 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
   if (const Round* earlier = find_round(last_round_ - 1)) {
     const Duration interval = rounds_.back().begun - earlier->begun;
     // Slow machines are common, so some that lag a little are no overload.
-    const bool is_full = far_behind > few() || lagging * kLaggingMinority > followers_.size() ||
+    const bool is_full = far_behind > minority() || slow_again > few() ||
+                         lagging * kLaggingMinority > followers_.size() ||
                          2 * without_room_for > interval;
     overload_.note_round(now_, {interval, taken, is_full, was_at_backstop});
   }
@@ -215,11 +260,12 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
 
 // False if it is no newer than the last. The lag is measured as of when the report's own round
 // began. So however long the report took, it cannot make the node look slow.
-bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
+bool BackPressure::take_report(Follower& node, const Position& report) {
+  const uint32_t round_number = last_round_ - report.rounds_ago;
   const Round* round = find_round(round_number);
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
   // A liar that claimed messages which are yet to come would have each of them cost a recount.
-  decided = std::min(past_jumps(decided), std::max(last_admitted_, committed_));
+  const Seq decided = std::min(past_jumps(report.decided), std::max(last_admitted_, committed_));
   const auto window = float(options_.window_bytes);
   const Round* earlier = find_round(node.round);
   const double before = std::min(fill_at_first_lacked(node), earlier ? double(earlier->fill) : 0);
@@ -230,10 +276,12 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
     node.earlier_message_bytes = uint16_t(std::clamp<float>(window / count, 1, UINT16_MAX));
     if (node.round == 0) node.allowed_lag = float(node.earlier_message_bytes) * count;
   }
-  const bool has_advanced = decided > node.decided;
+  const bool has_advanced =
+      decided > node.decided || (report.retention && report.retention->is_fetching);
   const bool is_moving = has_advanced && earlier && !node.is_silent;
   node.decided = decided;
   node.round = round_number;
+  node.pace = report.retention ? std::max<uint8_t>(report.retention->pace, 1) : 0;
 
   const double position = std::min(fill_at_first_lacked(node), double(round->fill));
   const auto taken = float(std::max(0.0, position - before));
@@ -249,11 +297,21 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   // A node that is back from an outage holds nothing back unless it loses yet more ground. Any kill
   // takes what was on its way to the disk. That earns no slack, which would add up.
   const bool is_back = node.is_gone || (earlier && before - position > kLogBacklogBytes);
-  node.allowed_lag = is_back ? lag + window / 2 : std::min(node.allowed_lag, lag + window / 2);
+  const float with_slack = lag + float(usual_window(node)) / 2;
+  node.allowed_lag = is_back ? with_slack : std::min(node.allowed_lag, with_slack);
   const auto retained = float(round->fill - std::min(round->fill, fills_.after(round->trimmed)));
   if (round->trimmed >= first_admitted_)
-    node.allowed_lag = clear_of_the_edge(node.allowed_lag, lag, node.is_gone ? 0 : taken, retained);
-  if (decided < round->trimmed) {
+    node.allowed_lag =
+        clear_of_the_edge(node.allowed_lag, lag, node.is_gone ? 0 : taken, retained, window);
+  node.stated_backstop =
+      report.retention ? stated_backstop(node, *report.retention, *round) : kNever;
+  const bool lacks_any = node.lags || (report.retention && report.retention->used > 0);
+  node.is_slow = lacks_any && node.allowed_lag <= window &&
+                 backstop_of(node) < double(round->fill) + usual_window(node) / 2;
+  // One that has been left behind keeps its place among the few for as long as it goes on.
+  const bool is_left_behind =
+      report.retention && report.retention->used >= kLeftBehindFrom * RetentionReport::kWhole;
+  if (decided < round->trimmed && !is_left_behind) {
     // Retention has passed it, so a wait would save nothing, unless it moves on just behind this
     // log's edge. Then it has skipped, or its neighbours keep more.
     if (has_advanced) node.waited_s = 0;
@@ -262,7 +320,7 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
     } else if (is_moving) {
       node.is_gone = false;
     }
-  } else if (has_advanced || decided >= round->committed) {
+  } else if (has_advanced || is_left_behind || decided >= round->committed) {
     node.waited_s = 0;
     node.is_gone = false;
   }

@@ -12,8 +12,7 @@ namespace {
 constexpr Duration kSlack = 10ms;
 constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;  // 2^64 over the golden ratio
 
-// However much the logs keep, a controller's lead is still bounded.
-constexpr uint64_t kMostWindowBytes = 1024 * MiB;
+constexpr uint64_t kMostValueShareBytes = 1024 * MiB;
 // A smaller share would limit the rate even when all nodes keep up, since one share passes in each
 // round at most.
 constexpr uint64_t kLeastShareBytes = 1 * MiB;
@@ -33,6 +32,12 @@ std::string_view describe(BackPressure::GivenUp reason) {
   if (reason == kStandsStill) return "the reports have shown no progress for seconds";
   if (reason == kPastRetention) return "retention has already passed the reported position";
   return "the reported pace is below `site_bytes_per_s` or the guaranteed rate";
+}
+
+Position position_in(const PositionReport& report, uint32_t rounds_ago, Seq committed) {
+  return {.rounds_ago = rounds_ago,
+          .decided = report.seq_near(committed),
+          .retention = report.retention};
 }
 
 size_t most_controllers_at_a_neighbour(const Settings& settings) {
@@ -70,7 +75,9 @@ void Clerk::adopt() {
   const double own_part = own->weight / weights;
   if (!std::exchange(own_, own)) begin_calling(own_part);
   back_pressure_->set_rates(own->rate.guaranteed_bytes_per_s, settings_.site_bytes_per_s, own_part);
-  back_pressure_->set_controllers_at_a_neighbour(most_controllers_at_a_neighbour(settings_));
+  back_pressure_->set_controllers(
+      std::ranges::count_if(settings_.controllers, &Controller::is_running),
+      most_controllers_at_a_neighbour(settings_));
 }
 
 void Clerk::begin_calling(double own_part) {
@@ -95,27 +102,58 @@ void Clerk::begin_calling(double own_part) {
                             .guaranteed_bytes_per_s = own_->rate.guaranteed_bytes_per_s,
                             .site_bytes_per_s = settings.site_bytes_per_s,
                             .own_part = own_part,
-                            .window_bytes = kMostWindowBytes,
+                            .window_bytes = std::max(history_bytes_ / 2, kLeastShareBytes),
                             .retain_age = settings.retain_age,
                             .was_backlogged = reporter_.is_backlogged(own_->source)});
 }
 
+void Clerk::set_history_bytes(uint64_t bytes) {
+  history_bytes_ = bytes;
+  fit_to_retention();
+}
+
+// It takes more short logs than the fault budget to cost a node a message. Those that are too short
+// for any wait to help are left out, and so are sizes that only the rounding sets apart from this
+// node's.
+void Clerk::follow_smallest_logs(std::span<const std::optional<Position>> positions) {
+  const auto smallest = [&](uint8_t RetentionReport::*field, uint64_t least, uint64_t own_bytes) {
+    const uint8_t least_size = RetentionReport::size_of(least);
+    const uint8_t own_size = RetentionReport::size_of(own_bytes);
+    std::vector<uint8_t> sizes;
+    for (const std::optional<Position>& position : positions) {
+      if (!position || !position->retention) continue;
+      const uint8_t size = *position->retention.*field;
+      if (least_size < size && size < own_size) sizes.push_back(size);
+    }
+    if (sizes.size() <= settings_.fault_budget) return RetentionReport::kUnlimited;
+    std::ranges::sort(sizes);
+    return sizes[settings_.fault_budget];
+  };
+  smallest_.log_size = smallest(&RetentionReport::log_size, kLeastHistoryBytes, history_bytes_);
+  smallest_.values_size = smallest(&RetentionReport::values_size, 0, kept_values_.bytes);
+  fit_to_retention();
+}
+
 // One source alone may lead by half of it, and a node that is catching up may lose half as much
 // again.
-void Clerk::set_history_bytes(uint64_t bytes) {
+void Clerk::fit_to_retention() {
   if (!back_pressure_) return;
+  const uint64_t bytes = std::min(history_bytes_, RetentionReport::bytes_of(smallest_.log_size));
+  const uint64_t value_bytes =
+      std::min(kept_values_.bytes, RetentionReport::bytes_of(smallest_.values_size));
   const size_t sources = std::ranges::count_if(settings_.controllers, &Controller::is_running);
   const uint64_t share = bytes / 2 / sources;
   // Each source is sure of an equal part of the room for values. And while a node fetches what it
   // lacks of those, its log may take as many bytes again.
-  back_pressure_->set_value_share({std::min(kept_values_.bytes / 2 / sources,
-                                            std::clamp(share, kLeastShareBytes, kMostWindowBytes)),
-                                   kept_values_.count / 2 / sources});
-  back_pressure_->set_window(std::clamp(bytes / 2, kLeastShareBytes, kMostWindowBytes),
-                             bytes >= kLeastHistoryBytes);
+  back_pressure_->set_value_share(
+      {std::min(value_bytes / 2 / sources,
+                std::clamp(share, kLeastShareBytes, kMostValueShareBytes)),
+       kept_values_.count / 2 / sources});
+  back_pressure_->set_window(std::max(bytes / 2, kLeastShareBytes), bytes >= kLeastHistoryBytes);
 }
 
 void Clerk::note_entry(const Entry& entry) {
+  gauge_.note_entry(entry.counted_size());
   if (!own_) return;
   const bool is_own = entry.source() == own_->source;
   if (!is_own) back_pressure_->note_other_stream(entry.counted_size(), entry.bytes().size());
@@ -146,7 +184,7 @@ bool Clerk::take(Port port, const RollCall& call) {
       std::ranges::find(settings_.controllers, call.source, &Controller::source);
   if (controller == settings_.controllers.end()) return true;  // it may be being added
   if (controller->node == settings_.self) return false;
-  if (call.question > kPositionQuestion) return false;
+  if (call.question > kRetentionQuestion) return false;
   Calls& calls = calls_of(*controller, call.question);
   branch(calls, calls.routes.in[port.value])
       .call(call.round, call.patience_ms * 1ms, call.seq.value);
@@ -201,22 +239,43 @@ Time Clerk::step(Time now) {
   const Duration level = std::min(2 * reporter_.least_round_trip(), Branch::kMostPatience);
   positions_.patience = std::max(positions_.patience, level);
   const Time admission = back_pressure_->step(now, reporter_.decided(own_->source));
-  if (back_pressure_->wants_round() && try_to_begin(positions_, kPositionQuestion, now)) {
+  if (back_pressure_->wants_round() && try_to_begin(positions_, pressure_question(), now)) {
     back_pressure_->begin_round(now, reporter_.trimmed(own_->source));
   }
   return std::max(std::min({wake_at_, admission, tell_given_up(now)}), now);
+}
+
+Question Clerk::pressure_question() const {
+  return settings_.level >= kFourthLevel ? kRetentionQuestion : kPositionQuestion;
+}
+
+PositionReport Clerk::own_position(Source caller, Question question, Round round, Seq position) {
+  PositionReport report = PositionReport::of(round, watermark_.report(caller, position));
+  if (question == kRetentionQuestion) {
+    report.retention = {.used = uint16_t(std::min(gauge_.used(), 1.5) * RetentionReport::kWhole),
+                        .log_size = RetentionReport::size_of(history_bytes_),
+                        .values_size = RetentionReport::size_of(kept_values_.bytes),
+                        .is_fetching = gauge_.is_fetching(caller),
+                        .pace = RetentionReport::size_of(gauge_.bytes_per_s()),
+                        .backlog = RetentionReport::size_of(gauge_.backlog_bytes())};
+  }
+  return report;
 }
 
 // It asks for no step of its own, since a node that is behind takes many.
 void Clerk::look_at_streams(Time now) {
   look_at_streams_at_ = now + kLookAtStreamsInterval;
   std::vector<LowWatermark::Stream> streams;
+  std::vector<RetentionGauge::Lack> lacks;
   uint64_t lacking = 0;
   for (const Controller& each : settings_.controllers) {
     if (!each.is_running()) continue;
     const LowWatermark::Stream& stream = streams.emplace_back(describe_stream(each.source));
-    lacking += std::max(stream.held, stream.last) - stream.last;
+    RetentionGauge::Lack& lack = lacks.emplace_back(reporter_.lack(each.source));
+    lack.entries = std::max(stream.held, stream.last) - stream.last;
+    lacking += lack.entries;
   }
+  gauge_.step(now, lacks, fetched_value_bytes());
   watermark_.step(now, streams);
   if (back_pressure_) back_pressure_->note_lacking(lacking);
 }
@@ -235,10 +294,10 @@ void Clerk::step_calls(Calls& calls, Time now) {
   if (calls.is_busy || now >= calls.wake_at) {
     const std::function<Bytes(Round, Seq)> own_report = [&](Round round, Seq seq) {
       Bytes encoded;
-      if (calls.question == kPositionQuestion) {
+      if (calls.question != kHealthQuestion) {
         const Controller& caller = *calls.controller;
-        const Seq position = watermark_.report(caller.source, reporter_.position(caller.source));
-        const auto report = PositionReport::of(round, position);
+        const PositionReport report =
+            own_position(caller.source, calls.question, round, reporter_.position(caller.source));
         const bool names_key = seq > Seq() && seq.value <= caller.keys.size();
         const auto key = names_key ? caller.keys[seq.value - 1].mac_key : std::nullopt;
         append_report(encoded, key ? with_tag(report, caller.source, *key) : report);
@@ -315,6 +374,7 @@ void Clerk::finish_positions(Time now) {
       key_places_[node.value] = place++;
   }
   back_pressure_->note_hidden_position(hidden);
+  follow_smallest_logs(positions);
   if (!back_pressure_->end_round(positions, now)) {
     if (positions_.patience < Branch::kMostPatience) back_pressure_->call_again_soon();
     positions_.patience = std::min(positions_.patience * 2, Branch::kMostPatience);
@@ -326,18 +386,20 @@ void Clerk::finish_positions(Time now) {
 // What each tree has said of the node's position.
 std::span<Position> Clerk::positions_of(NodeId node, Seq committed,
                                         std::array<Position, kMaxLinks>& room) {
+  const Question question = positions_.calls->question;
   if (node == settings_.self) {
-    room[0] = {0, watermark_.report(own_->source, committed)};
+    room[0] = position_in(own_position(own_->source, question, 0, committed), 0, committed);
     return std::span(room).first(1);
   }
   size_t count = 0;
   for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
     const ByteSpan reports = positions_.calls->branches[tree]->reports();
     if (reports.empty()) continue;
-    const PositionReport report = read_position(reports, place_of(node, tree));
+    const PositionReport report = read_position(reports, place_of(node, tree), question);
     const Round round =
         key_places_.empty() ? report.round : round_of_tagged(report, positions_.begun);
-    if (report.is_filled()) room[count++] = {positions_.begun - round, report.seq_near(committed)};
+    if (report.is_filled())
+      room[count++] = position_in(report, positions_.begun - round, committed);
   }
   return std::span(room).first(count);
 }
@@ -359,11 +421,13 @@ std::optional<Position> Clerk::tagged_position_of(NodeId node, Seq committed) co
   for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
     const ByteSpan reports = positions_.calls->branches[tree]->reports();
     if (reports.empty()) continue;
-    const PositionReport report = read_position(reports, place_of(node, tree));
+    const PositionReport report =
+        read_position(reports, place_of(node, tree), positions_.calls->question);
     const uint32_t rounds_ago = positions_.begun - round_of_tagged(report, positions_.begun);
     if (report.is_filled() && rounds_ago <= (newest ? newest->rounds_ago : kRecentRounds) &&
         has_good_tag(report, positions_.begun, own_->source, key)) {
-      newest = {rounds_ago, report.seq_near(committed), /*is_hidden=*/true};
+      newest = position_in(report, rounds_ago, committed);
+      newest->is_hidden = true;
     }
   }
   return newest;

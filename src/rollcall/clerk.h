@@ -9,6 +9,7 @@
 #include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
 #include "rollcall/low_watermark.h"
+#include "rollcall/retention_gauge.h"
 #include "torus/trees.h"
 
 namespace toruscast::rollcall {
@@ -25,6 +26,8 @@ class Reporter {
   virtual Seq position(Source source) const { return decided(source); }
   // The last seq of the source that retention has taken from this node's log, or 0.
   virtual Seq trimmed(Source source) const = 0;
+  // The first thing of the source that this node lacks: an entry, or else a large value.
+  virtual RetentionGauge::Lack lack(Source source) const { return {source}; }
   // Whether the source's newest entry in this node's log was sent while it was held back.
   virtual bool is_backlogged(Source) const { return false; }
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
@@ -50,10 +53,10 @@ class Clerk final : public Service {
   // time returned.
   Time step(Time now) override;
 
-  // How much history the logs are sure to have. Until this is called, they are taken to keep it
+  // How much history this node's log is sure to have. Until this is called, it is taken to keep it
   // all.
   void set_history_bytes(uint64_t bytes);
-  // How many bytes of large values the nodes keep, and how many values. Call it before the above.
+  // How many bytes of large values this node keeps, and how many values. Call it before the above.
   void set_retain_value_bytes(uint64_t bytes, size_t count) { kept_values_ = {bytes, count}; }
 
   // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
@@ -64,6 +67,9 @@ class Clerk final : public Service {
   std::function<LowWatermark::Stream(Source)> describe_stream = [](Source source) {
     return LowWatermark::Stream{source};
   };
+
+  // How many bytes of large values this node has fetched so far.
+  std::function<uint64_t()> fetched_value_bytes = [] { return 0; };
 
   Reporter& reporter() { return reporter_; }
 
@@ -115,7 +121,11 @@ class Clerk final : public Service {
   bool take(Port port, const RollAnswer& answer);
   void step_calls(Calls& calls, Time now);
   bool try_to_begin(Rounds& rounds, Question question, Time now);
+  Question pressure_question() const;
+  PositionReport own_position(Source caller, Question question, Round round, Seq position);
   void finish_positions(Time now);
+  void follow_smallest_logs(std::span<const std::optional<Position>> positions);
+  void fit_to_retention();
   Time tell_given_up(Time now);
   void look_at_streams(Time now);
   std::span<Position> positions_of(NodeId node, Seq committed,
@@ -134,7 +144,10 @@ class Clerk final : public Service {
   Time wake_at_ = Time::max();
   bool stirred_ = false;
   LowWatermark watermark_;
+  RetentionGauge gauge_;
   Time look_at_streams_at_;
+  uint64_t history_bytes_ = UINT64_MAX;
+  ValueBackstop::Share kept_values_;
 
   // For a controller.
   const Controller* own_ = nullptr;
@@ -146,7 +159,7 @@ class Clerk final : public Service {
   bool wants_health_ = false;
   Rounds health_;
   Rounds positions_;
-  ValueBackstop::Share kept_values_;
+  RetentionReport smallest_;  // the least sizes that more nodes have than may lie
   Time tell_given_up_at_;
   std::optional<BackPressure> back_pressure_;
 };

@@ -1,6 +1,7 @@
 #include "rollcall/report.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "broadcast/claims.h"
 #include "torus/shape.h"
@@ -16,7 +17,10 @@ constexpr size_t bytes_of(std::tuple<Fields&...>*) {
 static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Report::kBytes);
 static_assert(bytes_of(static_cast<decltype(PositionReport().fields())*>(nullptr)) ==
               PositionReport::kBytes);
+static_assert(bytes_of(static_cast<decltype(RetentionReport().fields())*>(nullptr)) ==
+              RetentionReport::kBytes);
 
+constexpr double kSizesPerDoubling = 8;
 constexpr int kRootBits = 24;
 static_assert(kMaxNodes <= 1 << kRootBits);
 
@@ -100,12 +104,26 @@ Report read_report(ByteSpan reports, size_t place) {
   return report;
 }
 
-void append_report(Bytes& out, PositionReport report) { std::apply(Writer(out), report.fields()); }
+uint8_t RetentionReport::size_of(uint64_t bytes) {
+  const double kib = std::max(1.0, double(bytes) / KiB);
+  return at_most_a_byte(uint64_t(kSizesPerDoubling * std::log2(kib)));
+}
 
-PositionReport read_position(ByteSpan reports, size_t place) {
+uint64_t RetentionReport::bytes_of(uint8_t size) {
+  return size == kUnlimited ? UINT64_MAX : uint64_t(KiB * std::exp2(size / kSizesPerDoubling));
+}
+
+void append_report(Bytes& out, PositionReport report) {
+  std::apply(Writer(out), report.fields());
+  if (report.retention) std::apply(Writer(out), report.retention->fields());
+}
+
+PositionReport read_position(ByteSpan reports, size_t place, Question question) {
+  const ByteSpan bytes = reports.subspan(place * report_bytes(question), report_bytes(question));
   PositionReport report;
-  std::apply(Reader(reports.subspan(place * PositionReport::kBytes, PositionReport::kBytes)),
-             report.fields());
+  std::apply(Reader(bytes.first(PositionReport::kBytes)), report.fields());
+  if (question == kRetentionQuestion)
+    std::apply(Reader(bytes.last(RetentionReport::kBytes)), report.retention.emplace().fields());
   return report;
 }
 
@@ -121,7 +139,20 @@ std::optional<Position> believe(std::span<Position> versions, size_t enough) {
   const std::span fresh(versions.begin(),
                         std::ranges::upper_bound(versions, rounds_ago, {}, &Position::rounds_ago));
   std::ranges::sort(fresh, {}, &Position::decided);
-  return Position{rounds_ago, fresh[enough - 1].decided};
+  Position believed{rounds_ago, fresh[enough - 1].decided};
+  if (!fresh.front().retention) return believed;
+  const auto worst_borne_out = [&](auto field, auto is_worse) {
+    std::ranges::sort(fresh, is_worse,
+                      [&](const Position& each) { return *each.retention.*field; });
+    return *fresh[enough - 1].retention.*field;
+  };
+  believed.retention = {worst_borne_out(&RetentionReport::used, std::greater()),
+                        worst_borne_out(&RetentionReport::log_size, std::less()),
+                        worst_borne_out(&RetentionReport::values_size, std::less()),
+                        worst_borne_out(&RetentionReport::is_fetching, std::greater()),
+                        worst_borne_out(&RetentionReport::pace, std::less()),
+                        worst_borne_out(&RetentionReport::backlog, std::greater())};
+  return believed;
 }
 
 Report believe(std::span<const Report> versions, size_t enough) {

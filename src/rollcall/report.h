@@ -77,12 +77,39 @@ struct Report {
   }
 };
 
+// What no position in the caller's stream can show.
+struct RetentionReport {
+  static constexpr size_t kBytes = 7;
+  static constexpr double kWhole = 1 << 15;
+  static constexpr uint8_t kUnlimited = UINT8_MAX;
+
+  // How much of their retention its neighbours have spent since the oldest thing that it lacks, of
+  // any stream, in parts of kWhole. See RetentionGauge.
+  uint16_t used = 0;
+  // What its log is sure to keep, and how much it keeps of large values.
+  uint8_t log_size = kUnlimited;
+  uint8_t values_size = kUnlimited;
+  // Not 0 if it is fetching the first of the caller's large values that it lacks, and gets on.
+  uint8_t is_fetching = 0;
+  // The sizes of what it takes in a second, and of what it lacks. They count where logs trim by
+  // age.
+  uint8_t pace = 0;
+  uint8_t backlog = 0;
+
+  // A size is a logarithm, and is rounded down by less than a tenth.
+  static uint8_t size_of(uint64_t bytes);
+  static uint64_t bytes_of(uint8_t size);
+
+  auto fields() { return std::tie(used, log_size, values_size, is_fetching, pace, backlog); }
+};
+
 // The short report that back-pressure asks for. Zeros are that of a node that has not answered.
 struct PositionReport {
-  static constexpr size_t kBytes = 8;
+  static constexpr size_t kBytes = 8;  // without `retention`
 
   Round round = 0;
   uint32_t next_seq = 0;  // the low bits of the first seq that the node has not decided
+  std::optional<RetentionReport> retention{};  // in an answer to kRetentionQuestion
 
   static PositionReport of(Round round, Seq decided) {
     return {round, static_cast<uint32_t>(decided.value + 1)};
@@ -94,7 +121,8 @@ struct PositionReport {
 };
 
 constexpr size_t report_bytes(Question question) {
-  return question == kPositionQuestion ? PositionReport::kBytes : Report::kBytes;
+  if (question == kHealthQuestion) return Report::kBytes;
+  return PositionReport::kBytes + (question == kRetentionQuestion ? RetentionReport::kBytes : 0);
 }
 
 // How far a node had decided the caller's stream, when the call of some round reached it.
@@ -102,6 +130,7 @@ struct Position {
   uint32_t rounds_ago = 0;
   Seq decided;
   bool is_hidden = false;  // too few trees reach the node, so only its own MAC bears this out
+  std::optional<RetentionReport> retention{};
 };
 
 // All but `round`, `delivered`, `held`, `generation` and the troubles that a Status does not show,
@@ -111,14 +140,15 @@ Report report_health(const Status& status, NodeId self, NodeId caller);
 void append_report(Bytes& out, Report report);
 Report read_report(ByteSpan reports, size_t place);
 void append_report(Bytes& out, PositionReport report);
-PositionReport read_position(ByteSpan reports, size_t place);
+PositionReport read_position(ByteSpan reports, size_t place, Question question);
 
 // What `enough` of these versions of one node's report bear out: for a number the highest that so
 // many reach, and for a bit that so many have set it. With one more than the fault budget, an
 // honest version goes at least as far. All zeros if there are too few.
 Report believe(std::span<const Report> versions, size_t enough);
 // The newest round that `enough` versions reach, and a position that an honest one of those does
-// not exceed. So liars can make a node look silent, or even quick, but never slow.
+// not exceed. The same goes for the retention. So liars can make a node look silent, or even quick,
+// but never slow.
 std::optional<Position> believe(std::span<Position> versions, size_t enough);
 
 }  // namespace toruscast::rollcall

@@ -41,8 +41,18 @@ Seq NodeReporter::decided(Source source) const {
 }
 
 Seq NodeReporter::position(Source source) const {
-  const std::optional<Seq> fetching = first_fetching_(source);
-  return fetching ? std::min(decided(source), *fetching - 1) : decided(source);
+  const std::optional<Fetch> fetch = first_fetching_(source);
+  return fetch ? std::min(decided(source), fetch->seq - 1) : decided(source);
+}
+
+// A value goes when its message does. This node's own log is behind its neighbours' by the entries
+// that it lacks.
+RetentionGauge::Lack NodeReporter::lack(Source source) const {
+  const double used = node_.retention_used(source);
+  const std::optional<Fetch> fetch = first_fetching_(source);
+  if (!fetch) return {source, used, store_.next(source).value};
+  return {source, used + store_.retention_used_since(source, fetch->index),
+          fetch->seq.value + fetch->chunks, fetch->lacking_bytes};
 }
 
 bool NodeReporter::is_backlogged(Source source) const {

@@ -11,7 +11,13 @@ class NodeReporter final : public Reporter {
   // As Store::held_around(), but only the messages that a reader could be given whole.
   using HeldAround = std::function<SeqRange(Source, Seq)>;
   // The first message of a source whose large value this node is still fetching.
-  using FirstFetching = std::function<std::optional<Seq>(Source)>;
+  struct Fetch {
+    Seq seq;
+    Index index;
+    uint64_t chunks = 0;  // that it has of the source's unfinished values
+    uint64_t lacking_bytes = 0;
+  };
+  using FirstFetching = std::function<std::optional<Fetch>(Source)>;
   // Adds what the Node does not know to its status.
   using AddToStatus = std::function<void(Status&, Time)>;
 
@@ -29,6 +35,7 @@ class NodeReporter final : public Reporter {
   Seq decided(Source source) const override;
   Seq position(Source source) const override;
   Seq trimmed(Source source) const override;
+  RetentionGauge::Lack lack(Source source) const override;
   bool is_backlogged(Source source) const override;
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 

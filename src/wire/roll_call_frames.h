@@ -10,6 +10,7 @@ namespace toruscast {
 using Question = Number<struct QuestionTag, uint8_t>;
 constexpr Question kHealthQuestion{0};
 constexpr Question kPositionQuestion{1};
+constexpr Question kRetentionQuestion{2};  // It takes the place of the last one at level 4.
 
 // Parent to child: report, and have all below you report.
 struct RollCall {

@@ -282,6 +282,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'toruscast_slow_node{instance="a", rank="0"}', values: '_ _ 1300x5'}
+      - {series: 'toruscast_slow_node{instance="a", rank="1"}', values: '_ _ 7x5'}
+      - {series: 'toruscast_slow_node{instance="b", rank="0"}', values: '_ _ 1300x5'}
+    alert_rule_test:
+      - {alertname: ToruscastSlowNodes, eval_time: 1m}
+      - alertname: ToruscastSlowNodes
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "node 1300 is the slowest of those that will make publishers wait, or miss messages"
+              runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastslownodes
+
+  - interval: 1m
+    input_series:
       - {series: 'toruscast_crawling{instance="a"}', values: '1x5'}
       - {series: 'toruscast_crawling{instance="b"}', values: '0 0 0 1 0 0'}
     alert_rule_test:

@@ -209,7 +209,7 @@ TEST_F(TwoSpeeds, NorDoesARestartOfTheController) {
 
 TEST_F(TwoSpeeds, TheSlowestKeepNoHoldIfTheOverloadHasEndedAtTheRestart) {
   run_for(60s);
-  set(13, 7, kCapacity);
+  set(12, 8, kCapacity);
   offered_bytes_per_s_ = kCapacity / 2;
   start_with_window(kShare);
   run_for(17s);

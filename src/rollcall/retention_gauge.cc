@@ -1,0 +1,70 @@
+#include "rollcall/retention_gauge.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace toruscast::rollcall {
+namespace {
+
+// No wait helps a stream that has stood still here for this long.
+constexpr Duration kStandsStillAfter = 10s;
+// A slow node loses ground bit by bit. The figure jumps by this much only when the node or one of
+// its streams is back.
+constexpr double kJumpAtReturn = 1.0 / 8;
+// What such a node has missed counts for this much at most, which is under half of a window.
+constexpr double kMostUsedAtReturn = 1.0 / 6;
+// The neighbours have no figure for what they have trimmed. A node that skips must go on counting
+// among the slowest, or the next two would be left behind in its place.
+constexpr double kEdge = 0.9;
+constexpr Duration kStaysAtEdgeFor = 5s;
+constexpr Duration kPaceSpan = 2s;
+constexpr double kEntriesInMeanSize = 16;
+constexpr size_t kMapNodeBytes = 48;
+
+}  // namespace
+
+size_t RetentionGauge::most_bytes(size_t sources) {
+  return sources * (kMapNodeBytes + sizeof(Track));
+}
+
+void RetentionGauge::note_entry(size_t bytes) {
+  entry_bytes_ += bytes;
+  mean_entry_bytes_ += (double(bytes) - mean_entry_bytes_) / kEntriesInMeanSize;
+}
+
+void RetentionGauge::step(Time now, std::span<const Lack> lacks, uint64_t fetched_bytes) {
+  const Duration passed = std::max<Duration>(now - std::exchange(stepped_at_, now), 1ms);
+  const uint64_t before = std::exchange(taken_bytes_, entry_bytes_ + fetched_bytes);
+  const double lately = double(taken_bytes_ - before) / double(passed / 1.0s);
+  bytes_per_s_ += (lately - bytes_per_s_) * std::min<double>(1, 1.0 * passed / kPaceSpan);
+
+  double used = 0;
+  backlog_bytes_ = 0;
+  for (const Lack& lack : lacks) {
+    Track& track = tracks_[lack.source];
+    const bool lacks_any = lack.used > 0 || lack.entries > 0 || lack.value_bytes > 0;
+    if (std::exchange(track.progress, lack.progress) != lack.progress || !lacks_any)
+      track.moved_at = now;
+    const bool is_moving = now < track.moved_at + kStandsStillAfter;
+    track.is_fetching = lack.value_bytes > 0 && is_moving;
+    if (!is_moving) continue;
+    used = std::max(used, lack.used);
+    backlog_bytes_ += double(lack.entries) * mean_entry_bytes_ + double(lack.value_bytes);
+  }
+  if (used >= kEdge) at_edge_until_ = now + kStaysAtEdgeFor;
+  if (now < at_edge_until_) used = std::max(used, kEdge);
+  const double before_step = std::exchange(used_, used);
+  const bool is_back = before_step < kEdge && used > before_step + kJumpAtReturn;
+  least_since_return_ = is_back ? used : std::min(least_since_return_, used);
+}
+
+double RetentionGauge::excused() const {
+  return std::max(0.0, least_since_return_ - kMostUsedAtReturn);
+}
+
+bool RetentionGauge::is_fetching(Source source) const {
+  const auto track = tracks_.find(source);
+  return track != tracks_.end() && track->second.is_fetching;
+}
+
+}  // namespace toruscast::rollcall
