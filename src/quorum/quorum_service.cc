@@ -269,7 +269,8 @@ Time QuorumService::work(Time now) {
   has_work_ = false;
   Time wake = Time::max();
   if (issuer_) {
-    issuer_->set_demand(takes_interim(now) || gossip_.has_interim_subscriber(*self_), round_trip_);
+    issuer_->set_demand(takes_interim(now) || gossip_.has_interim_subscriber(*self_),
+                        interim_spacing());
     wake = issuer_->step(now);
   }
   take_news(now);
@@ -451,8 +452,9 @@ Time QuorumService::spread(Time now) {
   };
   // An interim statement waits for the sentinel's pace, and the first also for the subscription.
   const bool is_subscribed = !has_come(interim_until_) && takes_interim(now);
-  const Duration timeout = kSettleTimeout + round_trip_ +
-                           (is_subscribed ? std::max(kPipelinedInterval, round_trip_) : Duration());
+  const Duration timeout =
+      kSettleTimeout + round_trip_ +
+      (is_subscribed ? std::max(kPipelinedInterval, interim_spacing()) : Duration());
   SentinelSet overdue;
   for (const auto& [source, wait] : waits_) {
     if (is_lagging_) break;  // It is more likely to wait for its own queues than for a liar.

@@ -81,10 +81,8 @@ class QuorumService final : public Service, public Quorum {
     const bool is_starved = !self_ && lag >= (is_starved_ ? kRestFromLag / 2 : kRestFromLag);
     has_work_ |= std::exchange(is_starved_, is_starved) != is_starved;
   }
-  // A hop takes about half of this.
-  void note_turn_interval(Duration interval) {
-    round_trip_ = std::min<Duration>(interval * diameter_, kLongestRoundTrip);
-  }
+  // To the far side of the torus and back, as this node's links suggest.
+  void note_round_trip(Duration across) { round_trip_ = std::min(across, kHeartbeatInterval); }
   // A reader waits for statements that hold this entry, so the node asks for interim ones. Call it
   // in each turn of the wait. Returns whether a step must follow.
   bool await(Source source, Index index, Time now);
@@ -216,6 +214,7 @@ class QuorumService final : public Service, public Quorum {
   bool expect(Source source, Index index);
   void state_to_all(Source source, Index index);
   void hurry_changes(Time now);
+  Duration interim_spacing() const { return std::min(round_trip_, kLongestInterimSpacing); }
   bool takes_interim(Time now) const { return now < interim_until_ && !is_lagging_; }
 
   void take_ack(const Ack& ack);
@@ -243,7 +242,6 @@ class QuorumService final : public Service, public Quorum {
   const Settings& settings_;
   Store& store_;
   const Time started_;
-  const uint32_t diameter_ = settings_.shape.diameter();
   std::optional<SentinelId> self_;
 
   // All times in here count the suspensions too, and so are this much ahead of the caller's.
@@ -271,7 +269,7 @@ class QuorumService final : public Service, public Quorum {
   std::vector<Change> changes_;  // logged since the last step
   RateLimit lone_changes_ = RateLimit::per_second(kLoneChangesPerS, kLoneChangeBurst);
   Time interim_until_ = Time::min();
-  Duration round_trip_{};  // across the torus, if all nodes' turns are like this one's
+  Duration round_trip_{};
   bool is_lagging_ = false;
   bool is_starved_ = false;
   Time rests_until_ = Time::min();

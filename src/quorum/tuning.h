@@ -24,9 +24,9 @@ constexpr int kStatementBurst = 24;
 constexpr size_t kPipelinedEntries = 2;
 constexpr int kPipelinedCost = 3;
 constexpr Duration kPipelinedInterval = Duration(1s) * kPipelinedCost / kStatementsPerS;
-// On long turns a round trip across the torus takes longer than that, and sets the pace of interim
-// statements instead. It counts up to this much.
-constexpr Duration kLongestRoundTrip = 250ms;
+// Where a round trip across the torus takes longer than that, it sets the pace of interim
+// statements instead, up to this much. So a cluster that is late makes fewer.
+constexpr Duration kLongestInterimSpacing = 250ms;
 // A statement may name this many streams more than this node's config has. The bound is on memory.
 constexpr size_t kMaxUnknownSources = 256;
 // What a node passes on of one sentinel on one link. It is a little more than an honest sentinel

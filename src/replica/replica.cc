@@ -357,7 +357,7 @@ void Replica::begin_turn(Time now, WallTime wall_time) {
   links.set_packet_wait(pacer_.packet_wait());
   links.set_interval(pacer_.long_interval());
   node_->set_turn_interval(pacer_.interval(), now);
-  quorum_->note_turn_interval(pacer_.interval());
+  quorum_->note_round_trip(node_->round_trips().across());
 }
 
 Time Replica::step(Time now) {

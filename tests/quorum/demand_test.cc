@@ -94,11 +94,10 @@ TEST_F(Demand, AReaderCostsOnlyItsPathsAndOnlyWhileItWaits) {
   EXPECT_LE(checks_during([this] { stream(1s); }).back(), kSentinels + 2);
 }
 
-TEST_F(Demand, OnLongTurnsAllNodesWaitAndEachTakesEveryStatementOnce) {
-  constexpr Duration kTurn = 40ms;
-  link_delay = kTurn / 2;
+TEST_F(Demand, AmongSlowHopsAllNodesWaitAndEachTakesEveryStatementOnce) {
+  link_delay = 20ms;
   for (Node& node : nodes) {
-    node.service->note_turn_interval(kTurn);
+    node.service->note_round_trip(round_trip());
     waiting.push_back(&node);
   }
   stream(1500ms);
