@@ -64,7 +64,9 @@ void OrderReader::refresh_state() {
   if (std::exchange(lists_all_, false)) {
     for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh();
   } else {
-    for (const auto& [topic, source] : changed) reconcilers_.at(topic).refresh(source);
+    std::map<std::string, std::set<Source>> by_topic;
+    for (const auto& [topic, source] : changed) by_topic[topic].insert(source);
+    for (const auto& [topic, sources] : by_topic) reconcilers_.at(topic).refresh(sources);
   }
 }
 

@@ -32,7 +32,7 @@ void Reconciler::start_over(Source source) {
   knows_every_source_ = false;
 }
 
-void Reconciler::refresh(std::optional<Source> only) {
+void Reconciler::refresh(const std::optional<std::set<Source>>& only) {
   for (const auto& [source, seq] : std::map(listed_)) {
     if (!plan_.knows(source)) forget(source);
   }
@@ -40,14 +40,19 @@ void Reconciler::refresh(std::optional<Source> only) {
   std::erase_if(owed_, [this](const auto& each) { return !has_values(each.first); });
   std::erase_if(accounted_, [this](Source source) { return !has_values(source); });
   if (awaits_owner()) return;
+  std::vector<Source> to_list;
+  for (const StreamDescription& stream : plan_.streams()) {
+    if (!stream.is_ready) unready_.insert(stream.source);
+    note_revocation(stream);
+    if (!plan_.takes_state(stream, topic_)) continue;
+    if (!only && stream.is_ready) ask_again(stream.source);
+    if (!only || only->contains(stream.source)) to_list.push_back(stream.source);
+  }
+  list_changes(to_list);
   bool all_listed = true;
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
-    if (!stream.is_ready) unready_.insert(source);
-    note_revocation(stream);
     if (plan_.takes_state(stream, topic_)) {
-      if (!only && stream.is_ready) ask_again(source);
-      if (only.value_or(source) == source) list_changes(source);
       if (stream.is_ready) note_keys_past_fence(source);
       all_listed &= listed_[source].has_value();
     } else if (plan_.is_undecided(stream, topic_)) {
@@ -196,19 +201,35 @@ void Reconciler::drop_paid_debts() {
   for (auto& [source, owed] : owed_) owed.drop_unless(awaits_turn);
 }
 
-void Reconciler::list_changes(Source source) try {
-  std::optional<Seq>& listed = listed_[source];
-  const bool is_first_listing = !listed;
-  // The listing answers for the topic's earlier owners too, and for no message that is read
-  // meanwhile.
-  std::map<Source, Seq> covered{{source, owed_[source].newest()}};
+void Reconciler::list_changes(const std::vector<Source>& sources) {
+  if (sources.empty()) return;
+  std::map<Source, Seq> of_owners;
   for (const StreamDescription& stream : plan_.streams()) {
     if (plan_.owner(topic_) && has_values(stream.source))
-      covered[stream.source] = owed_[stream.source].newest();
+      of_owners[stream.source] = owed_[stream.source].newest();
   }
-  const Time asked_at = Trials::now();
-  auto listing =
-      client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()), options_.only);
+  std::vector<Listing> questions;
+  std::vector<std::pair<Source, Seq>> after;
+  for (const Source source : sources) {
+    questions.push_back({source, of_owners, Trials::now()});
+    questions.back().covered[source] = owed_[source].newest();
+    after.emplace_back(source, listed_[source].value_or(Seq()));
+  }
+  auto answers = client::try_list_keys(options_.socket, topic_, after, options_.only);
+  for (size_t i = 0; i < questions.size(); ++i) {
+    questions[i].answer = std::move(answers[i]);
+    take_listing(std::move(questions[i]));
+  }
+}
+
+void Reconciler::take_listing(Listing question) try {
+  auto& [source, covered, asked_at, answer] = question;
+  if (answer && !*answer) return report_waiting(answer->error());
+  std::optional<Seq>& listed = listed_[source];
+  const bool is_first_listing = !listed;
+  auto listing = answer ? **std::move(answer)
+                        : client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()),
+                                            options_.only);
   const bool has_missed_deletions =
       listed && listing.forgotten > std::max(*listed, forgotten_[source]);
   if (has_missed_deletions)
@@ -574,9 +595,11 @@ void Reconciler::report_contest(const Digest& slot, const std::vector<Delivery>&
 
 // A rival may have come since the last refresh, even before this source's message did.
 void Reconciler::list_rivals(Source of) {
+  std::vector<Source> rivals;
   for (const auto& [source, seq] : listed_) {
-    if (source != of && !unready_.contains(source)) list_changes(source);
+    if (source != of && !unready_.contains(source)) rivals.push_back(source);
   }
+  list_changes(rivals);
 }
 
 std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery deletion) {

@@ -39,8 +39,8 @@ class Reconciler {
   void start_over();
   // The source's stream may be another one now, so all its keys are listed and handed over again.
   void start_over(Source source);
-  // Asks the node which keys have changed: for the source `only`, or for all.
-  void refresh(std::optional<Source> only = std::nullopt);
+  // Asks the node which keys have changed: for the sources in `only`, or for all.
+  void refresh(const std::optional<std::set<Source>>& only = std::nullopt);
   // An order may undo this key's value, which is handed over again once the source's orders end.
   void note_order(Source source, std::string_view key);
 
@@ -93,6 +93,15 @@ class Reconciler {
     std::vector<client::Delivery> values, expired, deletions;
   };
 
+  // A question about one source's changes.
+  struct Listing {
+    Source source;
+    // It answers for the topic's earlier owners too, and for no message that is read meanwhile.
+    std::map<Source, Seq> covered;
+    Time asked_at;
+    std::optional<Result<client::KeyChanges>> answer{};  // if that has come with the others'
+  };
+
   // What the node says of a source's revocation.
   struct Revocation {
     std::string withheld;
@@ -116,7 +125,8 @@ class Reconciler {
   // Null unless the program has a value of the key that this source may have deleted.
   const HeldKeys::Key* find_held(const Digest& slot, Source source) const;
   HeldValue held_value(const Digest& slot, Source source) const;
-  void list_changes(Source source);
+  void list_changes(const std::vector<Source>& sources);
+  void take_listing(Listing question);
   void note_keys_past_fence(Source source);
   void report_contest(const Digest& slot, const std::vector<client::Delivery>& values);
   void report_doubt(const client::Delivery& deletion);

@@ -107,16 +107,25 @@ Reply Connection::ask(const Request& request, std::chrono::milliseconds timeout)
 }
 
 Reply Connection::exchange(const Request& request, std::chrono::milliseconds timeout) {
-  timeout = within_wait_limit(timeout);
-  Bytes frame;
-  append_request(frame, request);
-  std::optional<Reply> reply;
-  if (write_some(frame, timeout).empty()) reply = read(deadline_after(timeout));
-  if (!reply) {
-    give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
-            " ms; the daemon may be paused or overloaded");
+  std::optional<Reply> only;
+  exchange(std::span(&request, 1), timeout, [&](const Reply& reply) { only = reply; });
+  return *std::move(only);
+}
+
+void Connection::exchange(std::span<const Request> requests, std::chrono::milliseconds timeout,
+                          const std::function<void(const Reply&)>& on_reply) {
+  Bytes frames;
+  for (const Request& request : requests) append_request(frames, request);
+  const bool is_sent = write_some(frames, within_wait_limit(timeout)).empty();
+  for (size_t left = requests.size(); left > 0; --left) {
+    timeout = within_wait_limit(timeout);
+    const std::optional<Reply> reply = is_sent ? read(deadline_after(timeout)) : std::nullopt;
+    if (!reply) {
+      give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
+              " ms; the daemon may be paused or overloaded");
+    }
+    on_reply(*reply);
   }
-  return *reply;
 }
 
 bool Connection::is_hung_up() const {

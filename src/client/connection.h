@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/fd.h"
@@ -52,6 +53,9 @@ class Connection {
   Reply ask(const Request& request, std::chrono::milliseconds timeout);
   // The same, but a refusal is a reply like any other.
   Reply exchange(const Request& request, std::chrono::milliseconds timeout);
+  // The same for several requests, which are all written at once, so they must fit in the socket.
+  void exchange(std::span<const Request> requests, std::chrono::milliseconds timeout,
+                const std::function<void(const Reply&)>& on_reply);
   // The last descriptor that the daemon has passed, if any.
   Fd take_descriptor() { return std::move(passed_); }
 

@@ -27,6 +27,12 @@ struct KeyChanges {
 // The seq and slot of every key whose newest message, a value or a deletion, is after `after`.
 KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after,
                      const KeyFilter& only = {});
+// The same for several sources, each after its own seq. A busy daemon answers only once in a turn,
+// so they are all asked at once. A source has an error if it was refused, and nothing if it must be
+// asked by itself. This throws nothing.
+std::vector<std::optional<Result<KeyChanges>>> try_list_keys(
+    const std::string& socket, const std::string& topic,
+    std::span<const std::pair<Source, Seq>> sources, const KeyFilter& only);
 // The slot of every key that the source's table has, even if its value is withheld.
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source);
 struct SlotAnswer {

@@ -303,6 +303,21 @@ std::vector<Digest> list_rows(const std::string& socket, const std::string& topi
 
 namespace {
 
+request::ListKeys listing_request(const std::string& topic, Source source, Seq after,
+                                  const KeyFilter& only) {
+  return {
+      .topic = topic, .source = source, .after = after, .wants_deletions = {true}, .only = {only}};
+}
+
+// Returns whether there are more.
+bool add_page(KeyChanges& changes, const reply::Keys& page, const KeyFilter& only) {
+  changes.forgotten = page.forgotten.value;
+  changes.keys.insert(changes.keys.end(), page.keys.begin(), page.keys.end());
+  if (!page.keys.empty()) changes.last = page.keys.back().first;
+  changes.last = std::max(changes.last, page.scanned.value.second);
+  return only.takes_all() ? page.keys.size() == kKeysInReply : page.scanned.value.first;
+}
+
 // Nothing if, between two pages, the node has forgotten a deletion that may be later than
 // `began_at`. An earlier page may then have listed a key whose deletion no later one has.
 std::optional<KeyChanges> list_pages(Connection& connection, request::ListKeys request,
@@ -313,12 +328,7 @@ std::optional<KeyChanges> list_pages(Connection& connection, request::ListKeys r
     const auto page = expect<reply::Keys>(connection, connection.ask(request, kStateTimeout));
     if (!is_first && page.forgotten.value > std::max({changes.forgotten, changes.last, began_at}))
       return std::nullopt;
-    changes.forgotten = page.forgotten.value;
-    changes.keys.insert(changes.keys.end(), page.keys.begin(), page.keys.end());
-    has_more = request.only.value.takes_all() ? page.keys.size() == kKeysInReply
-                                              : page.scanned.value.first;
-    if (!page.keys.empty()) changes.last = page.keys.back().first;
-    changes.last = std::max(changes.last, page.scanned.value.second);
+    has_more = add_page(changes, page, request.only.value);
   }
   return changes;
 }
@@ -329,8 +339,7 @@ KeyChanges list_keys(const std::string& socket, const std::string& topic, Source
                      const KeyFilter& only) {
   constexpr int kMostListings = 3;
   Connection connection(socket);
-  const request::ListKeys request{
-      .topic = topic, .source = source, .after = after, .wants_deletions = {true}, .only = {only}};
+  const request::ListKeys request = listing_request(topic, source, after, only);
   Seq began_at;
   for (int listings = 0; listings < kMostListings; ++listings) {
     if (auto changes = list_pages(connection, request, began_at)) return *std::move(changes);
@@ -339,6 +348,40 @@ KeyChanges list_keys(const std::string& socket, const std::string& topic, Source
     }
   }
   throw Error("keys are deleted faster than this node can list them");
+}
+
+std::vector<std::optional<Result<KeyChanges>>> try_list_keys(
+    const std::string& socket, const std::string& topic,
+    std::span<const std::pair<Source, Seq>> sources, const KeyFilter& only) {
+  // The daemon stops reading while its replies are unread, so the socket must hold a whole batch.
+  constexpr size_t kBatchBytes = 32 * KiB;
+  std::vector<std::optional<Result<KeyChanges>>> answers;
+  try {
+    Connection connection(socket);
+    const auto take = [&](const Reply& reply) {
+      KeyChanges changes{.last = sources[answers.size()].second};
+      if (const auto* refused = std::get_if<reply::Refused>(&reply)) {
+        answers.emplace_back(tl::unexpected(std::string(refused->reason)));
+      } else if (add_page(changes, expect<reply::Keys>(connection, reply), only)) {
+        answers.emplace_back();
+      } else {
+        answers.emplace_back(std::move(changes));
+      }
+    };
+    while (answers.size() < sources.size()) {
+      std::vector<Request> batch;
+      for (Bytes frames;
+           answers.size() + batch.size() < sources.size() && frames.size() < kBatchBytes;) {
+        const auto [source, after] = sources[answers.size() + batch.size()];
+        append_request(frames, batch.emplace_back(listing_request(topic, source, after, only)));
+      }
+      connection.exchange(batch, kStateTimeout, take);
+    }
+  } catch (const Error& error) {
+    answers.emplace_back(tl::unexpected(error.what()));
+  }
+  answers.resize(sources.size());
+  return answers;
 }
 
 }  // namespace toruscast::client
