@@ -143,8 +143,8 @@ void BlobStore::note_missed(Source source, Seq seq) {
 }
 
 Seq BlobStore::newest(Source source) const {
-  const auto found = streams_.find(source);
-  return found == streams_.end() ? Seq() : found->second.newest;
+  const Stream* stream = streams_.find(source);
+  return stream ? stream->newest : Seq();
 }
 
 bool BlobStore::can_vouch(Source source, const Blob& blob) const {
@@ -156,7 +156,7 @@ bool BlobStore::can_vouch(Source source, const Blob& blob) const {
   const bool is_kept_for_it = blob.last_seq > Seq() && blob.first_seq <= now_at &&
                               age_of(blob.last_seq) <= *age && *age <= age_of(blob.first_seq) &&
                               *age < age_of(blob.revived_seq);
-  return is_kept_for_it || *age < age_of(streams_.at(source).last_missed);
+  return is_kept_for_it || *age < age_of(streams_.find(source)->last_missed);
 }
 
 void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key,

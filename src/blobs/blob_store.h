@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "base/source_map.h"
 #include "blobs/blob_disk.h"
 #include "wire/entry.h"
 
@@ -223,7 +224,7 @@ class BlobStore {
   Blobs blobs_;
   std::set<BlobId> pending_;
   std::map<Source, Floor> floors_;
-  std::map<Source, Stream> streams_;
+  SourceMap<Stream> streams_;
   std::map<Source, BlobOffers> offers_;
   std::map<Source, Time> offered_at_;  // until those offers have had their lifetime
   bool has_started_ = false;

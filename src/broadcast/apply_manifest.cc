@@ -232,6 +232,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
     follow_signing_key(controller, *record, version, make_verifier);
     follow_node_key(controller, *record, parent, manifest, make_verifier);
   }
+  settings.index_controllers();
 }
 
 }  // namespace toruscast

@@ -16,7 +16,17 @@ void Settings::adopt(Settings next) {
   *this = std::move(next);
 }
 
+static uint8_t hash_of(Source source) { return source.value * 0x9e3779b9 >> 24; }
+
+void Settings::index_controllers() {
+  for (size_t place = 0; place < controllers.size(); ++place)
+    controller_hints[hash_of(controllers[place].source)] = static_cast<uint16_t>(place);
+}
+
+// A search reads a cache line of each controller, and every entry brings several.
 const Controller* Settings::controller(Source source) const {
+  const size_t hint = controller_hints[hash_of(source)];
+  if (hint < controllers.size() && controllers[hint].source == source) return &controllers[hint];
   const auto found = std::ranges::find(controllers, source, &Controller::source);
   return found == controllers.end() ? nullptr : &*found;
 }

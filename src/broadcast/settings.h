@@ -89,6 +89,9 @@ struct Settings {
   // The first version at level 3, if there is one.
   std::optional<ManifestVersion> third_level_since{};
 
+  // Where controller() looks first, by a hash of the source. Any contents give the right answer.
+  std::array<uint16_t, 256> controller_hints{};
+
   bool is_at_third_level(const Header& header) const {
     return third_level_since && header.manifest >= *third_level_since;
   }
@@ -99,6 +102,8 @@ struct Settings {
   // Becomes `next`, whose controllers begin with these. Each of those keeps its address.
   void adopt(Settings next);
 
+  // Makes controller() quick for the controllers that it has now.
+  void index_controllers();
   // Null if no version so far has that source.
   const Controller* controller(Source source) const;
   // Null unless that node has a controller that has not been removed.

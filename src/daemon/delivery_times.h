@@ -16,6 +16,7 @@ class DeliveryTimes {
   void note(Source source, Seq seq, WallTime now);
   // 0 if that was before this process began, or too long ago.
   uint64_t unix_ns(Source source, Seq seq) const;
+  void prefetch(Source source) const { sources_.prefetch(source); }
 
  private:
   struct Mark {

@@ -19,6 +19,7 @@ class LogFeed {
   void note_adopted() { version_ += 2; }
   void note_commit() {
     const auto& [synced_at, sources] = log().last_delivery();
+    for (const Source source : sources) delivery_times_.prefetch(source);
     for (const Source source : sources) {
       delivery_times_.note(source, Seq(), synced_at);  // in case the manifest has just added it
       delivery_times_.note(source, log().delivered(source), synced_at);

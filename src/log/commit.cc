@@ -315,8 +315,16 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   INVARIANT(committing_ && finished.writer == writer_ && finished.succeeded);
   last_delivery_.synced_at = finished.synced_at;
   last_delivery_.sources.clear();
+  // Subscribers are about to read these streams, which were last used a turn or more ago.
   for (const auto& [source, frontier] : frontiers_) {
-    streams_[source].delivered = frontier;
+    streams_.prefetch(source);
+    cache_.prefetch(source);
+  }
+  for (const auto& [source, frontier] : frontiers_) {
+    LoggedStream& moved = streams_[source];
+    moved.delivered = frontier;
+    moved.held().prefetch();
+    if (moved.newest()) toruscast::prefetch(*moved.newest());
     last_delivery_.sources.push_back(source);
   }
   frontiers_.clear();

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kFullFrameBytes = 16 * KiB;
 constexpr Duration kLongestAckSpacing = 100ms;
 
+// It has room for a dozen acks, and malloc keeps such small blocks at hand.
+constexpr size_t kUsualFrameBytes = 256;
+
 static_assert(kMaxLinks <= 8);
 uint8_t bit_of(Port port) { return static_cast<uint8_t>(1U << port.value); }
 
@@ -20,8 +23,8 @@ AckRelay::Paths* AckRelay::paths_of(Source source) {
   if (!controller) return nullptr;
   const Shape& shape = settings_.shape;
   Paths& paths = paths_[source] = {controller->node};
-  for (const Sentinel& sentinel : settings_.sentinels) {
-    Hop& hop = paths.hops.emplace_back();
+  for (size_t place = 0; const Sentinel& sentinel : settings_.sentinels) {
+    Hop& hop = paths.hops.at(place++);
     for (Tree tree; tree.value < shape.links(); ++tree) {
       for (NodeId node = sentinel.node; node != paths.root;) {
         const Port up = parent_port(shape, paths.root, node, tree);
@@ -88,6 +91,7 @@ Time AckRelay::step(Time now) {
   if (due_ == 0) return Time::max();
   Time wake = Time::max();
   Bytes acks;
+  acks.reserve(kUsualFrameBytes);
   for (Port port; port.value < settings_.shape.links(); ++port) {
     const uint8_t bit = bit_of(port);
     if ((due_ & bit) == 0 || !links_.has_room(port)) continue;

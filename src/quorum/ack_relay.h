@@ -5,6 +5,7 @@
 #include "broadcast/service.h"
 #include "ports/store.h"
 #include "quorum/ack.h"
+#include "torus/sentinels.h"
 
 namespace toruscast::quorum {
 
@@ -44,7 +45,7 @@ class AckRelay final : public Service {
   };
   struct Paths {
     NodeId root;
-    std::vector<Hop> hops;  // by sentinel
+    std::array<Hop, kMaxSentinels> hops{};  // by sentinel
   };
   struct Waiting {
     Ack ack;

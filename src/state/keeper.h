@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/source_map.h"
 #include "broadcast/settings.h"
 #include "state/shelf.h"
 #include "state/table.h"
@@ -165,7 +166,7 @@ class Keeper {
   std::map<Source, Table> tables_;
   std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;
-  std::map<Source, Shown> shown_;
+  SourceMap<Shown> shown_;
   // The sources of which it has fetched rows or values that are not yet durable. Those count once
   // they are saved, and the log is durable up to the entries that they were fetched for.
   std::map<Source, Lsn> fetched_;

@@ -56,7 +56,10 @@ void with_fields(const Kind& frame, Function&& function) {
 template <class Kind>
 Bytes encode_as_frame(const Kind& frame) {
   Bytes bytes;
-  with_fields(frame, Writer(bytes));
+  with_fields(frame, [&](const auto&... fields) {
+    bytes.reserve(encoded_bytes(fields...));
+    Writer{bytes}(fields...);
+  });
   return bytes;
 }
 
