@@ -87,15 +87,31 @@ class Keeper {
     Slot slot{};
     Row row;
     IndexedApproval approval{};
-    bool is_replaced = false;  // by a newer value of its key, which a start would prefer
 
     bool is_damaged() const { return row.index == Index(); }
+  };
+
+  // A value that is in the log, and may be nowhere else on the disk.
+  struct Unsaved {
+    Index index;
+    Digest hash{};
+    Bytes copy{};   // which spares reading it back; or empty
+    Lsn written{};  // The copy may be saved once the log is durable up to here.
+  };
+
+  // A value that no row names. It goes once the log is durable up to the entry that proves that.
+  struct Superseded {
+    Shelf::Label label;
+    Slot slot{};
+    bool is_replaced = false;  // by a newer value of its key, which a start would prefer
+    Lsn written{};
   };
 
   // What is left to do about one source's values.
   struct Agenda {
     // Rows whose value is in the log. Those that have since been saved are dropped from the front.
-    std::set<std::pair<Seq, Slot>> unsaved;
+    std::map<std::pair<Seq, Slot>, Unsaved> unsaved;
+    Seq flushed;  // No flush looks at the values up to here again.
     std::set<Slot> lacking;
     // Files that are damaged, or that the table had no row for at the start, by their indexes. They
     // may be the last copies of what the table lacks, so they stay until it is whole up to there.
@@ -105,13 +121,6 @@ class Keeper {
     // The oldest entry with a deletion in this round, and in each of the two before it. The log
     // keeps those until the deleted values' files are gone, or a start would bring their keys back.
     std::array<Index, 3> deleting{kNoIndex, kNoIndex, kNoIndex};
-  };
-
-  // The copy of an unsaved value, which spares reading it from the log.
-  struct Buffered {
-    Lsn written;  // The log has the value once it is durable up to here.
-    Bytes value;
-    size_t cost = 0;
   };
 
   struct Shown {
@@ -137,14 +146,15 @@ class Keeper {
 
   // And these in keeper_saving.cc.
   class DueValues;
-  void buffer_value(const Shelf::Label& label, Bytes value);
-  std::optional<Bytes> take_buffered(const Shelf::Label& label);
-  void flush_full_buffer(Time now);
+  void keep_copy(Source source, const Slot& slot, Seq seq, Bytes value);
+  const Bytes* find_copy(Source source, const Slot& slot, Seq seq) const;
+  Bytes take_copy(Unsaved& value);
+  void flush_copies(Time now);
   Time save_due_values(Time now);
   void read_ahead(DueValues& due);
 
   Time run_round(Time now, Duration round);
-  void supersede(File file);
+  void supersede(Superseded value);
   void remove_superseded();
   void suspect_all_files();
   Time verify_suspects(Time now);
@@ -157,7 +167,7 @@ class Keeper {
   void note_unreadable(Source source, const Slot& slot);
   Result<> open_shelf();
   void take_file(File file);
-  const Row* first_unsaved(Source source);
+  Index first_unsaved(Source source);
   void release_strays();
 
   Store* log_ = nullptr;
@@ -176,13 +186,11 @@ class Keeper {
   bool has_recorded_limit_;
 
   std::optional<std::multimap<Slot, File>> found_;  // on the shelf, until the log is open
-  // Files that no row names. Each goes once the log is durable up to the entry that proves that.
-  std::deque<std::pair<Lsn, File>> superseded_;
+  std::deque<Superseded> superseded_;
   std::map<Source, Search> searches_;  // For each table that is unproven since the start.
   std::vector<std::pair<Source, Slot>> suspects_;  // whose files are yet to be read again
   Time pass_suspect_at_ = Time::max();
-  std::map<Shelf::Label, Buffered> buffer_;
-  size_t buffered_bytes_ = 0;
+  size_t copied_bytes_ = 0;  // as the shelf would count the copies of unsaved values
   Time next_flush_ = Time::min();
   bool may_have_due_values_ = false;
   std::pair<Source, Index> awaited_entry_;  // the last that had to come from the disk to be saved

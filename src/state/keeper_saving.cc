@@ -7,7 +7,7 @@ namespace {
 
 // When one entry has to come from the disk, those of so many more values are asked for with it.
 constexpr int kValuesReadAhead = 32;
-// The buffer is saved once it has this much, and goes on filling while that is written.
+// The copies are saved early once they come to this much. As many more fit in meanwhile.
 constexpr size_t kFlushBytes = kMaxUnsavedStateBytes / 2;
 // But no more often than this. In a storm on a few keys, nearly all those writes are in vain.
 constexpr Duration kFlushInterval = 250ms;
@@ -19,8 +19,9 @@ class Keeper::DueValues {
  public:
   struct Next {
     Source source;
+    Seq seq;
     Slot slot;
-    const Row* row;
+    Unsaved* value;
   };
 
   explicit DueValues(Keeper& keeper) : keeper_(keeper) {
@@ -32,7 +33,7 @@ class Keeper::DueValues {
     if (fronts_.empty()) return std::nullopt;
     const auto [source, place] = fronts_.extract(fronts_.begin()).mapped();
     enqueue(source, std::next(place));
-    return Next{source, place->second, &keeper_.table(source).rows().at(place->second)};
+    return Next{source, place->first.first, place->first.second, &place->second};
   }
 
  private:
@@ -41,11 +42,14 @@ class Keeper::DueValues {
   void enqueue(Source source, Place place) {
     Agenda& agenda = keeper_.agendas_.at(source);
     for (; place != agenda.unsaved.end(); place = agenda.unsaved.erase(place)) {
-      const Row& row = keeper_.table(source).rows().at(place->second);
-      if (row.index > agenda.due) return;
-      if (keeper_.shelf_.saved().contains({source, row.hash})) continue;
+      Unsaved& value = place->second;
+      if (value.index > agenda.due) return;
+      if (keeper_.shelf_.saved().contains({source, value.hash})) {
+        keeper_.take_copy(value);
+        continue;
+      }
       // One entry may hold many values, and they stay together so that it is read only once.
-      const double age = keeper_.log_->retention_used_since(source, row.index);
+      const double age = keeper_.log_->retention_used_since(source, value.index);
       fronts_.emplace_hint(fronts_.begin(), age, std::pair(source, place));
       return;
     }
@@ -56,36 +60,42 @@ class Keeper::DueValues {
 };
 
 // Without packs, each value that went early would cost a file.
-void Keeper::buffer_value(const Shelf::Label& label, Bytes value) {
+void Keeper::keep_copy(Source source, const Slot& slot, Seq seq, Bytes value) {
   const size_t cost = shelf_.cost_of(value);
   if (!log_ || found_ || !expects_trimming_ || !shelf_.allows_packs() ||
-      !shelf_.has_room(buffered_bytes_ + cost) || shelf_.has(label))
+      !shelf_.has_room(copied_bytes_ + cost))
     return;
-  if (buffer_.try_emplace(label, Buffered{log_->written(), std::move(value), cost}).second)
-    buffered_bytes_ += cost;
+  Unsaved& unsaved = agendas_.at(source).unsaved.at({seq, slot});
+  unsaved.copy = std::move(value);
+  unsaved.written = log_->written();
+  copied_bytes_ += cost;
 }
 
-std::optional<Bytes> Keeper::take_buffered(const Shelf::Label& label) {
-  auto copy = buffer_.extract(label);
-  if (!copy) return std::nullopt;
-  buffered_bytes_ -= copy.mapped().cost;
-  return std::move(copy.mapped().value);
+const Bytes* Keeper::find_copy(Source source, const Slot& slot, Seq seq) const {
+  const auto& unsaved = agendas_.at(source).unsaved;
+  const auto found = unsaved.find({seq, slot});
+  return found == unsaved.end() || found->second.copy.empty() ? nullptr : &found->second.copy;
+}
+
+Bytes Keeper::take_copy(Unsaved& value) {
+  if (!value.copy.empty()) copied_bytes_ -= shelf_.cost_of(value.copy);
+  return std::exchange(value.copy, {});
 }
 
 // The values that are due go first, since a trim may be waiting for them.
-void Keeper::flush_full_buffer(Time now) {
-  if (buffered_bytes_ < kFlushBytes || now < next_flush_ || may_have_due_values_ ||
+void Keeper::flush_copies(Time now) {
+  if (copied_bytes_ < kFlushBytes || now < next_flush_ || may_have_due_values_ ||
       !shelf_.is_all_saved())
     return;
   next_flush_ = now + kFlushInterval;
-  const Lsn durable = log_->durable();
-  std::erase_if(buffer_, [&](auto& each) {
-    auto& [label, copy] = each;
-    if (copy.written > durable) return false;
-    buffered_bytes_ -= copy.cost;
-    shelf_.add(label, std::move(copy.value));
-    return true;
-  });
+  for (auto& [source, agenda] : agendas_) {
+    for (auto next = agenda.unsaved.lower_bound({agenda.flushed + 1, Slot()});
+         next != agenda.unsaved.end() && next->second.written <= log_->durable(); ++next) {
+      Unsaved& value = next->second;
+      if (!value.copy.empty()) shelf_.add({source, value.hash}, take_copy(value));
+      agenda.flushed = next->first.first;
+    }
+  }
 }
 
 // Fills the shelf's queue once that is empty. Returns when to try again, unless a chore's end will
@@ -99,24 +109,24 @@ Time Keeper::save_due_values(Time now) {
     const std::optional<DueValues::Next> next = due.pop();
     may_have_due_values_ = next.has_value();
     if (!next) break;
-    const auto [source, slot, row] = *next;
-    if (std::optional<Bytes> copy = take_buffered({source, row->hash})) {
-      shelf_.add({source, row->hash}, std::move(*copy));
+    const auto [source, seq, slot, value] = *next;
+    if (!value->copy.empty()) {
+      shelf_.add({source, value->hash}, take_copy(*value));
       continue;
     }
-    if (!entry || entry->source() != source || entry->index() != row->index) {
-      if (!log_->is_at_hand_in_stream(source, row->index, /*stride=*/0)) {
-        const std::pair awaited(source, row->index);
+    if (!entry || entry->source() != source || entry->index() != value->index) {
+      if (!log_->is_at_hand_in_stream(source, value->index, /*stride=*/0)) {
+        const std::pair awaited(source, value->index);
         if (std::exchange(awaited_entry_, awaited) != awaited) read_ahead(due);
         return now + kReadWait;
       }
-      entry = log_->read(source, row->index);
+      entry = log_->read(source, value->index);
       messages.clear();
       if (entry) std::ranges::copy(entry->messages(), std::back_inserter(messages));
     }
     if (entry) {
-      const StoredMessage& message = messages[row->seq - entry->header().first_seq];
-      shelf_.add({source, row->hash}, encode_value({row->index, row->seq, message}));
+      const StoredMessage& message = messages[seq - entry->header().first_seq];
+      shelf_.add({source, value->hash}, encode_value({value->index, seq, message}));
     } else {
       note_unreadable(source, slot);
     }
@@ -128,8 +138,8 @@ void Keeper::read_ahead(DueValues& due) {
   for (int left = kValuesReadAhead; left > 0; --left) {
     const std::optional<DueValues::Next> next = due.pop();
     if (!next) return;
-    if (!buffer_.contains({next->source, next->row->hash}))
-      log_->is_at_hand_in_stream(next->source, next->row->index, /*stride=*/0);
+    if (next->value->copy.empty())
+      log_->is_at_hand_in_stream(next->source, next->value->index, /*stride=*/0);
   }
 }
 

@@ -173,7 +173,7 @@ void Shelf::take_found(const Label& label, PackSet::Place place, const Bytes& by
 
 // A value's own file has taken the place of a damaged one by that name.
 void Shelf::note_saved(const Label& label, PackSet::Place place) {
-  saved_.emplace(label, place);
+  saved_.set(label, place);
   while (const auto copy = damaged_.extract(label)) {
     if (copy.mapped() != place) discard(label, copy.mapped());
   }
@@ -204,22 +204,23 @@ void Shelf::set_checkpoint(Source source, std::optional<Seq> seq) {
 std::optional<Bytes> Shelf::read(const Label& label) {
   if (const auto waiting = unsaved_.find(label); waiting != unsaved_.end())
     return *waiting->second.bytes;
-  const auto saved = saved_.find(label);
-  if (saved == saved_.end()) return std::nullopt;
-  const PackSet::Place place = saved->second;
+  const std::optional<PackSet::Place> saved = saved_.find(label);
+  if (!saved) return std::nullopt;
+  const PackSet::Place place = *saved;
   Bytes value =
       (place.pack == 0 ? read_file(disk_, name_of(label)) : packs_.read(place)).value_or(Bytes());
   if (sha256(value) == label.second) return value;
-  damaged_.insert(saved_.extract(saved));
+  saved_.erase(label);
+  damaged_.emplace(label, place);
   return std::nullopt;
 }
 
 bool Shelf::is_at_hand(const Label& label) {
-  const auto saved = saved_.find(label);
-  if (saved == saved_.end()) return true;
-  const auto& [pack, item] = saved->second;
+  const std::optional<PackSet::Place> saved = saved_.find(label);
+  if (!saved) return true;
+  const auto& [pack, item] = *saved;
   const auto file =
-      pack == 0 ? disk_.open(name_of(label)).value_or(nullptr) : packs_.file_of(saved->second);
+      pack == 0 ? disk_.open(name_of(label)).value_or(nullptr) : packs_.file_of(*saved);
   if (!file) return true;  // read() will fail at once
   const uint64_t bytes =
       std::clamp<uint64_t>(pack == 0 ? file->size().value_or(0) : item.size, 1, kMaxEntryBytes);
@@ -260,7 +261,7 @@ void Shelf::remove(const Label& label) {
     unsaved_bytes_ -= waiting.mapped().cost;
     if (waiting.mapped().has_file) discard(label, {});
   }
-  if (const auto saved = saved_.extract(label)) discard(label, saved.mapped());
+  if (const std::optional<PackSet::Place> place = saved_.erase(label)) discard(label, *place);
   while (const auto copy = damaged_.extract(label)) discard(label, copy.mapped());
 }
 
@@ -325,24 +326,25 @@ void Shelf::choose_values(Chore& chore, size_t most_files) {
   }
 }
 
-// The value may have been removed meanwhile, or have been found damaged.
+// The value may have been removed meanwhile.
 void Shelf::note_written(const Label& label, PackSet::Place from, PackSet::Place to) {
-  const auto move = [&](auto& places) {
-    for (auto [copy, end] = places.equal_range(label); copy != end; ++copy) {
-      if (copy->second != from) continue;
-      packs_.remove(std::exchange(copy->second, to));
-      return true;
-    }
-    return false;
-  };
-  if (from.pack != 0) {
-    if (!move(saved_) && !move(damaged_)) packs_.remove(to);
-  } else if (const auto waiting = unsaved_.extract(label)) {
-    unsaved_bytes_ -= waiting.mapped().cost;
-    note_saved(label, to);
-  } else {
-    packs_.remove(to);
+  if (from.pack != 0) return note_moved(label, from, to);
+  const auto waiting = unsaved_.extract(label);
+  if (!waiting) return packs_.remove(to);
+  unsaved_bytes_ -= waiting.mapped().cost;
+  note_saved(label, to);
+}
+
+// It may also have been found damaged.
+void Shelf::note_moved(const Label& label, PackSet::Place from, PackSet::Place to) {
+  if (saved_.find(label) == from) {
+    saved_.set(label, to);
+    return packs_.remove(from);
   }
+  for (auto [copy, end] = damaged_.equal_range(label); copy != end; ++copy) {
+    if (copy->second == from) return packs_.remove(std::exchange(copy->second, to));
+  }
+  packs_.remove(to);
 }
 
 std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {

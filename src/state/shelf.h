@@ -9,6 +9,7 @@
 #include "log/log.h"
 #include "state/checkpoint.h"
 #include "state/pack_set.h"
+#include "state/saved_values.h"
 #include "state/value.h"
 
 namespace toruscast::state {
@@ -45,8 +46,7 @@ class Shelf {
   void set_checkpoint(Source source, std::optional<Seq> seq);
   bool is_checkpoint_saved(Source source) const { return !checkpoint_changes_.contains(source); }
 
-  // A value without a pack has its own file.
-  const std::map<Label, PackSet::Place>& saved() const { return saved_; }
+  const SavedValues& saved() const { return saved_; }
   // Saved, or waiting to be.
   bool has(const Label& label) const { return saved_.contains(label) || unsaved_.contains(label); }
   // A file that fails no longer counts as saved.
@@ -99,6 +99,7 @@ class Shelf {
   void take_found(const Label& label, PackSet::Place place, const Bytes& bytes,
                   const OnFile& on_file);
   void note_written(const Label& label, PackSet::Place from, PackSet::Place to);
+  void note_moved(const Label& label, PackSet::Place from, PackSet::Place to);
   void note_saved(const Label& label, PackSet::Place place);
   void discard(const Label& label, PackSet::Place place);
 
@@ -107,7 +108,7 @@ class Shelf {
   std::function<void(Source, const Value&)> observer_;
   Checkpoints checkpoints_;
   CheckpointChanges checkpoint_changes_;  // until they are on disk
-  std::map<Label, PackSet::Place> saved_;
+  SavedValues saved_;
   // The copies that could not be read. Each stays until its value is saved again, or removed.
   std::multimap<Label, PackSet::Place> damaged_;
   std::map<Label, Waiting> unsaved_;

@@ -156,16 +156,15 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change,
                     std::max(max_keys_, kDefaultStateKeys));
   } else if (!was_deleted_since(slot, value.index)) {
     Bytes encoded = encode_value(value);
-    const Digest hash = sha256(encoded);
     const bool is_taken = put(slot,
                               {.topic = std::move(topic),
                                .index = value.index,
                                .seq = value.seq,
-                               .hash = hash,
+                               .hash = sha256(encoded),
                                .logged = logged,
                                .key = cached(message.key)},
                               on_change);
-    if (is_taken && on_value) on_value(hash, std::move(encoded));
+    if (is_taken && on_value) on_value(slot, value.seq, std::move(encoded));
     if (IndexedApproval approval = IndexedApproval::of(message); approval.record) {
       const auto row = rows_.find(slot);
       if (row != rows_.end() && row->second.seq == value.seq)

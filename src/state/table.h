@@ -49,7 +49,7 @@ class Table {
   // Told of each row that comes, goes or changes. `before` or `after` is null if there is none.
   using OnChange = std::function<void(const Slot&, const Row* before, const Row* after)>;
   // Is handed the encoding of each value that gets a row, after that change.
-  using OnValue = std::function<void(const Digest& hash, Bytes value)>;
+  using OnValue = std::function<void(const Slot&, Seq, Bytes value)>;
 
   explicit Table(size_t max_keys = kDefaultStateKeys) : max_keys_(max_keys) {}
   void set_max_keys(size_t max_keys) { max_keys_ = max_keys; }
