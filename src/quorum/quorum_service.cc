@@ -235,12 +235,18 @@ void QuorumService::note_suspension(Duration length) {
   challenge();
 }
 
-void QuorumService::challenge() { challenge_older_than(Time::max() - suspended_); }
+void QuorumService::challenge() { challenge_unless_as_of(Time::max()); }
 
+// The others' words age while the responses are on their way. A node that lacks entries would gain
+// nothing by allowing for that.
 void QuorumService::challenge_older_than(Time time) {
+  challenge_unless_as_of(time + suspended_ + (is_lagging_ ? Duration() : round_trip_));
+}
+
+void QuorumService::challenge_unless_as_of(Time time) {
   has_work_ = true;
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
-    if (sentinel == self_ || newest_as_of_[sentinel] >= time + suspended_) continue;
+    if (sentinel == self_ || newest_as_of_[sentinel] >= time) continue;
     remotes_[sentinel].relay.challenge();
     busy_relays_.set(sentinel);
   }

@@ -114,7 +114,8 @@ class QuorumService final : public Service, public Quorum {
   Index logged_beyond_plane(Source source) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
-  // The same, but it spares the sentinels whose newest word is known to have stood at this time.
+  // The same, but it spares the sentinels whose newest word is known to have stood a round
+  // trip after this time.
   void challenge_older_than(Time time);
 
   QuorumHolds holds(Source source) const;
@@ -211,6 +212,7 @@ class QuorumService final : public Service, public Quorum {
   SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
+  void challenge_unless_as_of(Time time);
   bool expect(Source source, Index index);
   void state_to_all(Source source, Index index);
   void hurry_changes(Time now);

@@ -82,17 +82,17 @@ TEST_F(StateStream, AnotherNodeGivesAnAcknowledgedValueAtOnce) {
   }
 }
 
-// The sentinels' news is a third of a second old when it comes, and its dates are as loose again.
-TEST_F(StateStream, ANodeThatIsAThirdOfASecondBehindStillGivesValues) {
+// The sentinels' news is nearly half a second old when it comes, and its dates are as loose again.
+TEST_F(StateStream, ANodeThatIsHalfASecondBehindStillGivesValues) {
   const MessageId id = publish_and_wait();
   gap = 100ms;
   world.machine(kReader).lose_power();
   for (const NodeId node : world.nodes()) {
-    for (const Port port : world.ports()) world.network().set_extra_delay(node, port, 110ms);
+    for (const Port port : world.ports()) world.network().set_extra_delay(node, port, 160ms);
   }
   world.machine(kReader).start();
   run_for(8s);
-  for (int round = 0; round < 6; ++round, run_for(1370ms)) EXPECT_LT(get(id), 1s);
+  for (int round = 0; round < 5; ++round, run_for(2370ms)) EXPECT_LT(get(id), 1250ms);
 }
 
 }  // namespace
