@@ -11,8 +11,8 @@
 
 namespace toruscast {
 
-// A sentinel renews its word this often. After an entry that somebody waits for, which is one with
-// a message on a state topic or with no message at all, it speaks at once.
+// A sentinel renews its word this often. It speaks at once after a lone change of state, and after
+// an entry with no message. A stream of changes is stated sooner only to the nodes that wait.
 constexpr Duration kHeartbeatInterval = 1s;
 // A node that lacks nothing is fresh as of one heartbeat ago, plus a round trip. When a node on the
 // way fails, it takes up to half a second more. So an age beyond this one is a sign of trouble.

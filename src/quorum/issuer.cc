@@ -30,7 +30,7 @@ Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Qu
 void Issuer::add_streams(bool has_lost_disk, const std::set<Source>& intact) {
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
-    if (positions_.contains(source)) continue;
+    if (positions_.find(source)) continue;
     const bool has_lost_end = store_.next(source) < store_.high_water_mark(source);
     positions_[source] = {.source = source,
                           .in_doubt = (has_lost_disk && !intact.contains(source)) || has_lost_end};
@@ -68,7 +68,8 @@ Seq Issuer::run_start(Source source) {
 // Until one of its doubts has ended, it may have known these streams before it lost its disk.
 void Issuer::adopt() {
   // planted: a-wiped-sentinel-vouches-for-a-later-stream
-  add_streams(doubted().size() == positions_.size());
+  add_streams(
+      std::ranges::all_of(positions_, [](const auto& each) { return each.second.in_doubt; }));
   if (std::exchange(manifest_, settings_.manifest) != settings_.manifest)
     ballot_ = {.in_doubt = ballot_.in_doubt};
   must_speak_ = true;
@@ -90,7 +91,7 @@ std::vector<Source> Issuer::doubted() const {
 }
 
 void Issuer::end_doubt(Source source) {
-  positions_.at(source).in_doubt = false;
+  positions_[source].in_doubt = false;
   must_speak_ = true;
 }
 
@@ -153,7 +154,7 @@ void Issuer::hurry(Source source, Index index, Audience audience) {
 void Issuer::refresh_awaited(Awaited& awaited, const bool& is_owed, Time now) {
   for (auto each = awaited.begin(); each != awaited.end();) {
     const auto [source, index] = *each;
-    Position& position = positions_.at(source);
+    Position& position = positions_[source];
     if (!is_owed && index > position.last.index &&
         store_.durable_next(source) > position.last.index + 1) {
       refresh(position, now);
@@ -173,7 +174,7 @@ void Issuer::make_acks(const std::function<void(const Ack&)>& send, Time now) {
   for (OwedAck& owed : owed_acks_) {
     const Source source = owed.controller->source;
     if (store_.durable_next(source) <= owed.acked + 1) continue;
-    Position& position = positions_.at(source);
+    Position& position = positions_[source];
     refresh(position, now);
     if (position.last.index <= owed.acked) continue;
     owed.acked = position.last.index;
