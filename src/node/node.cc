@@ -688,6 +688,18 @@ void Node::note_disk_wait(std::optional<Time> since) { parts_->other_disk_wait_s
 
 bool Node::disk_lags(Time now) const { return parts_->disk_wait(now) >= kMaxLag; }
 
+// A controller judges its own source by more than its stream.
+Status Node::status_of(Source source, Time now) const {
+  const Parts& parts = *parts_;
+  const auto stream = std::ranges::find(parts.streams, source, &Stream::source);
+  if (stream == parts.streams.end() || source == own_source()) return status(now);
+  Status narrow{.state = State::kCatchingUp};
+  narrow.disk_wait = parts.disk_wait(now);
+  narrow.sources.push_back((*stream)->status(now, disk_lags(now)));
+  parts.readiness->judge_one(narrow, stream - parts.streams.begin(), now);
+  return narrow;
+}
+
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
   Status status{.state = State::kReady};

@@ -133,6 +133,9 @@ class Node final : public LinkListener {
   // Whether a write has waited so long that this node is not ready.
   bool disk_lags(Time now) const;
   Status status(Time now) const;
+  // As much of that as an answer about this source's state rests on: the source's own status, and
+  // how fresh the manifest is. It costs the same however many sources there are.
+  Status status_of(Source source, Time now) const;
 
  private:
   struct Parts;

@@ -121,9 +121,9 @@ bool Readiness::has_quick_links() const {
   return quick >= context_.settings.shape.majority();
 }
 
-Verdict Readiness::verdict(size_t place, const Status& status, Time now) const {
+Verdict Readiness::verdict(size_t place, const SourceStatus& source, const Status& status,
+                           Time now) const {
   const Track& track = tracks_[place];
-  const SourceStatus& source = status.sources[place];
   const Stream& stream = *track.stream;
   const EntryPtr newest = context_.store.newest(stream.source());
   if (stream.is_past_fence()) return Verdict::kPastFence;
@@ -151,12 +151,29 @@ bool Readiness::has_all_within_reach(const Track& track, Time now) const {
   return now >= started_ + kMaxReadyAge && level > liars && level + liars >= heard;
 }
 
-void Readiness::judge(Status& status, Time now) const {
+void Readiness::judge_freshness(Status& status, Time now) const {
   const Quorum& quorum = *context_.quorum;
   status.has_quorum = quorum.heard_since(now - kMaxReadyAge) >= quorum.size();
   status.manifest = context_.settings.manifest;
   status.manifest_age = age(quorum.has_manifest_as_of(), now);
   if (status.manifest_age > kMaxReadyAge) status.lacked_manifest = quorum.lacked_manifest();
+}
+
+void Readiness::judge_source(SourceStatus& source, size_t place, const Status& status,
+                             Time now) const {
+  source.age = age(*tracks_[place].stream, now);
+  source.verdict = verdict(place, source, status, now);
+  source.state = state_of(source.verdict);
+}
+
+void Readiness::judge_one(Status& status, size_t place, Time now) const {
+  judge_freshness(status, now);
+  judge_source(status.sources.front(), place, status, now);
+}
+
+void Readiness::judge(Status& status, Time now) const {
+  const Quorum& quorum = *context_.quorum;
+  judge_freshness(status, now);
   if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
   if (status.disk_wait >= kMaxLag) {
     status.worsen(State::kCatchingUp, fmt::format("a write has been waiting for the disk for {} s",
@@ -167,9 +184,7 @@ void Readiness::judge(Status& status, Time now) const {
   for (size_t place = 0; place < tracks_.size(); ++place) {
     const Track& track = tracks_[place];
     SourceStatus& source = status.sources[place];
-    source.age = age(*track.stream, now);
-    source.verdict = verdict(place, status, now);
-    source.state = state_of(source.verdict);
+    judge_source(source, place, status, now);
     source.has_all_within_reach =
         source.verdict == Verdict::kNoQuorum && has_all_within_reach(track, now);
     if (source.state != State::kReady) {

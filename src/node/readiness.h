@@ -25,6 +25,8 @@ class Readiness {
 
   // Fills in the verdict on each source, and lowers the node's state to the worst of them.
   void judge(Status& status, Time now) const;
+  // For a status whose only source is the one at this place. It leaves the node's state unjudged.
+  void judge_one(Status& status, size_t place, Time now) const;
   // For a neighbour of the stream's controller that has yet to catch up with the other neighbours.
   // `advice` says what it waits for.
   void judge_abstention(Status& status, size_t place, std::string advice, Time now) const;
@@ -68,7 +70,9 @@ class Readiness {
   Track advance(Track track, Time now) const;
   bool has_quick_links() const;
   void note_lateness(size_t place, Time now);
-  Verdict verdict(size_t place, const Status& status, Time now) const;
+  Verdict verdict(size_t place, const SourceStatus& source, const Status& status, Time now) const;
+  void judge_freshness(Status& status, Time now) const;
+  void judge_source(SourceStatus& source, size_t place, const Status& status, Time now) const;
   bool has_all_within_reach(const Track& track, Time now) const;
   void note_own_progress(Time now);
   void judge_own_progress(Status& status, Time now) const;
