@@ -68,6 +68,12 @@ bool has_copied_since_fence(const Controller& controller, const standby::LoggedR
   });
 }
 
+// `apply` asks about each source in turn, so most questions rest on one stream alone.
+Status status_for(const state::Question& question, const Parts& parts, Time now) {
+  const std::optional<Source> only = state::only_source_of(question, parts.settings);
+  return only ? parts.node.status_of(*only, now) : parts.node.status(now);
+}
+
 bool finish(ReplySink& replies, const Reply& reply) {
   replies.queue(reply);
   return true;
@@ -152,21 +158,21 @@ bool GetRequests::renew(Duration max_age, const Parts& parts, ReplySink& replies
 }
 
 // Returns false if it tries a challenge first.
-bool GetRequests::refuse(std::string_view reason, const Status& status, const Parts& parts,
-                         ReplySink& replies, Time now) {
-  if (now < wait_->asked_at + kGetPatience && has_just_grown_stale(status))
+bool GetRequests::refuse(std::string_view reason, const Parts& parts, ReplySink& replies,
+                         Time now) {
+  if (now < wait_->asked_at + kGetPatience && has_just_grown_stale(parts.node.status(now)))
     return renew(kMaxValueAge, parts, replies, now);
   return finish(replies, reply::Refused{reason});
 }
 
 bool GetRequests::list_keys(const request::ListKeys& request, const Parts& parts,
                             ReplySink& replies, Time now) {
-  const Status status = parts.node.status(now);
+  const Status status = status_for(to_question(request), parts, now);
   auto keys = request.wants_all_rows.value
                   ? list_rows(request, status, parts)
                   : state::list_keys({request.topic, request.source, request.after, kKeysInReply},
                                      status, parts.settings, parts.keeper);
-  if (!keys) return refuse(keys.error(), status, parts, replies, now);
+  if (!keys) return refuse(keys.error(), parts, replies, now);
   if (std::max(status.of(request.source).age, age_of_owner(parts, now)) > kMaxValueAge)
     return renew(kMaxValueAge, parts, replies, now);
   if (!request.wants_deletions.value) return finish(replies, reply::Keys{std::move(*keys)});
@@ -257,9 +263,9 @@ bool GetRequests::get(const Request& request, size_t room_bytes, const Parts& pa
   }
   if (wait.value.empty()) {
     const state::Question question = question_of(request);
-    const Status status = parts.node.status(now);
+    const Status status = status_for(question, parts, now);
     auto found = look_up(question, status, parts.settings, parts.keeper);
-    if (!found) return refuse(found.error(), status, parts, replies, now);
+    if (!found) return refuse(found.error(), parts, replies, now);
     // A key is denied only on statements that were made after the question. So no denial follows
     // an acknowledgement, however closely.
     const bool is_denial = !*found && question.wants_certain_absence;

@@ -53,8 +53,7 @@ class GetRequests {
            Time now);
   bool deny(const Request& request, const Parts& parts, ReplySink& replies, Time now);
   bool renew(Duration max_age, const Parts& parts, ReplySink& replies, Time now);
-  bool refuse(std::string_view reason, const Status& status, const Parts& parts, ReplySink& replies,
-              Time now);
+  bool refuse(std::string_view reason, const Parts& parts, ReplySink& replies, Time now);
   bool is_awaited(const Parts& parts, Time now);
   state::Question question_of(const Request& request) const;
   // How long ago the node was certain of the topic's owner.

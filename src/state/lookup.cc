@@ -264,6 +264,12 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   return whole;
 }
 
+std::optional<Source> only_source_of(const Question& question, const Settings& settings) {
+  const bool is_plain = !question.is_source_implied &&
+                        !settings.approved_topics.find(question.topic, settings.manifest);
+  return is_plain ? question.source : std::nullopt;
+}
+
 Duration age_of_answer(const Question& question, const Status& status, const Settings& settings) {
   Duration age = status.manifest_age;
   for (const Controller& controller : settings.controllers) {

@@ -54,6 +54,9 @@ struct WholeTopic {
 Result<WholeTopic> find_whole_topic(const Question& question, const Status& status,
                                     const Settings& settings, const Keeper& keeper);
 
+// The source whose status is all that these functions need for the question, if there is one.
+std::optional<Source> only_source_of(const Question& question, const Settings& settings);
+
 // How long ago the answer that look_up() has given was certainly the newest.
 Duration age_of_answer(const Question& question, const Status& status, const Settings& settings);
 
