@@ -109,6 +109,8 @@ class Keeper {
 
   // What is left to do about one source's values.
   struct Agenda {
+    Table* table = nullptr;  // in tables_, once there is one
+    bool was_whole = false;  // when note_if_whole() last looked, so it has a checkpoint
     // Rows whose value is in the log. Those that have since been saved are dropped from the front.
     std::map<std::pair<Seq, Slot>, Unsaved> unsaved;
     Seq flushed;  // No flush looks at the values up to here again.
@@ -174,7 +176,7 @@ class Keeper {
   Shelf shelf_;
   size_t max_keys_;
   std::map<Source, Table> tables_;
-  std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
+  SourceMap<Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;
   SourceMap<Shown> shown_;
   // The sources of which it has fetched rows or values that are not yet durable. Those count once

@@ -40,7 +40,7 @@ class Keeper::DueValues {
   using Place = decltype(Agenda::unsaved)::iterator;
 
   void enqueue(Source source, Place place) {
-    Agenda& agenda = keeper_.agendas_.at(source);
+    Agenda& agenda = keeper_.agendas_[source];
     for (; place != agenda.unsaved.end(); place = agenda.unsaved.erase(place)) {
       Unsaved& value = place->second;
       if (value.index > agenda.due) return;
@@ -65,14 +65,14 @@ void Keeper::keep_copy(Source source, const Slot& slot, Seq seq, Bytes value) {
   if (!log_ || found_ || !expects_trimming_ || !shelf_.allows_packs() ||
       !shelf_.has_room(copied_bytes_ + cost))
     return;
-  Unsaved& unsaved = agendas_.at(source).unsaved.at({seq, slot});
+  Unsaved& unsaved = agendas_[source].unsaved.at({seq, slot});
   unsaved.copy = std::move(value);
   unsaved.written = log_->written();
   copied_bytes_ += cost;
 }
 
 const Bytes* Keeper::find_copy(Source source, const Slot& slot, Seq seq) const {
-  const auto& unsaved = agendas_.at(source).unsaved;
+  const auto& unsaved = agendas_.find(source)->unsaved;
   const auto found = unsaved.find({seq, slot});
   return found == unsaved.end() || found->second.copy.empty() ? nullptr : &found->second.copy;
 }
