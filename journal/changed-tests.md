@@ -547,3 +547,8 @@ Each old form was made to fail by the delay that is named, and the new form pass
 ## Restarts of the daemon and of its host
 
 - `test_after_a_clean_reboot_the_installer_is_missed_and_awaited` and `test_an_apply_that_has_done_its_count_is_not_missed` played a reboot by restarting the processes. They now also give the daemon a new boot id, as a reboot does. What they demand is the same.
+
+## Packs of values
+
+- `test_it_outlives_retention_and_a_restart_of_every_node` counted one file for each key. It now demands that each newest value is in the files exactly once, that no replaced one is, and that every file holds a newest one.
+- `test_all_files_of_state_once_one_has_been_found_out` needs a file for each of its 20 values, so they now have 32 KiB, which is too large for a pack. A new test beside it damages every value of a pack.
