@@ -552,3 +552,6 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 - `test_it_outlives_retention_and_a_restart_of_every_node` counted one file for each key. It now demands that each newest value is in the files exactly once, that no replaced one is, and that every file holds a newest one.
 - `test_all_files_of_state_once_one_has_been_found_out` needs a file for each of its 20 values, so they now have 32 KiB, which is too large for a pack. A new test beside it damages every value of a pack.
+## Ids for as long as the log
+
+- `IdFingerprints.DropOnlyTheirOldestTableWhenTheyAreFull` demanded that the tables drop the oldest by themselves. Its replacement demands that they call only that one surplus, and drop it when they are told to. `ArchivedPublishIdsTest` holds them to the same bound in a real log.

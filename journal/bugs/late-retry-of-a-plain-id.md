@@ -27,8 +27,7 @@ A start that finds a stretch between the end of the files and the part of the lo
 So a controller that has lost its disk is sure only of the latest 65,536 ids, which its neighbours have. It also learns the ids of every entry that it fetches again, and it fetches its retained stream before it publishes, unless it has to leap.
 With logs of 160 MiB that had turned over, a reimaged controller recognised an id from 66,000 ids before at its first answer, three times of three.
 
-**Still open: the log can keep a first try for longer than its id is known.** That takes a controller with more than 800,000 ids in its retained stream. More tables in memory would pass the stated 9 MiB, at about 10 bytes an id.
-Tables on disk need a look-up that does not block the loop, for every fresh id, and that has not been built. A test in `tests/cluster/test_plain_ids.py` shows the bug, and is expected to fail.
+**The log could keep a first try for longer than its id was known.** That took a controller with more than 800,000 ids in its retained stream. The older fingerprints now [lie on the disk](../ids-as-long-as-the-log.md) until the log has trimmed their messages, also after a reimaging. A look-up there costs the controller up to 12 µs for each fresh plain id, at four million ids.
 
 **Some limit must remain for a retry that the caller makes,** as with a second `toruscast publish --id job-7`. That request has the same bytes as a first try, so only the controller's memory can tell the two apart.
 There are more sets of used ids than a bounded memory has states. So two histories lead to one state, and some id is used in one and fresh in the other. The controller must then either send a retry twice, or withhold a fresh message.
@@ -45,4 +44,4 @@ An id of the form `after:SEQ:NAME` carries its age, and is never sent twice.
 
 **Cost.** One extension in the client protocol. A `ReconnectingPublisher` now asks for the status, at most ten times a second, also when its caller gives the ids.
 
-**Test.** `test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message` in `tests/cluster/test_resending.py`. `tests/cluster/test_plain_ids.py` restarts a controller, and `OlderPublishIdsTest` in `tests/log/publish_ids_test.cc` cuts its power.
+**Test.** `test_a_late_retry_of_a_plain_id_is_unknown_and_holds_up_no_other_message` in `tests/cluster/test_resending.py`. `tests/cluster/test_plain_ids.py` restarts a controller, and `OlderPublishIdsTest` in `tests/log/publish_ids_test.cc` cuts its power. `ArchivedPublishIdsTest` does so for the ids on the disk.

@@ -64,11 +64,7 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
                   fmt::format("the id names seq {}, which this controller has not sent", *bound));
   }
   if (bound) TRY(check_ids_reach_back(*bound, pinned ? pinned->complete_after : complete_after_));
-  if (was_used_long_ago(key)) {
-    return refuse(Refusal::kForgotten,
-                  "this id has been used, but so long ago that this controller no longer knows for "
-                  "which message. Nothing was sent");
-  }
+  TRY(check_older_ids(key, /*is_dated=*/bound.has_value()));
   return std::nullopt;
 }
 
@@ -148,8 +144,39 @@ KnownId DedupCache::known(uint64_t number) const {
 
 // The history has fingerprints only of logged ids, and a window of tiny messages can push an id out
 // of the index before that.
-bool DedupCache::was_used_long_ago(const ShortDigest& key) const {
-  return pushed_out_.contains(key) || history_.fingerprints().contains(key);
+tl::expected<void, Refusal> DedupCache::check_older_ids(const ShortDigest& key,
+                                                        bool is_dated) const {
+  const auto refuse = [](Refusal::Kind kind, std::string reason, bool waits_for_disk = false) {
+    return tl::unexpected(
+        Refusal{.kind = kind, .reason = std::move(reason), .waits_for_disk = waits_for_disk});
+  };
+  IdLookup found = IdLookup::kUsed;
+  if (!pushed_out_.contains(key) && !history_.fingerprints().contains(key)) {
+    // A dated id has passed check_ids_reach_back(), so it is not among the old ones.
+    if (is_dated) return {};
+    found = history_.find_archived(key);
+  }
+  switch (found) {
+    case IdLookup::kUsed:
+      return refuse(Refusal::kForgotten,
+                    "this id has been used, but so long ago that this controller no longer knows "
+                    "for which message. Nothing was sent");
+    case IdLookup::kDamaged:
+      return refuse(Refusal::kForgotten,
+                    "a file of this controller's old ids is damaged, so it cannot tell whether "
+                    "this is a retry. Nothing was sent. Restart its daemon, which mends the file");
+    case IdLookup::kBeingRead:
+      return refuse(Refusal::kNotReady, "this controller waits for its disk to read its old ids",
+                    /*waits_for_disk=*/true);
+    case IdLookup::kUnused:
+      break;
+  }
+  if (is_fetching_history() && history_.first() > 1) {
+    return refuse(Refusal::kNotReady,
+                  "this controller is fetching its older messages from its neighbours, and cannot "
+                  "tell until then whether a plain id is a retry; see its status");
+  }
+  return {};
 }
 
 // Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.

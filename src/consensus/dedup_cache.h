@@ -42,6 +42,9 @@ class DedupCache {
   DedupCache(const IdHistory& history, uint64_t secret, Seq earlier_epoch_end = {})
       : history_(history), secret_(secret), earlier_epoch_end_(earlier_epoch_end) {}
 
+  // While this says so, the log lacks entries whose ids this disk has never had.
+  std::function<bool()> is_fetching_history = [] { return false; };
+
   // Says why no publish with an id can be judged, if that is so.
   std::optional<std::string> obstacle() const;
   // The seq of the first try, or nothing if the id is new. An id that was used for other content
@@ -61,7 +64,7 @@ class DedupCache {
 
   void load();
   KnownId known(uint64_t number) const;
-  bool was_used_long_ago(const ShortDigest& key) const;
+  tl::expected<void, Refusal> check_older_ids(const ShortDigest& key, bool is_dated) const;
   uint16_t hash_of(const ShortDigest& key) const;
   std::optional<KnownId> look_up(const ShortDigest& key) const;
   std::shared_ptr<PinnedId> find_pinned(const ShortDigest& key) const;

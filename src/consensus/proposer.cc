@@ -34,7 +34,20 @@ Proposer::Proposer(Context& context, Stream& stream, Time now)
       check_(context, stream, now),
       recovery_(std::in_place, context, stream, check_, now),
       ids_(context.store.id_history(stream.source()), context.settings.nonce,
-           stream.controller().earlier_epoch_end) {}
+           stream.controller().earlier_epoch_end),
+      missed_from_(context.store.high_water_mark(stream.source())) {
+  ids_.is_fetching_history = std::bind_front(&Proposer::is_fetching_history, this);
+}
+
+// A later hole is damage, and the ids of its entries are known.
+bool Proposer::is_fetching_history() {
+  const auto is_missed = [this](const Hole& hole) {
+    return hole.is_open() && hole.to > missed_from_ && hole.from < closing_;
+  };
+  if (std::ranges::any_of(context_.store.holes(source()), is_missed)) return true;
+  missed_from_ = Index(UINT64_MAX);
+  return false;
+}
 
 Proposer::~Proposer() {
   if (replicator_) context_.links.forget(*replicator_);

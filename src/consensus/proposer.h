@@ -111,6 +111,7 @@ class Proposer {
   void close_batch(const BlobOffers* offers = nullptr);
   void propose(EntryPtr entry);
   void commit();
+  bool is_fetching_history();
 
   Context& context_;
   Stream& stream_;
@@ -140,6 +141,7 @@ class Proposer {
   // The message with which this incarnation has ended the epoch. Nothing is sealed after its entry.
   std::optional<Seq> end_of_epoch_;
   DedupCache ids_;
+  Index missed_from_;  // This disk has never had the entries from here on, until they are fetched.
   Stamper* stamper_ = nullptr;
   SettleNoteWriter* notes_ = nullptr;
   AdmissionControl* admission_ = nullptr;

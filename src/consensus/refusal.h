@@ -18,7 +18,8 @@ struct Refusal {
   Kind kind;
   std::string reason;
   Seq first_seq;
-  bool is_unapproved = false;  // with kInvalid: it lacks approvals, or they are out of date
+  bool is_unapproved = false;   // with kInvalid: it lacks approvals, or they are out of date
+  bool waits_for_disk = false;  // with kNotReady: no event will say when to offer it again
 };
 
 }  // namespace toruscast

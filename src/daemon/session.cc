@@ -263,7 +263,8 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     refuse_at_ = Time::max();
     return Progress::kTaken;
   }
-  const auto& [kind, reason, first_seq, is_unapproved] = seq.error();
+  const auto& [kind, reason, first_seq, is_unapproved, waits_for_disk] = seq.error();
+  waits_for_entry_ = waits_for_disk;
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // A condition may need statements from after it was sent, so each has a wait of its own.

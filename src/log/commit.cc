@@ -62,6 +62,7 @@ struct SegmentedLog::PlannedChore final : Commit {
     if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy, may_keep_spare)));
     TRY(with_advice(manager->remove(to_remove)));
     TRY(with_advice(manager->discard_spares(spare_bytes_to_free)));
+    if (old_ids) TRY(with_advice(old_ids->job.run(*disk)));
     if (ids) TRY(with_advice(ids->write(*disk)));
     if (to_prepare) {
       const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
@@ -79,6 +80,7 @@ struct SegmentedLog::PlannedChore final : Commit {
 
   std::shared_ptr<SegmentManager> manager;
   Disk* disk = nullptr;
+  std::optional<IdSnapshots::ArchiveJob> old_ids;
   std::optional<IdSnapshots::Piece> ids;
   std::optional<SegmentHeader> to_tidy;
   bool may_keep_spare = true;
@@ -130,6 +132,7 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   TRY(manager_->write_spares(std::min(options_.limits.spare_bytes, usable)));
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
+    ids_.archive(disk_);
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
       const IdSnapshots::Piece piece = ids_.take_piece();
       ids_.finish_piece(piece, piece.write(disk_).has_value());
@@ -359,8 +362,9 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   std::set<SegmentNumber> to_remove = take_early_trim(now);
   const uint64_t to_free = spare_bytes_to_free(disk_bytes());
   std::vector<SegmentNumber> to_evict = take_unneeded_in_cache(now);
-  const bool is_idle = !untidy_ && !wants_next && !ids_.is_saving() && to_remove.empty() &&
-                       to_evict.empty() && to_free == 0;
+  auto old_ids = ids_.take_archive_job([this](Source source) { return floor(source); });
+  const bool is_idle = !untidy_ && !old_ids && !wants_next && !ids_.is_saving() &&
+                       to_remove.empty() && to_evict.empty() && to_free == 0;
   scrubber_.note_commits(committed_bytes_,
                          committing_ ? std::optional(commit_began_) : std::nullopt, now);
   auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
@@ -370,6 +374,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   chore->audit = std::move(audit);
   chore->manager = manager_;
   chore->disk = &disk_;
+  chore->old_ids = std::move(old_ids);
   if (ids_.is_saving()) chore->ids = ids_.take_piece();
   chore->to_tidy = std::exchange(untidy_, {});
   chore->may_keep_spare = !has_deferred_trim_;
@@ -401,6 +406,7 @@ std::vector<SegmentNumber> SegmentedLog::take_unneeded_in_cache(WallTime now) {
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
+  if (finished.old_ids) ids_.finish_archive_job(*finished.old_ids);
   if (finished.ids) ids_.finish_piece(*finished.ids, true);
   if (finished.audit) {
     scrubber_.finish_slice();

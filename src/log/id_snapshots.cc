@@ -73,7 +73,7 @@ void decode_fingerprints(Reader& in, IdHistory& history, std::map<uint64_t, uint
   while (in.rest().size() >= sizeof(uint64_t)) {
     uint64_t fingerprint = 0;
     in(fingerprint);
-    history.fingerprints().add(table_number, fingerprint);
+    history.add_fingerprint(table_number, fingerprint);
     ++sizes[table_number];
   }
 }
@@ -90,6 +90,13 @@ Result<> IdSnapshots::Piece::write(Disk& disk) const {
   if (!ends_file) return {};
   TRY(disk.rename(temporary, file));
   return disk.sync_directory();
+}
+
+void IdSnapshots::track_own(Source source) {
+  Tracked& tracked = tracked_[source];
+  if (tracked.archive) return;
+  tracked.archive = std::make_shared<IdArchive>(source);
+  tracked.history.keep_fingerprints(std::bind_front(&IdArchive::find, tracked.archive));
 }
 
 void IdSnapshots::add(const Entry& entry, SegmentNumber segment) {
@@ -140,6 +147,11 @@ std::vector<std::string> IdSnapshots::load(Disk& disk) {
         tracked.only_in_memory = true;
       }
     }
+    for (const std::string& name :
+         tracked.archive->load(disk, names.value_or(std::vector<std::string>()))) {
+      findings.push_back(fmt::format("The file {} is damaged.", name));
+      tracked.ids_in_file = 0;
+    }
   }
   return findings;
 }
@@ -148,6 +160,26 @@ bool IdSnapshots::lacks_ids(Source source) const {
   const Tracked& tracked = tracked_.at(source);
   return tracked.history.missing() ||
          tracked.ids_in_file < std::min(tracked.ids_before_entries, tracked.history.chain().count);
+}
+
+std::optional<IdSnapshots::ArchiveJob> IdSnapshots::take_archive_job(
+    const std::function<Index(Source)>& floor) {
+  for (auto& [source, tracked] : tracked_) {
+    if (!tracked.archive) continue;
+    if (auto job = tracked.archive->take_job(tracked.history, floor(source)))
+      return ArchiveJob{source, std::move(*job)};
+  }
+  return std::nullopt;
+}
+
+void IdSnapshots::finish_archive_job(const ArchiveJob& job) {
+  Tracked& tracked = tracked_.at(job.source);
+  tracked.archive->finish_job(job.job, tracked.history);
+}
+
+void IdSnapshots::archive(Disk& disk) {
+  std::optional<ArchiveJob> job = take_archive_job([](Source) { return Index(); });
+  if (job && job->job.run(disk)) finish_archive_job(*job);
 }
 
 bool IdSnapshots::needs(SegmentNumber segment) const {
@@ -168,8 +200,10 @@ void IdSnapshots::begin_saving(std::optional<SegmentNumber> through) {
     tracked.saving_from = std::exchange(tracked.unsaved_from, {}).value_or(kNoSegment);
     const IdChain& chain = tracked.history.chain();
     Saving& saving = saving_.emplace_back(Saving{source, 1, chain.count, 0, chain.begins_after});
-    for (const auto& [number, table] : tracked.history.fingerprints().tables()) {
-      if (table.size != table.saved_size) saving.tables.emplace_back(number, table.size);
+    const IdFingerprints& fingerprints = tracked.history.fingerprints();
+    for (const auto& [number, table] : fingerprints.tables()) {
+      if (table.size != table.saved_size && !fingerprints.is_surplus(number))
+        saving.tables.emplace_back(number, table.size);
     }
   }
 }

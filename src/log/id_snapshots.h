@@ -5,13 +5,15 @@
 #include <deque>
 #include <map>
 
+#include "log/id_archive.h"
 #include "log/record.h"
 #include "ports/id_history.h"
 
 namespace toruscast {
 
 // Owns an IdHistory for the node's own source and for each neighbouring controller. A save of the
-// own source writes each table of fingerprints that has changed, and then the records.
+// own source writes each table of fingerprints that has changed, and then the records. Older
+// tables go to that source's IdArchive.
 class IdSnapshots {
  public:
   // A file is written a piece at a time, so that a history is never copied whole.
@@ -31,7 +33,7 @@ class IdSnapshots {
   };
 
   void track(Source source) { tracked_[source]; }
-  void track_own(Source source) { tracked_[source].history.keep_fingerprints(); }
+  void track_own(Source source);
   bool tracks(Source source) const { return tracked_.contains(source); }
   IdHistory& history(Source source) { return tracked_.at(source).history; }
 
@@ -44,6 +46,17 @@ class IdSnapshots {
   std::vector<std::string> load(Disk& disk);
   // Whether load() has left out ids that come before the entries which were added.
   bool lacks_ids(Source source) const;
+
+  // These two are as in IdArchive. A table's file is reused for a later table, so such a job must
+  // run before the next piece. `floor` gives a source's first entry that has not been trimmed.
+  struct ArchiveJob {
+    Source source;
+    IdArchive::Job job;
+  };
+  std::optional<ArchiveJob> take_archive_job(const std::function<Index(Source)>& floor);
+  void finish_archive_job(const ArchiveJob& job);
+  // Does one such job at once, while the log is being opened. It may fail.
+  void archive(Disk& disk);
 
   // Whether trimming this segment could take an id that is in no file.
   bool needs(SegmentNumber segment) const;
@@ -59,6 +72,7 @@ class IdSnapshots {
  private:
   struct Tracked {
     IdHistory history;
+    std::shared_ptr<IdArchive> archive;  // if the history keeps fingerprints
     std::optional<SegmentNumber>
         unsaved_from;  // the first segment with an id that is not being saved
     std::optional<SegmentNumber> saving_from;  // the same for the ids that are being saved

@@ -68,7 +68,9 @@ Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recov
   }
   if (unread.empty()) return {};
   ids = {};
-  options.on_entry = options.on_old_entry = nullptr;
+  options.on_entry = options.on_old_entry = [&](const Entry& entry) {
+    if (entry.source() == options.own_source) ids.archive(disk);
+  };
   gather_ids(options, ids);
   TRY(recover(disk, &options, now, unread));
   ids.load(disk);

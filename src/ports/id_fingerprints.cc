@@ -12,16 +12,19 @@ uint64_t IdFingerprints::fingerprint_of(const ShortDigest& id) {
   return fingerprint;
 }
 
-void IdFingerprints::add(uint64_t table_number, uint64_t fingerprint) {
-  if (!tables_.empty() && table_number + kMaxTables <= tables_.rbegin()->first) return;
-  while (!tables_.empty() && tables_.begin()->first + kMaxTables <= table_number)
-    tables_.erase(tables_.begin());
+void IdFingerprints::add(uint64_t table_number, uint64_t fingerprint, Index newest) {
   Table& table = tables_[table_number];
   std::vector<uint64_t>& bucket = table.buckets[fingerprint % kBuckets];
   const auto place = std::ranges::lower_bound(bucket, fingerprint);
   if (place != bucket.end() && *place == fingerprint) return;
   bucket.insert(place, fingerprint);
   ++table.size;
+  table.last = std::max(table.last, newest);
+}
+
+void IdFingerprints::drop(uint64_t table_number, uint64_t size) {
+  const auto table = tables_.find(table_number);
+  if (table != tables_.end() && table->second.size == size) tables_.erase(table);
 }
 
 bool IdFingerprints::contains(const ShortDigest& id) const {

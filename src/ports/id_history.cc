@@ -65,15 +65,21 @@ IdRecord IdHistory::record(uint64_t number) const {
   return place < ring_.size() ? ring_[place] : IdRecord{};
 }
 
-void IdHistory::keep_fingerprints() {
+IdLookup IdHistory::find_archived(const ShortDigest& id) const {
+  return archive_ ? archive_(chain_.begins_after, IdFingerprints::fingerprint_of(id))
+                  : IdLookup::kUnused;
+}
+
+void IdHistory::keep_fingerprints(Archive archive) {
   if (std::exchange(keeps_fingerprints_, true)) return;
+  archive_ = std::move(archive);
   for (uint64_t number = chain_.count; number >= first() && number > unverified_.number; --number)
     note_used(number, record(number));
 }
 
 void IdHistory::note_used(uint64_t number, const IdRecord& record) {
   if (keeps_fingerprints_)
-    fingerprints_.add(IdFingerprints::table_of(number), IdFingerprints::fingerprint_of(record.id));
+    add_fingerprint(IdFingerprints::table_of(number), IdFingerprints::fingerprint_of(record.id));
 }
 
 void IdHistory::put(uint64_t number, const IdRecord& record) {

@@ -2,6 +2,7 @@
 // after retention has taken the messages.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -38,8 +39,14 @@ class IdHistory {
   const IdChain& chain() const { return chain_; }
   IdRecord record(uint64_t number) const;
 
+  // Looks for a fingerprint of that chain among those that have left memory.
+  using Archive = std::function<IdLookup(Seq chain_begins_after, uint64_t fingerprint)>;
   // From now on it also keeps the fingerprint of each record that counts. Only a controller does.
-  void keep_fingerprints();
+  void keep_fingerprints(Archive archive = nullptr);
+  IdLookup find_archived(const ShortDigest& id) const;
+  void add_fingerprint(uint64_t table_number, uint64_t fingerprint) {
+    fingerprints_.add(table_number, fingerprint, newest_);
+  }
   bool keeps_fingerprints() const { return keeps_fingerprints_; }
   // They are empty unless they are kept, and are emptied when the chain begins anew.
   const IdFingerprints& fingerprints() const { return fingerprints_; }
@@ -56,6 +63,7 @@ class IdHistory {
   Link unverified_;             // all records after this one are verified
   bool keeps_fingerprints_ = false;
   IdFingerprints fingerprints_;
+  Archive archive_;
 };
 
 }  // namespace toruscast

@@ -4,7 +4,7 @@ import signal
 import unittest
 
 from faults import wipe
-from harness import ClusterTest, known_issue, message_line
+from harness import ClusterTest, message_line
 from test_resending import MORE_THAN_REMEMBERED, publish_other_ids
 
 
@@ -39,16 +39,22 @@ class PlainIds(ClusterTest):
         controller.wait_ready()
         self.assert_not_sent_again()
 
-    @known_issue("is sent again")
     def test_an_id_is_not_sent_again_while_the_log_keeps_its_first_try(self) -> None:
         controller = self.nodes[0]
         controller.publish(b"", "--id", "job")
-        for first in range(0, 900_000, 100_000):
+        for first in range(0, 1_000_000, 100_000):
             lines = b"".join(message_line(b"", id=str(number)) for number in range(first, first + 100_000))
             controller.command("publish", "--jsonl", input=lines)
         self.assertIn(b'"seq":1,', controller.command("subscribe", "--from-start", "--jsonl", "--count", 1))
-        done = controller.try_command("publish", "--topic", "launch", "--key", "k", "--id", "job", "--json")
-        self.assertNotIn(b'"seq":900002', done.stdout, "the retry is sent again")
+        self.assert_not_sent_again()
+        for is_reimaged in (False, True):
+            controller.stop()
+            if is_reimaged:
+                wipe(controller)
+            controller.start()
+            controller.wait_ready()
+            self.assert_not_sent_again()
+        self.assertEqual(controller.publish(b"", "--id", "fresh")["seq"], 1_000_002)
 
 
 if __name__ == "__main__":

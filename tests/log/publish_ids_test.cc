@@ -1,4 +1,6 @@
 // Publish ids outlive the entries that held them.
+#include <random>
+
 #include "base/limits.h"
 #include "consensus/dedup_cache.h"
 #include "tests/log/fixture.h"
@@ -31,13 +33,17 @@ void expect_seqs_of_the_latest(DedupCache& cache, uint64_t ids) {
   }
 }
 
-TEST(IdFingerprints, DropOnlyTheirOldestTableWhenTheyAreFull) {
+TEST(IdFingerprints, GiveUpOnlyTheirOldestTableWhenTheyAreFull) {
   constexpr uint64_t kIds = IdFingerprints::kMaxTables * IdFingerprints::kIdsPerTable + 1;
   const auto id = [](uint64_t n) { return hash_publish_id("t", std::to_string(n)); };
   IdFingerprints used;
   for (uint64_t n = 1; n <= kIds; ++n)
-    used.add(IdFingerprints::table_of(n), IdFingerprints::fingerprint_of(id(n)));
-  used.add(0, IdFingerprints::fingerprint_of(id(1)));
+    used.add(IdFingerprints::table_of(n), IdFingerprints::fingerprint_of(id(n)), Index(1));
+  EXPECT_TRUE(used.is_surplus(0));
+  EXPECT_FALSE(used.is_surplus(1));
+  used.drop(0, IdFingerprints::kIdsPerTable - 1);
+  EXPECT_TRUE(used.contains(id(1)));
+  used.drop(0, IdFingerprints::kIdsPerTable);
   for (uint64_t n = 1; n <= kIds + 1000; ++n)
     ASSERT_EQ(used.contains(id(n)), n > IdFingerprints::kIdsPerTable && n <= kIds) << n;
 }
@@ -239,6 +245,113 @@ TEST_F(OlderPublishIdsTest, GoWithTheirChain) {
   EXPECT_EQ(find("1").value(), std::nullopt);
   reopen();
   EXPECT_EQ(find("1").value(), std::nullopt);
+}
+
+TEST_F(OlderPublishIdsTest, APlainOneWaitsWhileTheHistoryIsFetched) {
+  append(70, 1000);
+  DedupCache cache(log->id_history(kNear), kSecret);
+  cache.is_fetching_history = [] { return true; };
+  EXPECT_EQ(cache.find(with_id("fresh"), Seq(70'001)).error().kind, Refusal::kNotReady);
+  EXPECT_EQ(cache.find(with_id("70000"), Seq(70'001)).value(), Seq(70'000));
+  EXPECT_EQ(cache.find(with_id("after:70000:fresh"), Seq(70'001)).value(), std::nullopt);
+}
+
+// Each entry claims the place of a whole table in the chain of ids, so that the stream soon has
+// more tables than fit in memory.
+class ArchivedPublishIdsTest : public OlderPublishIdsTest {
+ protected:
+  ArchivedPublishIdsTest() {
+    options.limits = {.segment_bytes = 256 * KiB, .retain_bytes = 0, .scanned_bytes = 256 * KiB};
+    reopen();
+  }
+
+  void add_tables(size_t count) {
+    for (; count > 0; --count) {
+      Header header = entry_after(kNear, last)->header();
+      header.count = kIdsInEntry;
+      header.ids.count = tables++ * IdFingerprints::kIdsPerTable;
+      Bytes body;
+      for (Seq seq = header.first_seq; seq < header.next_seq(); ++seq) {
+        const std::string id = std::to_string(seq.value);
+        append_stored(body, uncompressed(with_id(id)));
+      }
+      log->append(last = Entry::seal(header, body, options.cluster, NoSigner()));
+      commit();
+    }
+  }
+  IdLookup look_up(uint64_t id) {
+    const ShortDigest key = hash_publish_id("t", std::to_string(id));
+    const IdHistory& history = log->id_history(kNear);
+    return history.fingerprints().contains(key) ? IdLookup::kUsed : history.find_archived(key);
+  }
+  void expect_those_in_the_log() {
+    const uint64_t end = tables * kIdsInEntry;
+    for (uint64_t id = (log->floor(kNear).value - 1) * kIdsInEntry + 1; id <= end + 2000; id += 7)
+      ASSERT_EQ(look_up(id), id <= end ? IdLookup::kUsed : IdLookup::kUnused) << id;
+  }
+  std::vector<std::string> runs() {
+    std::vector<std::string> names = disk.list().value();
+    std::erase_if(names, [](const auto& name) { return !name.starts_with("publish-ids-1.run-"); });
+    return names;
+  }
+
+  static constexpr uint32_t kIdsInEntry = 1000;
+  uint64_t tables = 0;
+};
+
+TEST_F(ArchivedPublishIdsTest, AreKnownInBoundedMemoryAndFewFiles) {
+  add_tables(150);
+  expect_those_in_the_log();
+  EXPECT_EQ(log->id_history(kNear).fingerprints().tables().size(), IdFingerprints::kMaxTables);
+  EXPECT_LE(runs().size(), 8);
+}
+
+TEST_F(ArchivedPublishIdsTest, OutlivePowerCutsAtAnyMoment) {
+  options.limits.retain_bytes = 2 * MiB;
+  reopen();
+  std::mt19937 random(1);
+  while (tables < 150) {
+    add_tables(random() % 9);
+    disk.crash();
+    reopen();
+    ASSERT_NO_FATAL_FAILURE(expect_those_in_the_log()) << tables;
+  }
+  EXPECT_GT(log->floor(kNear), Index(1));
+}
+
+TEST_F(ArchivedPublishIdsTest, GoOnceTheLogHasTrimmedThem) {
+  options.limits.retain_bytes = 2 * MiB;
+  reopen();
+  add_tables(40);
+  ASSERT_FALSE(runs().empty());
+  data_bytes = 30'000;
+  turn_over();
+  EXPECT_THAT(runs(), testing::IsEmpty());
+}
+
+TEST_F(ArchivedPublishIdsTest, ADamagedRunDeniesNoIdAndIsMadeAgainFromTheLog) {
+  add_tables(41);
+  ASSERT_EQ(runs().size(), 1);
+  const std::string name = runs().front();
+  disk.flip_bit(name, 8 * 100);
+  size_t damaged = 0;
+  for (uint64_t id = 1; id <= 32'000; ++id) {
+    ASSERT_NE(look_up(id), IdLookup::kUnused) << id;
+    damaged += look_up(id) == IdLookup::kDamaged;
+  }
+  EXPECT_GT(damaged, 0);
+  reopen();
+  EXPECT_THAT(log->findings(), Contains(HasSubstr(name)));
+  expect_those_in_the_log();
+}
+
+TEST_F(ArchivedPublishIdsTest, AreNotWaitedForOnAColdDisk) {
+  add_tables(20);
+  disk.set_cold(true);
+  EXPECT_EQ(look_up(1), IdLookup::kBeingRead);
+  EXPECT_EQ(disk.cold_reads(), 0);
+  disk.set_cold(false);
+  EXPECT_EQ(look_up(1), IdLookup::kUsed);
 }
 
 TEST(ContentHash, IgnoresWhenAMessageExpiresAndKeepsFieldsApart) {
