@@ -62,6 +62,9 @@ struct Settings {
   std::shared_ptr<const Signer> signer;
   // The key that it shares with each node, in the order of shortest_path_preorder(); or null.
   std::shared_ptr<const std::vector<MacKey>> mac_keys;
+  // The key of a controller and a node, of which one is this node. It takes both of the
+  // controller's secrets, as its entries do. It may be unset, and a key may be missing.
+  std::function<std::optional<MacKey>(Source, NodeId)> pair_key{};
   // Differs from start to start, as the time does. Its low bits say how far the first bid lies
   // above the highest incarnation on this node's disk. A bid that is too low costs another round.
   Incarnation first_incarnation{1};

@@ -126,7 +126,7 @@ void HostKeys::add_secrets(Settings& settings, const ManifestPtr& manifest) {
   }
   add_shared_keys(settings, *manifest, has_new_node_key);
   add_signer(settings, *manifest, has_new_node_key);
-  add_ack_keys(settings, *manifest);
+  add_pair_keys(settings, manifest);
   last_ = manifest;
 }
 
@@ -199,25 +199,34 @@ void HostKeys::add_shared_keys(Settings& settings, const Manifest& manifest,
   }
 }
 
-// A key for acks takes both of the controller's secrets, as its entries do. So a thief of only one
-// of them cannot make it believe that a sentinel has an entry.
-void HostKeys::add_ack_keys(Settings& settings, const Manifest& manifest) const {
+// A thief of only one of a controller's secrets cannot make it believe that a node has an entry.
+void HostKeys::add_pair_keys(Settings& settings, const ManifestPtr& manifest) const {
+  const auto agree = [manifest, self = settings.self, node_secret = node_secret_,
+                      signing_secret = signing_secret_](Source source,
+                                                        NodeId node) -> std::optional<MacKey> {
+    const ControllerRecord* record = manifest->controller(source);
+    if (!record || (record->policy.node == self && signing_secret.empty())) return std::nullopt;
+    const bool is_own = record->policy.node == self;
+    const NodeKeyBytes& theirs = manifest->node_keys[is_own ? node : record->policy.node];
+    std::vector<KeyHalves> pairs{{node_secret, theirs}};
+    if (const auto exchange_key = public_exchange_key(record->policy.signing_key)) {
+      pairs.push_back(is_own ? KeyHalves{secret_exchange_key(signing_secret), theirs}
+                             : KeyHalves{node_secret, *exchange_key});
+    }
+    return agree_ack_key(*manifest, pairs);
+  };
+  // Each is derived when it is first needed, since most never are.
+  using Cache = std::map<std::pair<Source, NodeId>, std::optional<MacKey>>;
+  settings.pair_key = [agree, cache = std::make_shared<Cache>()](Source source, NodeId node) {
+    const auto [place, is_new] = cache->try_emplace({source, node});
+    return is_new ? place->second = agree(source, node) : place->second;
+  };
   for (Controller& controller : settings.controllers) {
     controller.ack_keys.clear();
     if (!controller.is_running()) continue;
-    const bool is_own = controller.node == settings.self;
-    if (is_own && signing_secret_.empty()) continue;
-    const std::optional<NodeKeyBytes> exchange_key =
-        public_exchange_key(manifest.controller(controller.source)->policy.signing_key);
     for (const Sentinel& sentinel : settings.sentinels) {
-      if (!is_own && sentinel.node != settings.self) continue;
-      const NodeKeyBytes& theirs = manifest.node_keys[is_own ? sentinel.node : controller.node];
-      std::vector<KeyHalves> pairs{{node_secret_, theirs}};
-      if (exchange_key) {
-        pairs.push_back(is_own ? KeyHalves{secret_exchange_key(signing_secret_), theirs}
-                               : KeyHalves{node_secret_, *exchange_key});
-      }
-      if (const std::optional<MacKey> key = agree_ack_key(manifest, pairs))
+      if (controller.node != settings.self && sentinel.node != settings.self) continue;
+      if (const std::optional<MacKey> key = agree(controller.source, sentinel.node))
         controller.ack_keys[sentinel.node] = *key;
     }
   }

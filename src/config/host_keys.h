@@ -30,7 +30,7 @@ class HostKeys {
   Result<> find_signing_secret(const std::string& public_key);
   void add_shared_keys(Settings& settings, const Manifest& manifest, bool has_new_node_key) const;
   void add_signer(Settings& settings, const Manifest& manifest, bool has_new_node_key);
-  void add_ack_keys(Settings& settings, const Manifest& manifest) const;
+  void add_pair_keys(Settings& settings, const ManifestPtr& manifest) const;
 
   std::filesystem::path node_key_file_;
   std::filesystem::path signing_key_file_;

@@ -376,7 +376,8 @@ size_t Session::memory_bytes() const {
   const size_t lists = unanswered_.capacity() * sizeof(Unanswered) +
                        (spreading_ ? spreading_->size() * sizeof(blobs::Outgoing) : 0) +
                        (subscription_ ? subscription_->topic_bytes() : 0);
-  return socket_.buffer_bytes() + (lists > kAllowanceBytes ? lists : 0) + get_.memory_bytes();
+  return socket_.buffer_bytes() + (lists > kAllowanceBytes ? lists : 0) + get_.memory_bytes() +
+         roll_.memory_bytes();
 }
 
 ClientProfile Session::profile() const {

@@ -29,8 +29,8 @@ Session::Progress Session::handle(const request::Status& request, Turn turn) {
   return answer(reply::Status{status_json(core_, turn.now)});
 }
 
-Session::Progress Session::handle(const request::CallRoll& request, Turn) {
-  return roll_.answer(request, core_, socket_) ? Progress::kTaken : Progress::kWaiting;
+Session::Progress Session::handle(const request::CallRoll& request, Turn turn) {
+  return roll_.answer(request, core_, socket_, turn.now) ? Progress::kTaken : Progress::kWaiting;
 }
 
 Session::Progress Session::handle(const request::SkipGaps&, Turn) {

@@ -215,6 +215,12 @@ void Replica::start(Store& store, Links& links, Time now) {
   logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);
+  result_service_->responder().make_report = [this](const Controller& caller, Seq seq, Time at) {
+    const rollcall::Report report = reporter_->make_report(caller, seq, at);
+    Bytes bytes;
+    append_report(bytes, report);
+    return seq == Seq() || report.holds(seq) ? std::optional(bytes) : std::nullopt;
+  };
   router_->add(*result_service_, Router::Order::kBeforeProtocol);
   cursors_ = std::make_unique<CursorWitnesses>(settings_, disk_, node_->links(), *quorum_,
                                                options_.manifests);

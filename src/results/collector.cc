@@ -48,7 +48,7 @@ Inquiry::Target* Inquiry::find(NodeId node) {
 
 void Inquiry::note(Target& target, NodeResult result) {
   // Or a faulty node could split the group of those that have succeeded.
-  if (result.outcome != Outcome::kFailed) result = {result.outcome};
+  if (result.outcome != Outcome::kFailed && !order_.is_roll_call()) result = {result.outcome};
   if (!target.result) {
     --unheard_;
   } else if (const auto old = distinct_.find(*target.result); --old->second == 0) {
@@ -94,6 +94,12 @@ const MacKey& Collector::key_of(NodeId node) {
   return keys_.at(node.value);
 }
 
+// A thief of the signing key alone can derive the keys of the results, but not those of the roll.
+MacKey Collector::key_for(const Order& order, NodeId node) const {
+  if (!order.is_roll_call()) return keys_[node.value];
+  return settings_.pair_key ? settings_.pair_key(order.source, node).value_or(MacKey()) : MacKey();
+}
+
 void Collector::sort_keys() {
   keys_.resize(settings_.shape.nodes());
   auto key = settings_.mac_keys->begin();
@@ -103,9 +109,9 @@ void Collector::sort_keys() {
 }
 
 std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<NodeId>& targets,
-                                              Incarnation incarnation, Priority priority,
-                                              Time now) {
-  forget_abandoned();
+                                              Incarnation incarnation, Priority priority, Time now,
+                                              Time ends_at) {
+  forget_abandoned(now);
   size_t bytes = targets.size() * (kTargetBytes + kResultBytes);
   for (const auto& inquiry : inquiries_) bytes += inquiry->most_bytes();
   const size_t share = priority == Priority::kPublisher ? 1 : 2;
@@ -118,15 +124,16 @@ std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<Nod
   Inquiry& inquiry = *inquiries_.emplace_back(std::make_shared<Inquiry>());
   inquiry.order_ = std::move(order);
   inquiry.ask_at_ = now;
+  inquiry.ends_at_ = ends_at;
   inquiry.targets_.reserve(targets.size());
   for (const NodeId node : targets) inquiry.targets_.push_back({node});
   inquiry.unheard_ = inquiry.unfinished_ = targets.size();
   return inquiries_.back();
 }
 
-void Collector::forget_abandoned() {
-  std::erase_if(inquiries_, [this](const std::shared_ptr<Inquiry>& inquiry) {
-    if (inquiry.use_count() > 1) return false;
+void Collector::forget_abandoned(Time now) {
+  std::erase_if(inquiries_, [&](const std::shared_ptr<Inquiry>& inquiry) {
+    if (inquiry.use_count() > 1 && now < inquiry->ends_at_) return false;
     for (const uint64_t number : inquiry->numbers_) standing_.erase(number);
     return true;
   });
@@ -144,7 +151,7 @@ bool Collector::receive(Port port, const ResultAnswers& frame) {
     if (!target || !is_open(target->result) || answer->node == settings_.self) continue;
     if (!is_final(answer->outcome) && frame.number <= target->answered) continue;
     // A node that the config does not list has a key of zeros, which everybody knows.
-    const MacKey& key = keys_[answer->node.value];
+    const MacKey key = key_for(inquiry->order_, answer->node);
     if (key == MacKey() || !answer->is_authentic(key, digest)) continue;
     inquiry->note(*target, {answer->outcome, answer->exit_code, std::string(answer->error)});
     target->answered = frame.number;
@@ -216,7 +223,7 @@ Time Collector::look_at_self(Inquiry& inquiry, Time now) {
 }
 
 Time Collector::step(Time now) {
-  forget_abandoned();
+  forget_abandoned(now);
   Time wake = Time::max();
   for (const auto& inquiry : inquiries_) wake = std::min(wake, look_at_self(*inquiry, now));
   const auto due_at = [this](const std::shared_ptr<Inquiry>& inquiry) {

@@ -47,6 +47,7 @@ class Inquiry {
   size_t queries_ = 0;
   size_t retries_ = 0;  // queries that were due to silence
   Time ask_at_;
+  Time ends_at_;
   uint64_t local_version_ = 0;  // when the controller last looked at its own result
 };
 
@@ -63,10 +64,11 @@ class Collector {
 
   Collector(const Settings& settings, Outbox& outbox, LocalResults& local);
 
-  // It goes on for as long as the caller keeps the pointer. Null if too many are open just now.
+  // It goes on while the caller keeps the pointer, until `ends_at`. Null if too many are open.
   // `targets` are sorted, and `incarnation` is that of the controller's newest entry.
   std::shared_ptr<const Inquiry> ask(Order order, const std::vector<NodeId>& targets,
-                                     Incarnation incarnation, Priority priority, Time now);
+                                     Incarnation incarnation, Priority priority, Time now,
+                                     Time ends_at = Time::max());
   // The keys in the settings may have changed.
   void renew_keys();
   // The key that this controller shares with the node, or zeros.
@@ -85,7 +87,8 @@ class Collector {
   };
 
   void sort_keys();
-  void forget_abandoned();
+  MacKey key_for(const Order& order, NodeId node) const;
+  void forget_abandoned(Time now);
   Time look_at_self(Inquiry& inquiry, Time now);
   void send_query(Inquiry& inquiry, Time now);
   Duration patience(const Inquiry& inquiry) const;

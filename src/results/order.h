@@ -53,6 +53,10 @@ struct Order {
   // A query carries only hashes. If the node has the keys themselves, number N is that of the
   // message `seq` - N.
   std::vector<std::string> keys{};
+
+  // No topic is empty. Such a query asks for a node's report of the roll call, which comes in the
+  // place of an error. With a seq, the node answers only once it has that message.
+  bool is_roll_call() const { return topic.empty(); }
 };
 
 // An order's result, for a controller that has not described the order.

@@ -69,7 +69,13 @@ bool Responder::receive(Port port, const Controller& controller, const ResultQue
                  .parent = port,
                  .awaits_interim = wanted,
                  .awaits_final = wanted};
-  if (has_bit(wanted, settings_.self.value)) standing.mac_key = key->mac_key;
+  if (has_bit(wanted, settings_.self.value)) {
+    if (!query.order.is_roll_call()) {
+      standing.mac_key = key->mac_key;
+    } else if (make_report && settings_.pair_key) {
+      standing.mac_key = settings_.pair_key(controller.source, settings_.self);
+    }
+  }
   queries_ += caller.queries.insert_or_assign(query.number, std::move(standing)).second;
   wake_at_ = Time::min();
   return true;
@@ -106,8 +112,15 @@ bool Responder::receive(Port port, const Controller& controller, const ResultAns
   return true;
 }
 
+std::optional<NodeResult> Responder::result_of(const Order& order, Time now) {
+  if (!order.is_roll_call()) return local_.result_of(order);
+  const auto report = make_report(*settings_.controller(order.source), order.seq, now);
+  if (!report) return NodeResult{Outcome::kNotDelivered};
+  return NodeResult{.outcome = Outcome::kSucceeded, .error = std::string(as_text(*report))};
+}
+
 void Responder::answer(uint64_t number, Query& query, Time now) {
-  const std::optional<NodeResult> result = local_.result_of(query.order);
+  const std::optional<NodeResult> result = result_of(query.order, now);
   if (!result) {
     query.look_at = now + kWaitForDisk;
     return;

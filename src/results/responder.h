@@ -28,6 +28,9 @@ class Responder {
   bool receive(Port port, const Controller& controller, const ResultAnswers& frame);
   Time step(Time now);
 
+  // Gives this node's encoded report of the roll call, or nothing while it lacks that seq.
+  std::function<std::optional<Bytes>(const Controller&, Seq, Time)> make_report;
+
   size_t standing_queries() const { return queries_; }
 
  private:
@@ -68,6 +71,7 @@ class Responder {
   };
 
   void make_room();
+  std::optional<NodeResult> result_of(const Order& order, Time now);
   void answer(uint64_t number, Query& query, Time now);
 
   const Settings& settings_;

@@ -28,7 +28,7 @@ class ResultService final : public Service {
   // Null unless this node is a controller that shares a key with each node.
   Collector* collector() { return collector_ ? &*collector_ : nullptr; }
   Sweeper* sweeper() { return sweeper_ ? &*sweeper_ : nullptr; }
-  const Responder& responder() const { return responder_; }
+  Responder& responder() { return responder_; }
 
  private:
   bool handle(Port port, const ResultQuery& query);

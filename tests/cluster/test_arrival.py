@@ -28,6 +28,14 @@ def wait_until_only_these_lack_it(test, node, hostlist, of="all"):
     test.assert_fails(wait_until(look, f"only {hostlist} lack it"), f"not confirmed by {hostlist}")
 
 
+def wait_until_torus_misses_only(node, hostlist):
+    def look():
+        view = node.try_command("torus", "--timeout", 2).stdout.decode()
+        return f"dead: {hostlist}" in view and "silent: " not in view
+
+    wait_until(look, "`torus` hears every running node")
+
+
 class Waiting(ClusterTest):
     def test_returns_only_once_it_is_in_every_log(self):
         for seq in range(1, 4):
@@ -134,6 +142,30 @@ class Liars(FaultTest):
         self.surround_node_13(12, 10, 4, 14)
         self.assertEqual(publish(self.nodes[0], "[13]")[0].returncode, 0)
         self.assertEqual(self.nodes[13].dump(), [])
+
+
+class BesideADeadPlane(FaultTest):
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0,)
+
+    def test_every_other_node_is_heard_but_one_that_is_paused(self):
+        stop(self.nodes[16:32])
+        done, answer = publish(self.nodes[0], "[0-15,32-63]")
+        self.assertEqual((done.returncode, answer["arrived"]), (0, 48), done)
+        wait_until_torus_misses_only(self.nodes[0], "[16-31]")
+        send_signal(self.at(40), signal.SIGSTOP)
+        self.addCleanup(send_signal, self.at(40), signal.SIGCONT)
+        self.assert_fails(publish(self.nodes[0], "[40]", 2)[0], "not confirmed by [40]")
+
+
+class BesideFiveDeadNodes(FaultTest):
+    def test_a_node_with_one_neighbour_left_is_heard_and_confirms_only_what_it_has(self):
+        self.assertEqual(publish(self.nodes[0], "all")[0].returncode, 0)
+        stop(self.at(4, 10, 12, 14, 16))
+        self.assertEqual(publish(self.nodes[0], "[13]")[0].returncode, 0)
+        self.assert_fails(publish(self.nodes[0], "[13]", 3, id="later")[0], "not confirmed by [13]")
+        self.assertEqual(self.nodes[13].delivered(0), 1)
+        wait_until_torus_misses_only(self.nodes[0], "[4,10,12,14,16]")
 
 
 if __name__ == "__main__":

@@ -160,6 +160,43 @@ TEST(Results, ComeRoundADeadPlaneWithTheFirstQuery) {
   EXPECT_EQ(inquiry->queries(), 1);
 }
 
+// Each node's report is its id.
+std::shared_ptr<const Inquiry> call_roll(Torus& torus, Time ends_at = Time::max()) {
+  std::vector<NodeId> nodes;
+  for (uint32_t id = 1; id < torus.shape.nodes(); ++id) {
+    nodes.emplace_back(id);
+    torus[id].service.responder().make_report = [id](const Controller&, Seq, Time) {
+      const std::string text = std::to_string(id);
+      return Bytes(text.begin(), text.end());
+    };
+  }
+  torus.post(torus.now, NodeId(0));
+  return torus[0].service.collector()->ask({Source(0), Seq(7)}, nodes, Incarnation(1),
+                                           Collector::Priority::kReader, torus.now, ends_at);
+}
+
+TEST(Results, BringEveryReportOfAFullSizeTorusRoundAPlaneAndFortyMoreDeadNodes) {
+  Torus torus("16x16x16");
+  kill_plane(torus, 0, 1);
+  for (uint32_t id = 1; id <= 40; ++id) torus[id * 101].is_dead = true;
+  const auto inquiry = call_roll(torus);
+  torus.run(50ms);
+  EXPECT_EQ(inquiry->queries(), 1);
+  for (const auto& [result, nodes] : inquiry->groups(torus.now)) {
+    for (const NodeId node : nodes)
+      EXPECT_EQ(result.error, torus[node.value].is_dead ? "" : std::to_string(node.value));
+  }
+}
+
+TEST(Results, TheKeyOfTheResultsVouchesForNoReport) {
+  Torus torus("3x3x3");
+  torus[5].settings.pair_key = [](Source, NodeId node) { return Torus::key_of(node); };
+  const auto inquiry = call_roll(torus, torus.now + 1s);
+  torus.run(Responder::kQueryLifetime + 2s);
+  EXPECT_THAT(nodes_with(kSilence, *inquiry, torus.now), ElementsAre(5));
+  EXPECT_TRUE(torus.is_quiet());
+}
+
 // The first query and those by three trees, with one by another route between each two of them.
 TEST(Results, NoTwoLiarsDelayAHealthyNodePastTheThirdTree) {
   const Torus::Lie mute = [](ByteSpan frame) {

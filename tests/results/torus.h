@@ -88,6 +88,7 @@ class Torus {
     for (NodeId id; id.value < shape.nodes(); ++id) {
       Settings settings{.shape = shape, .self = id, .controllers = {{Source(0), NodeId(0)}}};
       settings.controllers[0].keys = {{.verifier = signing_key, .mac_key = key_of(id)}};
+      settings.pair_key = [](Source, NodeId node) { return key_of(NodeId(~node.value)); };
       if (id == NodeId(0)) {
         keys = std::make_shared<std::vector<MacKey>>();
         for (const NodeId each : shortest_path_preorder(shape, id)) keys->push_back(key_of(each));
