@@ -21,7 +21,7 @@ NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": 
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_manifest": [], "other_release": [],
                  "stalled_streams": [], "cables_down": [], "corrupting_cables": [],
                  "failing_apply": [], "halted_apply": [],
-                 "highest_level": 3}
+                 "highest_level": 4}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):
