@@ -21,7 +21,10 @@ The libraries remembered their tries on other controllers for only one call.
 
 **Cost.** A `ReconnectingPublisher` tries such a publish until `give_up_after`, where it used to pass the refusal on.
 
-**What remains.** A refusal for a condition, a limit, an owner or a prerequisite is true of its own try, and of any that the controller has read. A try with the same id that lies unread deep in another connection is judged when its turn comes, and passes if the obstacle has gone by then.
-The daemon cannot see such a try, nor tell it from a caller that has mended the cause and sends the id again. `test_a_try_that_the_daemon_has_yet_to_read…` shows this, and is expected to fail. A new process also cannot know what an earlier one has sent through another controller.
+**A try that lay unread in another connection** was judged only when its turn came, and passed if the obstacle had gone by then. The daemon cannot see such a try, but it can see that a connection has unread input. So `RefusedIds` keeps the id and the content of each refusal, and refuses the same message on those connections until they have none. Any other connection is judged anew, since its caller may have mended the cause.
+
+We did not answer *unknown* whenever another connection has unread input. Beside one busy publisher, no publish with an id would ever have been refused. The cost of the fix is one system call for each connection in a turn with such a refusal. A caller that mends the cause, and sends the same message on a connection that has been backlogged ever since, is refused again.
+
+**What remains.** The daemon keeps 1,024 such refusals. It cannot know of a try that has yet to leave its client, and a new process cannot know what an earlier one has sent through another controller.
 
 **Test.** `Daemon` and `test_a_later_call_is_not_refused…` in `tests/cluster/test_refusals.py`. All fail on 0.4.0, but the one for a value that does not fit.

@@ -189,6 +189,7 @@ Time ClientServer::serve(Time now) {
       return true;
     });
   }
+  if (core_.refused_ids().has_any()) review_refused_ids();
   if (is_full()) wake = now;
   reclaim_memory(is_memory_wanted, now);
   return wake;
@@ -199,6 +200,16 @@ void ClientServer::add_to(WorkingSet& set) const {
   if (sessions_.size() > kMostSessions) return;
   set.add(sessions_);
   for (const auto& session : sessions_) set.add(session);
+}
+
+void ClientServer::review_refused_ids() {
+  RefusedIds& refused = core_.refused_ids();
+  std::vector<RefusedIds::Client> with_input;
+  for (const auto& session : sessions_) {
+    if (refused.concerns(session.get()) && session->has_unread_input())
+      with_input.push_back(session.get());
+  }
+  refused.review(with_input, listener_.has_callers);
 }
 
 void ClientServer::take_last_reports(Time now) {

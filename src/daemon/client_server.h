@@ -53,6 +53,7 @@ class ClientServer {
   // It leaves callers waiting while the sessions and the unclosed sockets come to `places`.
   Time accept_clients(Listener& listener, size_t places, Time now);
   void pause_accepting(Listener& listener, Time until);
+  void review_refused_ids();
   void take_last_reports(Time now);
   void find_awake_sessions();
   void choose_urgency(Session& session);

@@ -4,6 +4,7 @@
 #include "daemon/blob_workers.h"
 #include "daemon/daemon.h"
 #include "daemon/log_feed.h"
+#include "daemon/refused_ids.h"
 #include "daemon/settings_updater.h"
 #include "daemon/shared_buffer.h"
 #include "daemon/target_resolver.h"
@@ -66,6 +67,7 @@ class Core {
     if (trace_) trace_->add(record);
   }
   const LogFeed& log_feed() const { return log_feed_; }
+  RefusedIds& refused_ids() { return refused_ids_; }
   rollcall::AdmissionTimes& admission_times() { return admission_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
   // About what it takes to send one subscriber all that was logged until the last commit ended.
@@ -99,6 +101,7 @@ class Core {
   CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   SharedBuffer shared_buffer_;
   LogFeed log_feed_{replica_};
+  RefusedIds refused_ids_;
   rollcall::AdmissionTimes admission_times_;
   uint64_t payload_bytes_ = 0;
   uint64_t appended_bytes_ = 0;

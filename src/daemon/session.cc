@@ -62,7 +62,10 @@ bool Session::goes_out_of_turn(Progress ahead, Time now) {
   return (is_out_of_patience(now) || is_hold_over) && can_answer();
 }
 
-void Session::answer_unadmitted(std::string_view reason, bool may_be_retry, uint8_t flags) {
+void Session::answer_unadmitted(const request::Publish* request, std::string_view reason,
+                                bool may_be_retry, uint8_t flags) {
+  if (request && !may_be_retry)
+    core_.refused_ids().note(this, publish::PublishGate::message_of(*request));
   if (!may_be_retry) return socket_.queue(reply::Refused{reason});
   reply::Unknown unknown{reason};
   if (keeps_order_) {
@@ -74,7 +77,7 @@ void Session::answer_unadmitted(std::string_view reason, bool may_be_retry, uint
 
 // With an id it may be a retry, whose first try has been admitted.
 void Session::turn_down_unread(std::string_view reason) {
-  answer_unadmitted(reason, may_have_publish_id(socket_.input().subspan(kLengthBytes)));
+  answer_unadmitted(nullptr, reason, may_have_publish_id(socket_.input().subspan(kLengthBytes)));
 }
 
 Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
@@ -161,8 +164,9 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     if (const auto* begin = std::get_if<request::BeginApplying>(&*request))
       applier().note_refusal(*begin);
     // The right may have been taken away since an earlier try.
-    answer_unadmitted(allowed.error(), publish && core_.replica().publish_gate().may_be_delivered(
-                                                      *publish, Refusal::kInvalid));
+    answer_unadmitted(
+        publish, allowed.error(),
+        publish && core_.replica().publish_gate().may_be_delivered(*publish, Refusal::kInvalid));
   } else {
     constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
     const Turn turn{.now = publish ? now : core_.time_for_answer(),
@@ -205,6 +209,12 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   const WallTime wall_time = std::chrono::system_clock::now();
   MessageView message = publish::PublishGate::message_of(request);
   message.origin = Origin::at(wall_time, user());
+  if (core_.refused_ids().binds(this, message) &&
+      !gate.may_be_delivered(request, Refusal::kInvalid)) {
+    return turn_down(request, {Refusal::kInvalid,
+                               "another connection's try with this id was refused "
+                               "while this one waited to be read"});
+  }
   const bool is_first_look = publish_asked_at_ == Time::max();
   if (is_first_look) publish_asked_at_ = core_.time_for_answer();
   const auto [obstacle, needs_step, awaits_prerequisite] =
@@ -283,7 +293,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   // waiting in another connection.
   // A node that is no controller remembers no ids, but may yet become one again.
   const bool is_too_old = kind == Refusal::kForgotten && core_.node().own_source();
-  answer_unadmitted(reason, kind != Refusal::kInvalid && !message.publish_id.empty(),
+  answer_unadmitted(&request, reason, kind != Refusal::kInvalid && !message.publish_id.empty(),
                     is_too_old ? reply::Unknown::kIdTooOld : 0);
   return Progress::kTaken;
 }
@@ -302,7 +312,7 @@ Session::Progress Session::await_prerequisite(const request::Publish& request, R
 
 Session::Progress Session::turn_down(const request::Publish& request, const Refusal& obstacle) {
   if (!can_answer()) return Progress::kWaiting;
-  answer_unadmitted(obstacle.reason,
+  answer_unadmitted(&request, obstacle.reason,
                     core_.replica().publish_gate().may_be_delivered(request, obstacle.kind));
   return Progress::kTaken;
 }

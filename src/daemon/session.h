@@ -73,6 +73,7 @@ class Session {
   bool is_asleep() const;
   bool finished() const;
   bool has_published() const { return has_published_; }
+  bool has_unread_input() const { return !subscription_ && socket_.has_arrived(1); }
   bool has_unanswered() const { return !unanswered_.empty(); }
   // Its next request is too large to be read until other clients hold less.
   bool lacks_memory() const { return lacks_memory_; }
@@ -98,7 +99,9 @@ class Session {
   // The answers to earlier publishes come first.
   bool can_answer() const { return unanswered_.empty() && socket_.has_room(); }
   // The one way to answer a publish that is not admitted. `flags` are further ones for an Unknown.
-  void answer_unadmitted(std::string_view reason, bool may_be_retry, uint8_t flags = 0);
+  // `request` is null if it has not been read.
+  void answer_unadmitted(const request::Publish* request, std::string_view reason,
+                         bool may_be_retry, uint8_t flags = 0);
   void turn_down_unread(std::string_view reason);
   std::optional<size_t> next_request_bytes(Time now);
   bool is_for_controller(size_t request_bytes) const;

@@ -15,7 +15,7 @@ from pathlib import Path
 import raw_client as raw
 import test_fence
 from faults import FaultTest, send_signal, start, stop, wait_status
-from harness import PATIENCE_S, ClusterTest, known_issue, wait_until
+from harness import PATIENCE_S, ClusterTest, wait_until
 from manifests import change_manifest, controller_setting, setting
 from scripted_client import IN_CPP, IN_PYTHON, ScriptedClient
 from test_resending import Proxy
@@ -53,7 +53,6 @@ class Daemon(ClusterTest):
         publish(toruscast.Unknown, "job")
         publish(toruscast.Refused, "")
 
-    @known_issue("is refused, and delivered")
     def test_a_try_that_the_daemon_has_yet_to_read_does_not_pass_after_its_retry_is_refused(self):
         after = b"\x08" + raw.string(struct.pack("<IQ", 4, 1))
         job = raw.frame(raw.PUBLISH, raw.publish_frame(b"", id=b"job")[5:] + after)
@@ -63,6 +62,7 @@ class Daemon(ClusterTest):
             self.nodes[0].wait_delivered(4, self.nodes[4].publish(b"")["seq"])
             first.send(job[-1:])
             self.assertNotEqual(first.reply()[0], raw.ACKNOWLEDGED, "the id is refused, and delivered")
+            wait_until(lambda: first.send(job) or first.reply()[0] == raw.ACKNOWLEDGED, "a later try is judged anew")
 
     def test_a_value_that_does_not_fit_is_refused_also_with_an_id(self):
         change_manifest(self, setting(max_state_value_bytes=1 << 20))
