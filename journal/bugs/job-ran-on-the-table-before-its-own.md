@@ -10,6 +10,8 @@
 
 **Cost.** If a topic has changed hands twice, and the second owner's clock was behind the first's by more than the time between their two writes, a job that names the first fails needlessly.
 
-**Still open.** If the late write made a new key, the new owner's lack of it passes for a deletion, and the job runs. A late deletion, or a second write in the same millisecond, is not always told either. An exact rule needs the take-over to record the donor's last seq, which is a new format. Until then, name only seqs that were acknowledged.
+**The times did not tell every case.** If the late write made a new key, the new owner's lack of it passed for a deletion, and the job ran. Nor did they tell a late deletion, or a second write in the same millisecond. A term's record now lists, for each other member, the seq after which its takeover has seen nothing. Later terms carry the list on, and a member closes its range when it begins a term again. A job that names a seq in such a range fails, unless the owner has since written that key. It is an extension that release 0.4.0 passes over, so the times remain for the terms that it began.
 
-**Test.** `tests/cluster/test_late_table.py`, where `test_nor_does_the_absence_of_a_new_key` is expected to fail.
+The list has up to 256 ranges of 20 bytes. Past that the oldest are joined, so a job that names a value from over a hundred takeovers ago may fail needlessly.
+
+**Tests.** `tests/cluster/test_late_table.py`, and `LaterTermsKnowWhichWritesCameTooLate` in `tests/standby`.

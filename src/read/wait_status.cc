@@ -244,7 +244,9 @@ bool is_inherited(MessageName name, const TopicOwner& owner, const Parts& parts)
   const auto covers_it = [&](const MessageName& after) {
     return after.first == name.first && after.second < name.second;
   };
+  const Result<standby::LoggedRecord> record = parts.owners.owner(owner.topic);
   return std::ranges::any_of(owner.inherits_after, covers_it) &&
+         !(record && record->has_missed(name.first, name.second)) &&
          !is_dropped(name, owner.topic, parts);
 }
 
@@ -282,9 +284,9 @@ std::optional<Seq> find_successor(MessageName name, const state::Slot& slot,
   return contents[0] == contents[1] ? seq : Seq();
 }
 
-// An owner that is cut off may go on writing after its keys have been copied. A copy keeps the time
-// at which its original was published, so an earlier time shows that it is of a value before the
-// named one. It is empty while the copy is being read.
+// A takeover by release 0.4.0 has not recorded which writes it has missed. But a copy keeps the
+// time at which its original was published, so an earlier time shows that it is of a value before
+// the named one. It is empty while the copy is being read.
 std::optional<bool> is_copy_older(const KnownMessage& message, const TopicOwner& owner,
                                   const Parts& parts) {
   const Result<standby::LoggedRecord> record = parts.owners.owner(owner.topic);

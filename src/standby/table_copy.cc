@@ -106,6 +106,7 @@ Result<TableCopy::Progress> TableCopy::step(Seq settled, Time now) {
       if (awaits_only_quorum) return Progress::kWaiting;
       has_moved = queue_.empty() ? has_read_all : publish_next(now);
       has_all_values_ = queue_.empty() && unconfirmed_.empty() && has_read_all.value_or(false);
+      if (has_all_values_ && donor_) donors_last_seq_ = keeper_.table(donor_->source).last_seq();
     } else if (!records_.empty()) {
       has_moved = publish_next_record();
     } else {

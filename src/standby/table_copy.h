@@ -37,6 +37,9 @@ class TableCopy {
   Result<Progress> step(Seq settled, Time now);
   // Of the last message that it has published, or 0.
   Seq last_seq() const { return last_seq_; }
+  bool is_from(Source source) const { return donor_ && donor_->source == source; }
+  // Once it is done: it has not seen the donor's messages after this one.
+  Seq donors_last_seq() const { return donors_last_seq_; }
   // The most rows that the own table will have on the topic, with the term record. The rest is as
   // for the constructor.
   static size_t count_rows(std::string_view topic, Source own, const Donor& donor,
@@ -95,6 +98,7 @@ class TableCopy {
   std::deque<Queued> queue_;
   std::deque<Queued> unconfirmed_;  // large values whose messages have been published, in order
   Seq read_until_;
+  Seq donors_last_seq_;
   Seq last_seq_;
   std::optional<Index> checked_at_;  // the donor's newest entry at the last search for deleted keys
   // The rollouts' records come last, when the new seqs of all that they name are known.

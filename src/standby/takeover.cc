@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLookAgainAfter = 2ms;
 // Most other obstacles end with an event, which brings a step anyway.
 constexpr Duration kRetryAfter = 50ms;
+constexpr size_t kMostMissedRanges = 256;
 
 auto refuse(Refusal::Kind kind, std::string reason) {
   return tl::unexpected(Refusal{kind, std::move(reason)});
@@ -283,6 +284,7 @@ Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
     return copy_keys(ownership, now);
   TermRecord begun = own;
   begun.held = own.claimed;
+  begun.missed = {missed_writes(own, nullptr)};
   const bool loses_keys = !check_donor(ownership, /*accepts_risk=*/false);
   begun.may_lack_keys |= loses_keys;
   if (loses_keys || own.has_lost_keys()) begun.lost_keys_in = begun.held;
@@ -365,12 +367,36 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
                    written_,
                    before.may_lack_keys || is_fenced || loses_keys,
                    loses_keys ? term : before.lost_keys_in};
+  begun.missed = {missed_writes(before, &*copy_)};
   begun.voids_leftovers = {parts_.settings.approved_topics.find(topic_, parts_.settings.manifest) !=
                            nullptr};
   if (begun.lost_keys_in != Term()) begun.lineage = {lineage_of_copy(ownership, controller)};
   const auto seq = write(begun, /*accepts_risk=*/false);
   if (!seq) return tl::unexpected(seq.error().reason);
   return true;
+}
+
+std::vector<MissedWrites> Takeover::missed_writes(const TermRecord& before,
+                                                  const TableCopy* copy) const {
+  std::vector<MissedWrites> missed = before.missed.value;
+  for (MissedWrites& each : missed) {
+    if (each.source == parts_.own) each.until = std::min(each.until, written_);
+  }
+  // A rival's term may have begun unseen, so this is not only for the donor.
+  for (const Source member : parts_.settings.standby_groups.at(topic_).members | std::views::keys) {
+    if (member == parts_.own || !parts_.settings.controller(member)) continue;
+    const bool is_donor = copy && copy->is_from(member);
+    const Seq last = is_donor ? copy->donors_last_seq() : parts_.keeper.table(member).last_seq();
+    if (!before.has_missed(member, MissedWrites::kOpen)) missed.push_back({member, last});
+  }
+  // The record must stay small. To join two ranges can only fail a job that names a very old seq.
+  while (missed.size() > kMostMissedRanges) {
+    const auto next = std::ranges::find(missed.begin() + 1, missed.end(), missed.front().source,
+                                        &MissedWrites::source);
+    if (next != missed.end()) next->after = std::min(next->after, missed.front().after);
+    missed.erase(missed.begin());
+  }
+  return missed;
 }
 
 Lineage Takeover::lineage_of_copy(const Ownership& ownership, const Controller* donor) const {

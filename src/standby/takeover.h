@@ -74,6 +74,8 @@ class Takeover {
   // Returns whether there is more to do at once.
   Result<bool> advance(const Ownership& ownership, Time now);
   Lineage lineage_of_copy(const Ownership& ownership, const Controller* donor) const;
+  // For a term that begins now, with the keys of the term that has this record.
+  std::vector<MissedWrites> missed_writes(const TermRecord& before, const TableCopy* copy) const;
   Result<bool> copy_keys(const Ownership& ownership, Time now);
   tl::expected<Seq, Refusal> write(TermRecord record, bool accepts_risk);
 

@@ -38,6 +38,18 @@ struct Lineage {
   auto fields() { return std::tie(inherits_after, left_out, copied_until); }
 };
 
+// One member's messages that a takeover has not seen, and that no later term can therefore have.
+struct MissedWrites {
+  static constexpr Seq kOpen{UINT64_MAX};
+
+  Source source;
+  Seq after;
+  Seq until = kOpen;  // It is set when that member begins a term again.
+
+  bool operator==(const MissedWrites&) const = default;
+  auto fields() { return std::tie(source, after, until); }
+};
+
 struct TermRecord {
   // What the controller's other rows of the topic are.
   enum Keys : uint8_t {
@@ -61,12 +73,19 @@ struct TermRecord {
   Extension<2, bool> accepts_risk{};
   // Its rows up to `copied_after` do not count. A term that release 0.4.0 began has served them.
   Extension<3, bool> voids_leftovers{};
+  // Oldest first. A term that release 0.4.0 began has none, and hands none on.
+  Extension<4, std::vector<MissedWrites>> missed{};
 
   bool has_lost_keys() const { return held.number > 0 && lost_keys_in == held; }
+  bool has_missed(Source source, Seq seq) const {
+    return std::ranges::any_of(missed.value, [&](const MissedWrites& each) {
+      return each.source == source && each.after < seq && seq <= each.until;
+    });
+  }
   bool operator==(const TermRecord&) const = default;
   auto fields() {
     return std::tie(claimed, keys, held, copied_after, may_lack_keys, lost_keys_in, lineage,
-                    accepts_risk, voids_leftovers);
+                    accepts_risk, voids_leftovers, missed);
   }
 
   Bytes encode() const {

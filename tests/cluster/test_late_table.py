@@ -4,7 +4,7 @@ import subprocess
 import unittest
 
 from faults import start, stop
-from harness import ClusterTest, known_issue, wait_until
+from harness import ClusterTest, wait_until
 from manifests import change_manifest, controller_setting
 from scripted_client import toruscast
 
@@ -16,7 +16,6 @@ class LateTable(ClusterTest):
     def test_the_copy_of_the_table_before_it_does_not_count(self):
         self.assertEqual(self.verdict_on_a_late_value_of("table"), "failed")
 
-    @known_issue("passes for deleted")
     def test_nor_does_the_absence_of_a_new_key(self):
         self.assertEqual(self.verdict_on_a_late_value_of("new key"), "failed", "the key passes for deleted")
 

@@ -81,7 +81,29 @@ TEST_F(HandingOver, AThiefsRowCannotMakeTheCopyDeleteItsTermRecord) {
   EXPECT_EQ(get("key"), "value");
 }
 
-// A known issue: see journal/bugs/late-write-of-a-cut-off-owner.md.
+TEST_F(HandingOver, LaterTermsKnowWhichWritesCameTooLate) {
+  put(a, "key", "acknowledged");
+  const Seq copied = at(a).keeper().table(a).last_seq();
+  world.set_cut_off(world.host(a), true);
+  admit(a, "new key", "late");
+  ASSERT_EQ(world.take_over(b), "");
+  world.mend();
+  ASSERT_TRUE(world.becomes_ready());
+  world.run_for(3s);
+  const Seq late = at(a).keeper().table(a).rows().at(state::slot_of(kShared, "new key")).seq;
+  for (const Source source : {c, a, b}) {
+    ASSERT_EQ(world.take_over(source), "");
+    put(source, "key", fmt::format("of {}", source));
+  }
+  const Seq later = at(b).keeper().table(a).rows().at(state::slot_of(kShared, "key")).seq;
+  const standby::LoggedRecord owner = *at(b).owners().owner(kShared);
+  EXPECT_FALSE(owner.has_missed(a, copied));
+  EXPECT_TRUE(owner.has_missed(a, late));
+  EXPECT_FALSE(owner.has_missed(a, later));
+}
+
+// A known issue: see journal/bugs/late-write-of-a-cut-off-owner.md. The write is admitted as if the
+// cut had come just after the owner had asked the sentinels.
 TEST_F(HandingOver, AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff) {
   put(a, "key", "acknowledged");
   world.set_cut_off(world.host(a), true);
