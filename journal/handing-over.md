@@ -20,15 +20,15 @@ The new owner waits for that mark from each member whose claim is at least the t
 
 ## An owner that is cut off
 
-Its write is decided when it returns, however long the new owner has waited. [That bug is open.](bugs/late-write-of-a-cut-off-owner.md) None of these designs has been built.
+Its write is decided when it returns, however long the new owner has waited. [That bug is open in part.](bugs/late-write-of-a-cut-off-owner.md) Only the third of these designs has been built.
 
 | option | verdict |
 |---|---|
 | The owner drops the entry when it returns | A neighbour may have staged it. If its rack was cut off with it, the entry is already committed. |
 | The owner waives the ranks of the writes that it never acknowledged | A reader may have seen such a write become final when the owner did not. A compromised standby could then roll a served value back. A restart also loses that knowledge. |
-| The owner asks the sentinels before each write | That narrows the window for a single publish. A pipelined publisher is always inside it. |
+| The owner asks the sentinels before each write | It narrows the window from as much as the whole outage to the flight of one entry, if each write asks anew. It does not close it. |
 | Stage each change first, and give it its rank only once it is final | It is sound, but the seq and the conditions of a publish are settled when it is admitted. It would double the time of each write, and change the proposer for all topics. |
-| **The sentinels certify where the term ended** | It is sound, and needs a new level. |
+| The sentinels certify where the term ended | It needs a new level, and more than we first thought. |
 
 The last design has three parts, and the value survives a take-back only with all of them.
 
@@ -36,4 +36,15 @@ The last design has three parts, and the value survives a take-back only with al
 2. A leaf that the old owner has written after that entry no longer counts. The leaf that it replaced must count instead, or a compromised standby could replay any older value of that key. So the new owner's tree begins from the root in that entry's stamp, and the rules of validity check that.
 3. A controller that takes the topic back begins a new tree from the donor's root in the same way, since its own tree takes no lower rank.
 
-This changes the statements, the term record, the stamp, the rules of validity and the gate together. Half of it would be a way round the approvals, so it was not begun for this release.
+This changes the statements, the term record, the stamp, the rules of validity and the gate together. Working it through for level 4 showed three more holes, by reading.
+
+- The rules of validity cannot check the statements. A node has only the sentinels' present keys, so after a key is replaced, one that catches up would reject an entry that the others have logged.
+- A statement names an entry by its hash, and does not show a claim. A compromised standby could offer old statements, and a rival entry that it has signed for the purpose. The record would need the claim's entry, and the headers from there to each statement's.
+- If only the gate checks them, it needs an upper end for the late writes that the old owner cannot move. Otherwise a thief on that owner takes the topic back, lets a value be served, and then has it count as late. And a take-back still cannot write the lower rank.
+
+Two other designs need no signatures.
+
+| option | verdict |
+|---|---|
+| A rank is provisional until its owner confirms that the write is final, and readers wait for that | If the owner dies in between, the key has no answer until a takeover, though a dead controller must cost no answers. Subscribers would also see a thief lower a provisional rank. |
+| The owner first publishes the whole change under a reserved key, and makes it only once that is final. A takeover finishes such a change. | A late write then equals the new owner's value, so the gate, the rules and a take-back need no change. This is the one to build. It needs room for one more change in the table and among the large values, a way to withdraw one whose client has gone, and a takeover that can finish a rollout's last step. It was not begun for lack of time. |

@@ -28,6 +28,8 @@ PublishGate::Screening PublishGate::screen(const request::Publish& request,
   Screening screening;
   std::optional<Refusal>& obstacle = screening.obstacle;
   if (standby_) obstacle = standby_->check_publish(message, if_source, asked_at);
+  if (standby_ && !obstacle && !request.only_checks_approvals.value)
+    obstacle = standby_->check_is_not_cut_off(message, asked_at);
   screening.needs_step = obstacle && obstacle->kind == Refusal::kNotReady;
   // The conditions of a retry were judged at its first try, whatever other keepers have done since.
   if (obstacle && !if_source && !standby_->takeover(message.topic)) {
@@ -114,8 +116,9 @@ bool PublishGate::may_be_delivered(const request::Publish& request, Refusal::Kin
 }
 
 bool PublishGate::awaits_conditions(const MessageView& message) const {
-  return !message.transaction.empty() && !standby_->takeover(message.topic) &&
-         !node_.is_recovering();
+  const ByteSpan awaits =
+      standby_->takeover(message.topic) ? message.approvals : message.transaction;
+  return !awaits.empty() && !node_.is_recovering();
 }
 
 }  // namespace toruscast::publish

@@ -42,7 +42,7 @@ class PublishGate {
   // "refused". An earlier try with its id may have been sent. And unless the obstacle is kInvalid,
   // one that waits in another connection may yet pass.
   bool may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const;
-  // Whether a message that screen() has held waits only for statements about its own conditions.
+  // Whether a message that screen() has held waits only for statements from after it was sent.
   bool awaits_conditions(const MessageView& message) const;
 
  private:

@@ -88,10 +88,7 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
   }
   if (!takeover(message.topic)) {
     auto refusal = if_source ? std::nullopt : check_other_keepers(parts_, message, asked_at);
-    if (refusal && refusal->kind == Refusal::kNotReady && asked_at > challenged_for_) {
-      challenged_for_ = asked_at;
-      challenge_at_ = std::min(challenge_at_, asked_at);
-    }
+    if (refusal && refusal->kind == Refusal::kNotReady) challenge_for(asked_at);
     return refusal;
   }
   if (parts_.node.is_recovering()) return std::nullopt;  // The node then holds it, and says why.
@@ -117,6 +114,23 @@ std::optional<Refusal> StandbyService::check_publish(const MessageView& message,
   return Refusal{Refusal::kInvalid, fmt::format("source {} owns this topic; publish there, or run "
                                                 "`toruscast take-over` here first",
                                                 newest.source)};
+}
+
+void StandbyService::challenge_for(Time asked_at) {
+  if (asked_at <= challenged_for_) return;
+  challenged_for_ = asked_at;
+  challenge_at_ = std::min(challenge_at_, asked_at);
+}
+
+std::optional<Refusal> StandbyService::check_is_not_cut_off(const MessageView& message,
+                                                            Time asked_at) {
+  if (message.approvals.empty() || !takeover(message.topic) || parts_.node.is_recovering() ||
+      parts_.owners.age(message.topic, asked_at) == 0s)
+    return std::nullopt;
+  challenge_for(asked_at);
+  return Refusal{Refusal::kNotReady,
+                 "this controller cannot tell whether a standby has taken the topic over, and so "
+                 "sends no approved change; see its status"};
 }
 
 StandbyService::Ticket StandbyService::ticket_for(std::string_view topic) const {

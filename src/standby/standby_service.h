@@ -27,6 +27,11 @@ class StandbyService {
   std::optional<Refusal> check_publish(const MessageView& message,
                                        std::optional<Source> if_source = {}, Time asked_at = {});
 
+  // Ask this too. An approved change that is decided after a takeover outranks the new owner's
+  // value. So it waits until a quorum has shown that no standby had claimed the topic at
+  // `asked_at`.
+  std::optional<Refusal> check_is_not_cut_off(const MessageView& message, Time asked_at);
+
   // Stands for the topic of a publish that has just been admitted, in 15 bits.
   using Ticket = uint16_t;
   Ticket ticket_for(std::string_view topic) const;
@@ -50,6 +55,7 @@ class StandbyService {
   const StandbyGroup* group_of(const Membership& membership) const;
   // Its place in `memberships_`, or their number.
   size_t find(std::string_view topic) const;
+  void challenge_for(Time asked_at);
   bool has_dropped(std::string_view topic, Seq seq) const;
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -10,7 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 from faults import begin_again, start, stop, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, json_lines, known_issue, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, edit_inventory, setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -139,6 +140,12 @@ class Commands(ApprovalTest):
         del wanted["k1"], wanted["k4"]
         self.assertEqual(self.read(), wanted)
 
+    @known_issue("half of the transaction is taken")
+    def test_the_approvals_of_a_transaction_serve_for_no_part_of_it(self) -> None:
+        change_manifest(self, self.policy())
+        approvals = self.approve("--put", f"a={self.file_with(b'1')}", "--put", f"b={self.file_with(b'2')}")
+        self.assertEqual(self.try_put("a", b"1", *approvals).returncode, 1, "half of the transaction is taken")
+
     def test_the_inventory_is_checked(self) -> None:
         for edits, cause in (([self.policy(needed=4)], "needed"), ([self.policy(topic="tabels")], "no controller"),
                              ([self.policy(topic="launch")], "state_topics"), ([self.policy("aab")], "listed once")):
@@ -245,6 +252,23 @@ class Readers(ApprovalTest):
 
 
 class Takeovers(ApprovalTest):
+    def test_an_owner_that_is_cut_off_sends_no_change_that_would_outrank_the_new_owners(self) -> None:
+        change_manifest(self, self.policy())
+        self.put("table", b"acknowledged")
+        approvals = self.approve("table", b"late")
+        # The owner and the rest take turns at being off, which is a cut to each of them.
+        stop(self.nodes[1:])
+        self.assertEqual(self.try_put("table", b"late", *approvals, "--timeout", 1).returncode, 1)
+        self.owner.send_signal(signal.SIGSTOP)
+        start(self.nodes[1:])
+        wait_until(lambda: self.standby.try_command("take-over", TOPIC).returncode == 0, "the standby has taken over")
+        self.owner.send_signal(signal.SIGCONT)
+        self.reader.wait_delivered(0, self.owner.publish(b"")["seq"])
+        for node in (self.standby, self.owner):
+            wait_until(lambda node=node: node.try_command("take-over", TOPIC).returncode == 0, "it owns the topic")
+            wait_until(lambda: self.reader.try_command("get", TOPIC, "table").stdout == b"acknowledged",
+                       "the acknowledged value is in force")
+
     def test_a_value_from_before_that_has_filled_its_entry_does_not_hold_up_a_takeover(self) -> None:
         self.owner.publish(os.urandom(65536), topic=TOPIC, key="k" * 1024)
         change_manifest(self, self.policy())
