@@ -30,4 +30,4 @@ An independent test found that a standby which had forgotten them left those key
 **Cost.** One listing at each start, and one line for each key, on a topic that has outlasted a revocation. Three extensions of the client protocol. A key that an attacker did delete makes `check` warn once the node has forgotten that.
 Ballots and fence steps have a new field, of up to 4 KiB in a step.
 
-**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `Deletion.IsNotInferredIfAnAttackerMayHaveMadeIt` in `tests/state/deletion_test.cc` shows the limit.
+**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `Deletion.IsNotInferredIfAnAttackerMayHaveMadeIt` in `tests/state/deletion_test.cc` shows the limit, and `test_one_that_has_not_is_told_of_the_successors_deletion` is expected to fail.

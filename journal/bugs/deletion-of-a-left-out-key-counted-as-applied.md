@@ -12,4 +12,4 @@
 
 **What is left.** The deletion itself is not handed over, as in known issue 24. By reading, a second takeover by a controller that has forgotten it hides the doubt again, until the node has also forgotten some of that owner's later seqs.
 
-**Test.** `LeftOutKey` in `tests/cluster/test_deletions_after_a_fence.py`.
+**Test.** `LeftOutKey` in `tests/cluster/test_deletions_after_a_fence.py`, where `test_apply_is_told_of_the_new_owners_deletion` is expected to fail.

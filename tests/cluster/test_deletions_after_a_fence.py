@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from faults import configure, wait_status, wipe
-from harness import PATIENCE_S, json_lines, succeed, wait_until
+from harness import PATIENCE_S, json_lines, known_issue, succeed, wait_until
 from rekeying import KeysTest
 from scripted_client import toruscast
 from test_site import INVENTORY
@@ -62,6 +62,14 @@ class FenceTest(WithApply, KeysTest):
         apply.terminate()
         apply.wait(PATIENCE_S)
 
+    def assert_deletion_is_handed_over(self, key):
+        self.start_apply()
+        wait_until((self.folder / "last").exists, "it has started")
+        file = self.folder / key
+        wait_until(lambda: not file.exists() or self.reader.status()["appliers"][0]["state"] == "failing",
+                   "it has judged the key")
+        self.assertFalse(file.exists(), "the program keeps a deleted value")
+
 
 class RevokedOwnerTest(FenceTest):
     INVENTORY = (INVENTORY.replace('"policy"]', f'"{TOPIC}"]') + f'state_topics = ["{TOPIC}"]\n'
@@ -98,6 +106,11 @@ class RevokedOwnerWithALaterGoodSeq(RevokedOwnerTest):
         self.delete_and_forget()
         self.start_apply()
         self.wait_applied(removed="1", first="1", last="1")
+
+    @known_issue("keeps a deleted value")
+    def test_one_that_has_not_is_told_of_the_successors_deletion(self):
+        self.delete_and_forget()
+        self.assert_deletion_is_handed_over("untouched")
 
     def test_one_that_has_not_reports_its_doubt_until_they_are_deleted_again(self):
         self.delete_and_forget()
@@ -193,7 +206,8 @@ class ValueAfterTheGoodSeq(FenceTest):
 class LeftOutKey(FenceTest):
     INVENTORY = RevokedOwnerTest.INVENTORY + f'standby_topics = ["{TOPIC}"]\n'
 
-    def test_apply_reports_its_doubt_once_the_node_may_have_forgotten_the_new_owners_deletion(self):
+    def setUp(self):
+        super().setUp()
         good = [self.put(self.revoked, key) for key in ("untouched", "replaced")][-1]
         apply = self.start_apply()
         self.wait_applied(untouched="1", replaced="1")
@@ -204,6 +218,12 @@ class LeftOutKey(FenceTest):
         self.other.command("delete", TOPIC, "replaced")
         self.put(self.other, "last")
         self.forget_up_to(self.put(self.revoked, "", topic="launch"))
+
+    @known_issue("keeps a deleted value")
+    def test_apply_is_told_of_the_new_owners_deletion(self):
+        self.assert_deletion_is_handed_over("replaced")
+
+    def test_apply_reports_its_doubt_once_the_node_may_have_forgotten_the_new_owners_deletion(self):
         self.start_apply()
         self.wait_applied(untouched="1", replaced="1", last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports the key")
