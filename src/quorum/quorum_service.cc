@@ -204,9 +204,9 @@ void QuorumService::state_to_all(Source source, Index index) {
 }
 
 // All nodes see the same changes, and so mostly agree on which are lone. The others use the ration
-// up as well, so a steady stream has none that are.
+// up as well, so a steady stream has none that are. Below level 4, a node may wait without asking.
 void QuorumService::hurry_changes(Time now) {
-  const bool is_lone = lone_changes_.try_spend(now);
+  const bool is_lone = settings_.level < kFourthLevel || lone_changes_.try_spend(now);
   if (!is_lone) {
     lone_changes_.refund(kLoneChangeBurst);
     lone_changes_.spend(kLoneChangeBurst, now);

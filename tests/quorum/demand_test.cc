@@ -8,7 +8,9 @@ class Demand : public testing::Test, public Rig {
  protected:
   static constexpr uint64_t kSentinels = 16;
 
-  Demand() : Rig("5x5x5") {}
+  Demand() : Rig("5x5x5") {
+    for (Node& node : nodes) node.settings.level = kFourthLevel;
+  }
   void SetUp() override { run_for(3100ms); }
   void TearDown() override {
     for (const Node& node : nodes) EXPECT_EQ(node.bad_frames, 0U);
@@ -71,6 +73,14 @@ TEST_F(Demand, ALoneChangeAfterAStreamSettlesEverywhereAtOnce) {
   for (const Node& node : nodes) EXPECT_EQ(node.service->settled(kSource), last->index());
 }
 
+// The nodes of release 0.4.0 never ask.
+TEST_F(Demand, AtLevelThreeEveryNodeIsToldOfAStreamPromptly) {
+  for (Node& node : nodes) node.settings.level = kThirdLevel;
+  stream(1500ms);
+  run_for(kPipelinedInterval);
+  for (const Node& node : nodes) EXPECT_EQ(node.service->settled(kSource), last->index());
+}
+
 TEST_F(Demand, AReaderThatComesDuringAStreamWaitsForOneRoundTrip) {
   for (int round = 0; round < 4; ++round) {
     stream(730ms);
@@ -112,6 +122,38 @@ TEST_F(Demand, AmongSlowHopsAllNodesWaitAndEachTakesEveryStatementOnce) {
   EXPECT_LE(checks.back(), kSentinels * (1s / round_trip() + 2));
   EXPECT_LE(sent, (checks.back() + kSentinels / 2) * nodes.size());
   EXPECT_LE(wait_of(reader), 2 * round_trip());
+}
+
+TEST_F(Demand, ANodeThatLacksEntriesAsksForNothingAndDelaysNoNeighbour) {
+  stream(1s);
+  const Index stuck_at = last->index();
+  const auto stream_past_reader = [&](Duration length) {
+    for (const Time end = now + length; now < end; run_for(20ms)) {
+      last = entry_after(last);
+      for (Node& node : nodes) {
+        if (&node != &reader) log_on(std::array{&node}, last);
+      }
+      reader.await(stuck_at);
+      for (Node* node : waiting) node->await(last->index());
+    }
+  };
+  stream_past_reader(2s);
+  EXPECT_LE(checks_during([&] { stream_past_reader(1s); }).back(), kSentinels + 2);
+  for (Port port; port.value < shape.links(); ++port) waiting.push_back(&neighbour(reader, port));
+  stream_past_reader(500ms);
+  for (Node* node : waiting) EXPECT_LE(wait_of(*node), kPipelinedInterval);
+}
+
+TEST_F(Demand, AReaderOnANodeThatAlwaysLagsALittleGetsItsValues) {
+  std::deque<EntryPtr> late;
+  for (int round = 0; round < 60; ++round, run_for(50ms)) {
+    log_on(sentinels, late.emplace_back(last = entry_after(last)));
+    if (late.size() <= 3) continue;
+    log_on(std::array{&reader}, late.front());
+    reader.await(late.front()->index());
+    ASSERT_GE(reader.service->settled(kSource) + 8, late.front()->index());
+    late.pop_front();
+  }
 }
 
 TEST_F(Demand, TwoLiarsThatWithholdStatementsDelayAReaderByOneTimeout) {

@@ -36,9 +36,7 @@ TEST_F(Lagging, ANodeThatIsBehindWithStateTakesEachStatementOnce) {
   constexpr size_t kLagEntries = 20;
   for (size_t count = 0; count < 200; ++count, run_for(25ms)) {
     extend_chain(all_but(reader), /*is_awaited=*/true);
-    if (count < kLagEntries) continue;
-    log_on(std::array{&reader}, chain[count - kLagEntries]);
-    reader.await(chain[count - kLagEntries]->index());
+    if (count >= kLagEntries) log_on(std::array{&reader}, chain[count - kLagEntries]);
   }
   const uint64_t checked = reader.service->status(now).statements_checked - before;
   RecordProperty("received_and_checked", fmt::format("{} {}", received, checked));
@@ -82,10 +80,8 @@ TEST_F(Lagging, ASentinelThatSkipsSpeaksAtOnceIfTheQuorumNeedsIt) {
 TEST_F(Lagging, ItTakesFewStatementsUntilItHasCaughtUpAndDelaysNoNeighbour) {
   Node& slow = *others.back();
   const auto publish_state = [&](Duration length) {
-    for (const Time end = now + length; now < end; run_for(20ms)) {
+    for (const Time end = now + length; now < end; run_for(20ms))
       extend_chain(all_but(slow), /*is_awaited=*/true);
-      for (Node& node : nodes) node.await(chain.back()->index());
-    }
   };
   publish_state(1s);
   const uint64_t before = slow.service->status(now).statements_checked;

@@ -115,7 +115,6 @@ TEST_F(Settling, ANodeThatAlwaysLagsALittleStaysFresh) {
     log_on(sentinels, late.emplace_back(last = entry_after(last)));
     if (late.size() > 3) {
       log_on_reader(late.front());
-      reader.await(late.front()->index());
       late.pop_front();
     }
     run_for(50ms);
@@ -127,10 +126,7 @@ TEST_F(Settling, ANodeThatAlwaysLagsALittleStaysFresh) {
 TEST_F(Settling, ASteadyLoadOfAwaitedEntriesTakesFewerStatements) {
   EntryPtr last = first;
   const auto offer = [&](int entries) {
-    for (; entries > 0; --entries, run_for(5ms)) {
-      log_everywhere(last = entry_after(last));
-      reader.await(last->index());
-    }
+    for (; entries > 0; --entries, run_for(5ms)) log_everywhere(last = entry_after(last));
   };
   offer(200);
   const uint64_t before = reader.service->status(now).signature_checks;

@@ -11,7 +11,6 @@ TEST(SlewedClock, ANodeWhoseClockIsSlowGoesOnSettling) {
   EntryPtr entry;
   for (int i = 0; i < 30; ++i) {
     rig.log_everywhere(entry = entry_after(entry));
-    rig.others.front()->await(entry->index());
     rig.run_for(200ms);
     ASSERT_EQ(rig.others.front()->service->settled(kSource), entry->index());
   }
