@@ -555,3 +555,6 @@ Each old form was made to fail by the delay that is named, and the new form pass
 ## Ids for as long as the log
 
 - `IdFingerprints.DropOnlyTheirOldestTableWhenTheyAreFull` demanded that the tables drop the oldest by themselves. Its replacement demands that they call only that one surplus, and drop it when they are told to. `ArchivedPublishIdsTest` holds them to the same bound in a real log.
+## Full links on long turns
+
+- `NodesWithFullLinksKeepTheirSuppliers` has the same load and limits. Its nodes now leave the bulk path, so it also plays that load on nodes that seem to share machines, which stay there.

@@ -37,7 +37,7 @@ These are three alternating runs of 27 daemons on a quiet machine, with messages
 | ... cores a node | 0.22 to 0.23 | 0.19 | 0.22 to 0.23 |
 | MB/s, with about 100 on offer | 86.7, 87.7, 83.9 | | 83.2, 83.9, 85.6 |
 
-In the same runs, 5 s of the main job on the default pace had a p99 of 10.5, 9.3 and 17.0 ms, on 0.37 to 0.38 core. The host was busy during the third. That build also had [a rule for full links](patches/pull-on-full-links.patch), which cannot act on the default pace and was not kept.
+In the same runs, 5 s of the main job on the default pace had a p99 of 10.5, 9.3 and 17.0 ms, on 0.37 to 0.38 core. The host was busy during the third. That build also had an early form of [the rule for full links](bugs/slow-links-half-used.md#a-node-that-lacks-only-bandwidth), which could not act on the default pace.
 
 ## What gained nothing
 

@@ -12,6 +12,8 @@ constexpr uint64_t kBulkLagEntries = kWindowEntries / 4;
 constexpr Duration kBulkHold = 1s;
 // A node that has found the trees without shards tries them again after this time.
 constexpr Duration kShardlessHold = 5s;
+// Each change of the path stalls a stream, so links count as full for this long afterwards.
+constexpr Duration kFullLinksLinger = 5s;
 // A run takes the place of the shards, which fill four lanes. A longer one would gain nothing.
 constexpr size_t kMostRunBytes = 2 * MiB;
 constexpr size_t kLargestEntryCost = bulk_cost(kMaxEntryBytes);
@@ -191,8 +193,16 @@ bool BulkReceiver::is_wanted() {
     if (majority && majority->votes - majority->shards > context_.coder.parity_trees())
       context_.lacks_shards_until = now + kShardlessHold;
   }
-  return context_.has_long_turns || now < context_.lacks_shards_until ||
+  const bool saves_work = context_.has_long_turns || now < context_.lacks_shards_until;
+  return (saves_work && !lacks_only_bandwidth()) ||
          (now < behind_until_ && !context_.is_congested());
+}
+
+// The links of a starved node can seem full. And one that shares a machine stays on this path, or
+// the machine would take each byte many times. See journal/bugs/slow-links-half-used.md.
+bool BulkReceiver::lacks_only_bandwidth() const {
+  return context_.has_cores && context_.distant_links.none() &&
+         context_.links.was_congested_since(context_.now - kFullLinksLinger);
 }
 
 bool BulkReceiver::has_neighbour_on_long_turns() const {

@@ -84,6 +84,7 @@ class BulkReceiver {
   size_t budget_bytes() const;
   Duration patience() const;
   bool is_wanted();
+  bool lacks_only_bandwidth() const;
   bool has_neighbour_on_long_turns() const;
   void choose_stride();
   Index first_voted_from(Index index) const;

@@ -84,8 +84,9 @@ struct Context {
   SpareBackoff spare_backoff;
   NodeLag lag;
   Time waits_for_disk_until;  // for any source
-  // These six are for the bulk path: see BulkReceiver.
+  // These seven are for the bulk path: see BulkReceiver.
   bool has_long_turns = false;
+  bool has_cores = false;  // Nothing but its config or its links has lengthened its turns.
   Time lacks_shards_until;
   PortSet distant_links;  // Their paths take much longer than that of the quickest link.
   std::array<uint64_t, kMaxLinks> bulk_bytes{};  // by port, of all sources so far

@@ -88,6 +88,7 @@ class LinkScheduler final : public Links {
   // Whether this node's links have lately had no room to spare. That takes more links than may have
   // a liar at the other end, or liars could bring back the delays that parity avoids.
   bool is_congested(Time now) const { return now < congested_until_; }
+  bool was_congested_since(Time time) const { return congested_until_ > std::max(time, Time()); }
   Time congested_until() const { return congested_until_; }
   // Whether the flow waits for links that have a standing queue, on more of them than may have a
   // liar at the other end.

@@ -612,6 +612,8 @@ Result<> Node::force_recovery(std::optional<Source> source) {
 
 void Node::set_busy(bool is_busy) { parts_->context.is_busy = is_busy; }
 
+void Node::set_has_cores(bool has_cores) { parts_->context.has_cores = has_cores; }
+
 LinkScheduler& Node::link_scheduler() { return parts_->context.links; }
 
 void Node::set_turn_interval(Duration interval, Time now) {

@@ -110,6 +110,8 @@ class Node final : public LinkListener {
   LinkScheduler& link_scheduler();
   // How long it rests between two turns while it is busy.
   void set_turn_interval(Duration interval, Time now);
+  // See Context::has_cores.
+  void set_has_cores(bool has_cores);
   // See NodeLag::value().
   Duration lag() const;
   // Whether its links are full, at a rate below that of a storm.

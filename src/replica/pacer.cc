@@ -187,6 +187,10 @@ Duration Pacer::interval_for_cores() const {
 
 bool Pacer::is_short_of_cores() const { return interval_for_cores() > kUsualInterval; }
 
+bool Pacer::is_slowed_by_cores() const {
+  return interval_ > std::max(shortest_interval_, 2 * kUsualInterval);
+}
+
 // Zero once the node has come all the way back.
 Duration Pacer::starved_interval() const {
   Time until = starved_until_;

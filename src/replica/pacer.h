@@ -52,6 +52,8 @@ class Pacer {
   // before each of them, since it would pay for more packets and read them no sooner.
   PortSet ports_to_write() const { return ~held_; }
   Duration interval() const { return interval_; }
+  // Whether the interval is longer than the config and full links would make it.
+  bool is_slowed_by_cores() const;
   // How long a controller gathers messages, after a seal of so many entries.
   SealPacer::Spacing seal_spacing(size_t entries) const;
   // A commit that no controller waits for may begin from then on.

@@ -362,6 +362,7 @@ void Replica::begin_turn(Time now, WallTime wall_time) {
   node_->set_busy(pacer_.next() > now);
   links.set_packet_wait(pacer_.packet_wait());
   links.set_interval(pacer_.long_interval());
+  node_->set_has_cores(!pacer_.is_slowed_by_cores() && links.step_gap() < kStarvedStepGap);
   node_->set_turn_interval(pacer_.interval(), now);
   quorum_->note_round_trip(node_->round_trips().across());
 }

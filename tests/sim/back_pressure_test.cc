@@ -366,22 +366,27 @@ TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
   EXPECT_EQ(pulls_of_trimmed, 0);
 }
 
-// They take the bulk path. A node that blamed its own queue on its supplier would change that
-// several times a second, and throw away what was under way.
-TEST(LongTurns, NodesWithFullLinksKeepTheirSuppliers) {
+// They take the bulk path, and stay there if they seem to share machines. A node that blamed its
+// own queue on its supplier would change that several times a second, and throw away what was under
+// way.
+void expect_few_changes_of_supplier(bool share_machines) {
   World world(
       {.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .long_turns_in_four = 4});
+  for (const NodeId node : share_machines ? world.nodes() : std::vector<NodeId>())
+    world.network().set_extra_delay(node, world.ports().back(), 4 * NetworkOptions().delay);
   ASSERT_TRUE(world.settle(5s));
   std::vector<NodeId> far = world.nodes();
   std::erase_if(far, [&](NodeId node) {
     return node == NodeId(0) || std::ranges::count(world.neighbours(NodeId(0)), node) > 0;
   });
   int changes = 0;
+  int pulls = 0;
   for (const NodeId node : far) {
     world.network().set_receive_rate(node, 2 * kSlowBytesPerS);
     world.machine(node).intercept({.on_send = [&](Port, const Frame& frame) {
       const auto* request = std::get_if<BulkRequest>(&frame);
       changes += request && request->credit == 0;
+      pulls += std::holds_alternative<Pull>(frame);
       return true;
     }});
   }
@@ -393,7 +398,47 @@ TEST(LongTurns, NodesWithFullLinksKeepTheirSuppliers) {
   for (const NodeId node : far) delivered += world.machine(node).delivered(kSource).value;
   EXPECT_GT(delivered * 3 * kMessageBytes / far.size() / 5, kSlowBytesPerS);
   EXPECT_LT(changes, 130);
+  EXPECT_EQ(pulls == 0, share_machines) << pulls;
   EXPECT_EQ(world.violation(), "");
+}
+
+TEST(LongTurns, NodesWithFullLinksKeepTheirSuppliers) {
+  expect_few_changes_of_supplier(/*share_machines=*/false);
+  expect_few_changes_of_supplier(/*share_machines=*/true);
+}
+
+// Three controllers offer more than any node may receive. On the bulk path their neighbours would
+// take many entries twice, from the controller and from a supplier.
+TEST(LongTurns, NodesThatHaveCoresUseThreeQuartersOfFullLinks) {
+  constexpr uint64_t kCapBytesPerS = 5 * kSlowBytesPerS;
+  constexpr size_t kBytes = 3 * kMessageBytes;
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    World world({.shape = *Shape::parse("3x3x3"),
+                 .controllers = {NodeId(0), NodeId(13), NodeId(26)},
+                 .seed = seed,
+                 .long_turns_in_four = 4});
+    ASSERT_TRUE(world.settle(5s));
+    for (const NodeId node : world.nodes()) world.network().set_receive_rate(node, kCapBytesPerS);
+    const auto messages_everywhere_after = [&](Duration duration) {
+      for (; duration > 0s; duration -= 25ms, world.run_for(25ms)) {
+        for (const Source source : world.sources()) {
+          if (world.controller(source).publisher()->waiting() == 0)
+            world.publish(source, kBytes, false, Content::kPooled);
+        }
+      }
+      uint64_t messages = 0;
+      for (const Source source : world.sources()) {
+        const auto delivered = [&](NodeId node) { return world.machine(node).delivered(source); };
+        messages += delivered(std::ranges::min(world.nodes(), {}, delivered)).value;
+      }
+      return messages;
+    };
+    const uint64_t at_first = messages_everywhere_after(2s);
+    const uint64_t bytes_per_s = (messages_everywhere_after(4s) - at_first) * kBytes / 4;
+    RecordProperty(fmt::format("seed_{}", seed), bytes_per_s);
+    EXPECT_GT(bytes_per_s, kCapBytesPerS * 3 / 4) << "seed " << seed;
+    EXPECT_EQ(world.violation(), "");
+  }
 }
 
 // The disks of the controller's machine stall, while one far node is slower than the load for good.
