@@ -132,6 +132,8 @@ The journal has one page for each decision, with the problem, the options and th
 | [phased-turns](phased-turns.md) | Phased turns, and fewer of everything for the same wait | Stands, but the signal for a lack of cores was [replaced](waiting-for-a-core.md). |
 | [waiting-for-a-core](waiting-for-a-core.md) | How a node knows that it lacks a core | Stands. |
 | [long-turns](long-turns.md) | What follows the length of a turn | Stands. |
+| [spending-idle-cores](spending-idle-cores.md) | What shorter turns, commits and seals buy on real machines | Record. The pace stayed. |
+| [state-at-full-size](state-at-full-size.md) | Where the time goes on 4,096 nodes with routes and policy as state | Record. |
 | [idle-nodes](idle-nodes.md) | An idle node wakes on a beat | Stands. |
 | [wave](wave.md) | Writing each link in every other turn, to halve the packets | Taken out, because it lengthened the wait. |
 | [cheaper-turns](cheaper-turns.md) | The floor of a turn, and five designs that did not lower it enough | None was kept. |

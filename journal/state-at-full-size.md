@@ -45,3 +45,44 @@ One machine holds at most 512 nodes, with no disks, no tunnels and no stolen cor
 1. With cheaper statements and tables, does the site's traffic hold on 4,096 nodes, and what does it cost beside the same messages as orders?
 2. Where does the time go then, and why is the last machine last?
 3. What do turns of 5 ms on machines with idle cores gain there, and what do they cost the starved machines? [16 machines](spending-idle-cores.md) could not tell, since half of their nodes are controllers' neighbours.
+
+## The trial of 723bb64e
+
+It had statements only towards waiting readers, tables that are checked when asked, values saved in packs, fewer spares, and publishers that wait for all slow nodes but two.
+On one machine 256 nodes had then held, with a p99 of 271 ms. 512 nodes delivered everything but stayed 11 s late. We hired all the same, since those have a quarter of the cores that the full size has.
+About 58 of the 128 machines lost a core or more, against 20 at the starting point. The scenario is `bench/fleet/site-4096.toml`, which has 64 keys for each topic and controller, and four hot ones among them.
+
+| typical / slowest 1%, ms | [as orders, 20 s](../bench/fleet/reports/site-trial-orders.json) | [as state, 20 s](../bench/fleet/reports/site-trial-3.json) | [with readers, 40 s](../bench/fleet/reports/site-trial-2.json) | [with readers, 45 s](../bench/fleet/reports/site-trial-1.json) |
+| --- | --: | --: | --: | --: |
+| acknowledged | 100.0% | 100.0% | 100.0% | 56.2% |
+| wrong; missing; nodes with gaps | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| on the first node's disk | 62.6 / 254 | 70.4 / 269 | 83.4 / 17,417 | 30,706 / ∞ |
+| half of the machines had finished | 182 / 383 | 205 / 418 | 217 / 17,591 | 30,706 / ∞ |
+| 90% had | 235 / 462 | 274 / 535 | 305 / 17,591 | 30,706 / ∞ |
+| the last had | 590 / 4,372 | 3,310 / 5,775 | 9,494 / 18,305 | 43,066 / ∞ |
+| the publisher had its answer | 251 / 448 | 269 / 562 | 294 / 17,767 | 361 / 42,640 |
+| the median machine's p99 | 370 | 475 | 17,591 | ∞ |
+| machines whose typical wait was over 1 s | 0 | 1 | 1 | 128 |
+| nodes that left `ready` | 45 | 52 | 266 | 155 |
+| cores a node; MiB | 0.0746; 41 | 0.0947; 47.6 | 0.0914; 50.8 | 0.0681; 52.9 |
+| millions of statements checked; signatures; copies on spares | 2.98; 1.02; 6.15 | 3.55; 0.95; 7.05 | 8.09; 2.4; 16.1 | 9.23; 2.3; 9.15 |
+| a node and second: statements checked; files made | 15.8; 0 | 18.3; 1.7 | 28.3; 1.7 | 25.1; 1.2 |
+| `get` had its answer |  |  | 10.5 / 347 | 8.78 / 300 |
+| `get` answered; refused | 0; 0 | 0; 0 | 23,194; 93 | 26,811; 163 |
+| `apply` started an order |  |  | 620 / 22,455 | 1,599 / 45,684 |
+| `apply` started on a value |  |  | 920 / 20,858 | 2,501 / 45,753 |
+| the quickest 90% of the machines: cores for nodes; lab; kernel and the rest; stolen; idle | 2.42; 0.26; 0.93; 1.06; 3.33 | 3.05; 0.25; 0.91; 0.98; 2.81 | 2.93; 0.23; 0.92; 0.83; 3.09 | 2.19; 0.18; 0.84; 1.04; 3.75 |
+| the quickest 90% of the machines: a node runs; waits for a core, % | 7.56; 10.2 | 9.54; 15.5 | 9.16; 14.8 | 6.85; 10.2 |
+| the quickest 90% of the machines: MB/s received; written; read back | 12; 199; 0.04 | 12.7; 245; 22.1 | 11.3; 227; 34.3 | 7.15; 105; 9.6 |
+| the quickest 90% of the machines: writes a second; ms a write | 5,113; 0.87 | 4,855; 0.87 | 4,011; 0.86 | 3,340; 1.04 |
+| the slowest machine: cores for nodes; lab; kernel and the rest; stolen; idle | 2.04; 0.26; 0; 4.88; 0.92 | 2.7; 0.26; 0; 5.05; 0.5 | 2.9; 0.24; 0; 4.23; 0.74 | 2.18; 0.15; 0; 5.88; 0.48 |
+| the slowest machine: a node runs; waits for a core, % | 6.37; 32.8 | 8.44; 66.5 | 9.06; 59.2 | 6.81; 55 |
+| the slowest machine: MB/s received; written; read back | 12.8; 194; 0.12 | 15.5; 206; 12.7 | 19.7; 212; 23 | 15.6; 72.7; 5.17 |
+| the slowest machine: writes a second; ms a write | 1,229; 8.71 | 620; 11.7 | 826; 6.6 | 234; 22 |
+
+A further run of 15 s only sampled statuses, and has no verdict, since we ended it before one machine had written its summary.
+
+- **The collapse is gone, and nothing was lost.** Statements fell from 46 million to 8 or 9, and copies on spares from 276 million to 9 or 16.
+- **State still added 0.020 core,** where one machine with tmpfs had shown 0.010. Every machine read 22 to 34 MB/s back and wrote 30 to 45 more, to save values. The profiles also had the tables' search trees on top, since their caches are cold.
+- **That difference decides the tail.** As orders, machines that had lost 4.9 cores kept up on 0.063 core a node. As state, one that had lost 5 fell 3 s behind.
+- **A slow machine now costs time, and it cost too much.** In the last column one machine lost 5.9 cores and took about 1,000 messages a second, but all publishers were held to 220 to 370 for half a minute. In the column before it, the liar alone held the busiest controller's backlog to 1,200 a second.
