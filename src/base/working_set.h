@@ -45,6 +45,7 @@ class WorkingSet {
   }
   void add_all(const auto&... objects) { (add(objects), ...); }
 
+  const std::vector<uintptr_t>& lines() const { return lines_; }
   void prefetch() const {
     for (const uintptr_t line : lines_) prefetch_line(line);
   }

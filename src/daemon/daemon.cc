@@ -4,7 +4,6 @@
 #include <sys/epoll.h>
 
 #include <csignal>
-#include <thread>
 
 #include "broadcast/bulk_receiver.h"
 #include "config/options.h"
@@ -95,7 +94,6 @@ class Daemon {
         interrupt(steady_clock::now());
       } else if (phase_ == Phase::kRead) {
         urgent_events_ = rest();
-        working_set_.prefetch();
         if (urgent_events_ > 0) continue;
         loop_.poll(wake_);
         phase_ = Phase::kStep;
@@ -130,7 +128,7 @@ class Daemon {
     while (true) {
       const Time end = std::min(pacer_.next(), clients_.next_look(now));
       if (!may_be_broken) {
-        std::this_thread::sleep_until(end);
+        loop_.sleep(end - now);
       } else if (const size_t events = loop_.poll_urgent(end - now); events > 0) {
         return events;
       }
@@ -201,14 +199,15 @@ class Daemon {
   // It is in the order in which a turn first needs the parts.
   void list_working_set(Time now) {
     next_working_set_ = now + kListWorkingSetEvery;
-    working_set_.clear();
-    working_set_.add(*this);
-    working_set_.add(static_cast<const char*>(__builtin_frame_address(0)) - kUsualStackBytes,
-                     kUsualStackBytes);
-    loop_.add_to(working_set_);
-    core_.mesh().add_to(working_set_);
-    core_.replica().add_to(working_set_);
-    clients_.add_to(working_set_);
+    WorkingSet& set = loop_.working_set();
+    set.clear();
+    set.add(*this);
+    set.add(static_cast<const char*>(__builtin_frame_address(0)) - kUsualStackBytes,
+            kUsualStackBytes);
+    loop_.add_to(set);
+    core_.mesh().add_to(set);
+    core_.replica().add_to(set);
+    clients_.add_to(set);
   }
 
   // The thread starts with the first chore.
@@ -280,8 +279,6 @@ class Daemon {
     return {};
   }
 
-  WorkingSet working_set_;
-  Time next_working_set_;
   EventLoop loop_;
   Core core_;
   Standby standby_;
@@ -297,6 +294,7 @@ class Daemon {
   StateNews news_;
   Supervisor supervisor_;
   Time next_check_of_files_;
+  Time next_working_set_;
   // A turn reads the links, steps the protocol and writes them, and then serves the clients. A
   // quick commit runs between the last two, so subscribers get its entries in the same turn.
   enum class Phase { kRead, kStep, kServe } phase_ = Phase::kRead;

@@ -6,12 +6,21 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <thread>
 #include <vector>
 
 #include "base/fd.h"
 #include "base/result.h"
 
 namespace toruscast {
+namespace {
+
+using std::chrono::steady_clock;
+
+// In less time than this, other programs push little out of the caches.
+constexpr Duration kLeastColdWait = 200us;
+
+}  // namespace
 
 struct EventLoop::Parts {
   struct Watch {
@@ -41,6 +50,10 @@ struct EventLoop::Parts {
     return epoll_wait(epoll.get(), ready.data(), ready.size(), (time + 1ms - 1ns) / 1ms);
   }
 
+  void warm_caches(Time waited_since) const {
+    if (steady_clock::now() - waited_since >= kLeastColdWait) working_set.prefetch();
+  }
+
   void run_handlers(int count) {
     for (int i = 0; i < count; ++i) {
       const epoll_event event = ready[i];
@@ -51,6 +64,7 @@ struct EventLoop::Parts {
     std::exchange(forgotten, {});
   }
 
+  WorkingSet working_set;
   Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
   bool has_fine_timeouts = true;
   std::vector<Watch> watches;  // by descriptor
@@ -84,9 +98,18 @@ void EventLoop::forget(int fd) {
 }
 
 void EventLoop::poll(Time deadline) {
-  const Time now = std::chrono::steady_clock::now();
-  parts_->run_handlers(parts_->wait(std::clamp(deadline, now, now + 24h) - now));
+  const Time now = steady_clock::now();
+  const int count = parts_->wait(std::clamp(deadline, now, now + 24h) - now);
+  if (deadline > now) parts_->warm_caches(now);
+  parts_->run_handlers(count);
 }
+
+void EventLoop::sleep(Duration time) {
+  std::this_thread::sleep_for(time);
+  if (time >= kLeastColdWait) parts_->working_set.prefetch();
+}
+
+WorkingSet& EventLoop::working_set() { return parts_->working_set; }
 
 void EventLoop::set_urgent(int fd, bool urgent) {
   if (std::exchange(parts_->watches[fd].urgent, urgent) == urgent) return;
@@ -111,7 +134,11 @@ size_t EventLoop::poll_urgent(Duration time) {
   for (pollfd& each : urgent)
     each.events = static_cast<short>(parts_->watches[each.fd].events & EPOLLIN);
   const timespec timeout{time / 1s, time % 1s / 1ns};
-  if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) return 0;
+  const Time began = steady_clock::now();
+  if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) {
+    parts_->warm_caches(began);
+    return 0;
+  }
 
   parts_->ready.resize(std::max(parts_->ready.size(), urgent.size()));
   size_t count = 0;

@@ -29,6 +29,12 @@ class EventLoop {
   size_t poll_urgent(Duration time);
   void set_urgent(int fd, bool urgent);
 
+  // Waits for the time alone.
+  void sleep(Duration time);
+
+  // This is prefetched after each of those waits that was long enough to let the caches go cold.
+  // An urgent event uses too little of it for that to pay.
+  WorkingSet& working_set();
   // The second adds what the loop has for one descriptor that it watches.
   void add_to(WorkingSet& set) const;
   void add_to(WorkingSet& set, int fd) const;
