@@ -172,26 +172,16 @@ bool QuorumService::has_stopped_settling(Source source) const {
 Index QuorumService::common_end(const StreamTracker& tracker, SentinelSet among) const {
   std::array<Index, kMaxSentinels> held{};
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
-    if (among[sentinel]) held[sentinel] = tracker.newest(static_cast<SentinelId>(sentinel)).held;
+    if (among[sentinel]) held[sentinel] = tracker.claims()[sentinel];
   }
   const size_t holders =
       std::max(remotes_.size() - settings_.sentinel_quorum, settings_.fault_budget) + 1;
   return std::max(tracker.settled(), reached_by(holders, held));
 }
 
-Index QuorumService::claimed_by(size_t count, Source source,
-                                Index (*field)(const Position&)) const {
-  const std::optional<Stream>* stream = streams_.find(source);
-  if (!stream) return {};
-  std::array<Index, kMaxSentinels> indexes{};
-  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
-    indexes[sentinel] = field((*stream)->tracker.newest(static_cast<SentinelId>(sentinel)));
-  }
-  return reached_by(count, indexes);
-}
-
 Index QuorumService::held_by_quorum(Source source) const {
-  return claimed_by(quorum(), source, [](const Position& position) { return position.held; });
+  const std::optional<Stream>* stream = streams_.find(source);
+  return stream ? reached_by(quorum(), (*stream)->tracker.claims()) : Index();
 }
 
 Index QuorumService::settled_anywhere(Source source) const {
@@ -216,8 +206,8 @@ Index QuorumService::trimmed_elsewhere(Source source) const {
 }
 
 Index QuorumService::logged_elsewhere(Source source) const {
-  return claimed_by(settings_.fault_budget + 1, source,
-                    [](const Position& position) { return position.last.index; });
+  const std::optional<Stream>* stream = streams_.find(source);
+  return stream ? logged_by((*stream)->tracker, SentinelSet().set()) : Index();
 }
 
 Index QuorumService::logged_elsewhere_before(Source source, Time time) const {
@@ -227,7 +217,7 @@ Index QuorumService::logged_elsewhere_before(Source source, Time time) const {
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     const Time as_of = newest_as_of_[sentinel];
     if (as_of > Time::min() && as_of < time + suspended_)
-      indexes[sentinel] = (*stream)->tracker.newest(static_cast<SentinelId>(sentinel)).last.index;
+      indexes[sentinel] = (*stream)->tracker.last_indexes()[sentinel];
   }
   return reached_by(settings_.fault_budget + 1, indexes);
 }
@@ -236,8 +226,7 @@ Index QuorumService::logged_elsewhere_before(Source source, Time time) const {
 Index QuorumService::logged_by(const StreamTracker& tracker, SentinelSet among) const {
   std::array<Index, kMaxSentinels> indexes{};
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
-    if (among[sentinel])
-      indexes[sentinel] = tracker.newest(static_cast<SentinelId>(sentinel)).last.index;
+    if (among[sentinel]) indexes[sentinel] = tracker.last_indexes()[sentinel];
   }
   return reached_by(settings_.fault_budget + 1, indexes);
 }

@@ -210,7 +210,6 @@ class QuorumService final : public Service, public Quorum {
   SentinelSet heard(Time now) const;
   SentinelTimes has_manifest_times(bool trusting) const;
   SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
-  Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
   void challenge_unless_as_of(Time time);
   bool expect(Source source, Index index);

@@ -14,6 +14,8 @@ constexpr SentinelTimes no_times() {
   return times;
 }
 
+using SentinelIndexes = std::array<Index, kMaxSentinels>;
+
 // The highest value that `count` of the sentinels reach.
 template <class T>
 T reached_by(size_t count, std::array<T, kMaxSentinels> values) {
@@ -64,11 +66,14 @@ class StreamTracker {
   // The most that a quorum have claimed to hold at one time, whether or not this log has it.
   Index claimed() const { return claimed_; }
   const Position& newest(SentinelId sentinel) const { return tracks_[sentinel].newest; }
+  // The same positions' `last.index` and `held`, for all sentinels.
+  const SentinelIndexes& last_indexes() const { return last_indexes_; }
+  const SentinelIndexes& claims() const { return claims_; }
   // How much of this node's log the sentinel is known to hold.
-  Mark held(SentinelId sentinel) const { return tracks_[sentinel].held; }
+  Mark held(SentinelId sentinel) const { return held_[sentinel]; }
   // Whether the log has the position's last entry.
   bool has(Store& store, const Position& position) {
-    Track ignored;
+    Mark ignored;
     return compare(store, ignored, position) == Verdict::kConfirmed;
   }
   SentinelSet dissenters() const { return dissenters_; }
@@ -84,11 +89,10 @@ class StreamTracker {
     // On a node that lags, the newest position is always ahead of the log. So one earlier position
     // is kept, with the time until which it stood, until the log has reached it.
     std::optional<std::pair<Position, Time>> earlier;
-    Mark held;  // the highest that is confirmed, and that no later statement has taken back
   };
   enum class Verdict { kConfirmed, kAhead, kDifferent, kNotHeld, kBeingRead };
 
-  Verdict compare(Store& store, Track& track, const Position& position);
+  Verdict compare(Store& store, Mark& held, const Position& position);
   bool compare_all(Store& store);
   void count_runs(size_t quorum, SentinelSet current);
 
@@ -103,6 +107,15 @@ class StreamTracker {
   Index claimed_;
   SentinelTimes earlier_as_of_ = no_times();  // of confirmed positions that have been replaced
   std::vector<Track> tracks_;                 // by sentinel
+  // The highest entry that is confirmed, and that no later statement has taken back.
+  std::array<Mark, kMaxSentinels> held_{};
+
+  // These repeat parts of `tracks_`, so that a pass over all sentinels reads few cache lines.
+  SentinelSet has_earlier_;
+  SentinelSet lacks_state_;
+  SentinelIndexes last_indexes_{};
+  SentinelIndexes claims_{};
+  std::array<Seq, kMaxSentinels> run_starts_{};
 };
 
 }  // namespace toruscast::quorum

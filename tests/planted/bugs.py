@@ -168,13 +168,13 @@ BUGS = {
         (WHOLE, ""),
     ],
     "old-statements-settle": [
-        (WHOLE, ""),
+        ("= current", "= SentinelSet().set()"),
     ],
     "doubt-ends-while-the-old-word-counts": [
         ("last_loss() + kWordOutlastsDisk", "last_loss()"),
     ],
     "ten-sentinels-settle": [
-        ("reached_by(quorum,", "reached_by(quorum - 1,"),
+        ("settled_, quorum,", "settled_, quorum - 1,"),
     ],
     "positions-count-without-their-digests": [
         (WHOLE, ""),
