@@ -57,6 +57,11 @@ The second table is from the tests' rig, on 16x16x16 with hops of 10 ms. Each wa
 
 A reader there waited 300 to 350 ms, of which the pace is up to 250.
 
+On 4,096 daemons with `get` and `apply` on 128 nodes each, the mean node checked 28 a second, at about 175 µs each. That is 0.002 core more than orders.
+
+The trackers then took 1.5% of a node or more, mostly in cache misses and sorting. They now keep the compared fields in arrays, and sort only when more than a quorum have moved on.
+In three alternating profiles of 32 daemons with 32 streams, their share of a daemon fell from 2.1, 1.6 and 2.1% to 1.5, 1.5 and 1.6%. The simulator's fingerprint is unchanged.
+
 ## What waits
 
 `bench/state-waits` ran 0.4.0 and this code in turn, three times each, on 32 daemons and four cores of a busy machine. Each cell has the three medians, in ms.
