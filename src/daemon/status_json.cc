@@ -312,6 +312,8 @@ Json describe_large_values(const Core& core) {
 
 std::string status_json(const Core& core, Time now) {
   const Config& config = core.config();
+  // The node's state is to agree with `lacks_keys`, which checks each newest stamp.
+  for (const auto& [source, table] : core.keeper().tables()) std::ignore = table.is_proven();
   Status status = core.status(now);
   // A renumbering roots removed streams at a running controller, and clients take the first source
   // with its node for its own.

@@ -29,9 +29,11 @@ bool MessageJudge::is_behind_on(std::string_view topic) const {
 }
 
 bool MessageJudge::is_state(Seq seq, std::string_view topic) {
-  if (!kept_) kept_ = state::decode_stamp(entry_.stamp()).topics;
-  return kept_->contains(topic) || is_disguised_state(entry_, seq, topic, parts_) ||
-         needs_approvals(topic);
+  const state::Table& table = parts_.keeper.table(entry_.source());
+  if (!kept_ && !table.has_stamp_like(entry_.stamp()))
+    kept_ = state::decode_stamp(entry_.stamp()).topics;
+  return (kept_ ? *kept_ : table.topics()).contains(topic) ||
+         is_disguised_state(entry_, seq, topic, parts_) || needs_approvals(topic);
 }
 
 MessageJudge::Verdict MessageJudge::judge(Seq seq, const StoredMessage& message) {

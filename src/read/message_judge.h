@@ -46,7 +46,7 @@ class MessageJudge {
   const Parts& parts_;
   const Controller* const controller_;  // null if it has been retired
   const bool may_lack_revocations_;
-  std::optional<state::Topics> kept_;  // The stamp is decoded only once it is needed.
+  std::optional<state::Topics> kept_;  // The stamp is decoded only if the table has another.
 };
 
 }  // namespace toruscast::read

@@ -156,6 +156,8 @@ void Replica::start(Store& store, Links& links, Time now) {
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
   quorum_options_.lacks_state = [this](Source source) {
+    std::ignore =
+        keeper_->table(source).is_proven();  // A sentinel vouches only for a checked stamp.
     return !has_whole_state(*settings_.controller(source)).value_or(true) ||
            !keeper_->is_fetched_state_durable(source);
   };
@@ -393,7 +395,7 @@ Time Replica::step(Time now) {
 // sentinel from counting, until the operator withdraws the seq.
 std::optional<bool> Replica::has_whole_state(const Controller& controller) const {
   const state::Table& table = keeper_->table(controller.source);
-  if (table.is_proven()) return keeper_->lacking(controller.source).empty();
+  if (!table.may_lack_rows()) return keeper_->lacking(controller.source).empty();
   if (table.at() > controller.fence() && state::has_unchecked_stamp(controller, table))
     return std::nullopt;
   return false;

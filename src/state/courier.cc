@@ -20,6 +20,8 @@ constexpr size_t kMaxBatchValues = kBatchBytes / kBlockBytes;
 // A healthy neighbour answers within a second, but a table under a false stamp never comes.
 constexpr Duration kFetchPatience = 15s;
 constexpr Duration kWatchEvery = 1s;
+// Many changes share the hashing of a table that is checked seldom.
+constexpr size_t kTablesInWatch = 4;
 
 }  // namespace
 
@@ -83,12 +85,23 @@ Time Courier::step(Time now) {
   return questioned_ ? std::min(wake, now + kPause) : wake;
 }
 
-// This also checks every table against its newest stamp, so a false one shows within a second.
+// So that a false stamp shows even if nobody reads.
+void Courier::check_next_tables() {
+  const auto& tables = keeper_.tables();
+  auto table = tables.upper_bound(last_checked_);
+  for (size_t left = std::min(tables.size(), kTablesInWatch); left > 0; --left, ++table) {
+    if (table == tables.end()) table = tables.begin();
+    std::ignore = table->second.is_proven();
+    last_checked_ = table->first;
+  }
+}
+
 void Courier::watch_progress(Time now) {
   watch_at_ = now + kWatchEvery;
+  check_next_tables();
   std::pair<size_t, size_t> lacking;
   for (const auto& [source, table] : keeper_.tables()) {
-    lacking.first += !table.is_proven();
+    lacking.first += table.may_lack_rows();
     lacking.second += keeper_.lacking(source).size();
   }
   const bool asks = lacking != decltype(lacking)() && std::ranges::any_of(peers_, &Peer::up);

@@ -42,6 +42,7 @@ class Courier final : public Service {
   void take(Port port, const ValueWanted& wanted);
   void take(Port port, const RowsSent& page);
   void take(Port port, const ValueSent& sent);
+  void check_next_tables();
   void watch_progress(Time now);
   Time answer(Port port, Time now);
   bool is_next_value_at_hand(Peer& peer);
@@ -56,6 +57,7 @@ class Courier final : public Service {
   std::vector<Peer> peers_;         // by port
   std::vector<Inquiry> inquiries_;  // by port
   // Where the search for a lacking value goes on.
+  Source last_checked_;
   Source last_source_;
   std::map<Source, Slot> last_asked_;
   Time look_at_ = Time::min();  // for values that are lacking

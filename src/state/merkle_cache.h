@@ -37,8 +37,14 @@ class MerkleCache {
   // Whether the digest of this node or leaf is up to date, in root() or in its parent's children().
   bool is_fresh(uint32_t depth, uint32_t prefix) const { return is_fresh_[number(depth, prefix)]; }
   void set_fresh(uint32_t depth, uint32_t prefix) { is_fresh_.set(number(depth, prefix)); }
+  // How many leaves have changed since the root was last fresh.
+  size_t changed_leaves() const { return is_fresh(0, 0) ? 0 : changed_leaves_; }
   // The row in this slot has come, gone or changed.
   void invalidate(const Slot& slot) {
+    if (is_fresh(0, 0)) has_changed_.reset();
+    changed_leaves_ = (is_fresh(0, 0) ? 0 : changed_leaves_) +
+                      (has_changed_[prefix_of(slot, kLeafDepth)] ? 0 : 1);
+    has_changed_.set(prefix_of(slot, kLeafDepth));
     for (uint32_t depth = 0; depth <= kLeafDepth; ++depth)
       is_fresh_.reset(number(depth, prefix_of(slot, depth)));
   }
@@ -48,8 +54,10 @@ class MerkleCache {
   static constexpr std::array<uint32_t, kLeafDepth + 2> kAbove{0, 1, 17, 273, 4369};
   static uint32_t number(uint32_t depth, uint32_t prefix) { return kAbove[depth] + prefix; }
 
+  size_t changed_leaves_ = 0;
   Digest root_{};
   std::bitset<kAbove[kLeafDepth + 1]> is_fresh_;
+  std::bitset<1 << kDigitBits * kLeafDepth> has_changed_;
   std::array<uint16_t, kAbove[kLeafDepth]> places_{};  // in nodes_, counted from 1
   std::deque<Children> nodes_;
 };

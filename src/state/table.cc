@@ -114,18 +114,22 @@ void Table::apply(const Entry& entry, const OnChange& on_change, const OnValue& 
   follows_proof_ = follows_proof;
 }
 
+bool Table::has_stamp_like(ByteSpan stamp) const {
+  return stamp.size() > sizeof(Digest) && same_bytes(stamp.subspan(sizeof(Digest)), stamp_tail_);
+}
+
 // True if it differs from the one before in no more than its fingerprint, as nearly all do.
 bool Table::take_stamp(const Entry& entry, const OnChange& on_change) {
   const ByteSpan bytes = entry.stamp();
-  const ByteSpan tail = bytes.subspan(std::min(bytes.size(), sizeof(Digest)));
-  const bool is_alike = !stamp_tail_.empty() && std::ranges::equal(tail, stamp_tail_);
+  const bool is_alike = has_stamp_like(bytes);
   if (is_alike) {
     copy_bytes(bytes.first(sizeof(Digest)), stamp_.fingerprint.data());
   } else {
     Stamp stamp = decode_stamp(bytes);
     keep_only(stamp.topics, on_change);
     stamp_ = std::move(stamp);
-    stamp_tail_.assign(tail.begin(), topics().empty() ? tail.begin() : tail.end());
+    stamp_tail_.assign(topics().empty() ? bytes.end() : bytes.begin() + sizeof(Digest),
+                       bytes.end());
   }
   version_at_ = entry.header().manifest;
   manifest_ = stamp_.chosen_under(version_at_);
@@ -196,7 +200,8 @@ bool Table::is_news(const Slot& slot, const Row& row) const {
 }
 
 bool Table::put(const Slot& slot, Row row, const OnChange& on_change) {
-  const auto known = rows_.find(slot);
+  const Iterators* cached = find_cached(slot);
+  const auto known = cached ? cached->row : rows_.find(slot);
   Row* before = known == rows_.end() ? nullptr : &known->second;
   if (row.is_removal) {
     if (!is_news(slot, row)) return false;
@@ -206,10 +211,15 @@ bool Table::put(const Slot& slot, Row row, const OnChange& on_change) {
                     : would_take(slot, row)) {
     if (!before) tombstones_.erase(slot);
     if (on_change) on_change(slot, before, &row);
-    before ? unlist(slot, *before) : forget_digests(slot);
-    auto& keys = by_seq_[row.topic];
-    keys.emplace_hint(keys.end(), row.seq, slot);
-    rows_.insert_or_assign(known, slot, std::move(row));
+    KeysBySeq::node_type listing = before ? unlist(slot, *before) : KeysBySeq::node_type();
+    if (!before) forget_digests(slot);
+    KeysBySeq& keys = by_seq_[row.topic];
+    if (listing) listing.value().first = row.seq;
+    const auto listed = listing ? keys.insert(keys.end(), std::move(listing))
+                                : keys.emplace_hint(keys.end(), row.seq, slot);
+    const auto place = before ? known : rows_.try_emplace(slot).first;
+    place->second = std::move(row);
+    iterators_.set(slot, {place, listed}, rows_.size());
     return true;
   } else if (before && before->is_same_message(row) && row.logged && !before->logged) {
     if (on_change) on_change(slot, before, &row);
@@ -224,16 +234,25 @@ void Table::erase(Rows::iterator row, const OnChange& on_change) {
   rows_.erase(row);
 }
 
+const Table::Iterators* Table::find_cached(const Slot& slot) const {
+  const Iterators* cached = iterators_.find(slot);
+  return cached && cached->row->first == slot ? cached : nullptr;
+}
+
 // Before the row is replaced or erased.
-void Table::unlist(const Slot& slot, const Row& row) {
-  by_seq_[row.topic].erase({row.seq, slot});
+Table::KeysBySeq::node_type Table::unlist(const Slot& slot, const Row& row) {
+  KeysBySeq& keys = by_seq_[row.topic];
+  const Iterators* cached = find_cached(slot);
+  KeysBySeq::node_type listing =
+      cached ? keys.extract(cached->by_seq) : keys.extract({row.seq, slot});
+  iterators_.forget(slot);
   approvals_.remove(slot);
   forget_digests(slot);
+  return listing;
 }
 
 void Table::forget_digests(const Slot& slot) {
   digests_.invalidate(slot);
-  ++unhashed_changes_;
   follows_proof_ = false;
 }
 
@@ -291,7 +310,6 @@ Digest Table::fingerprint() const {
   if (!digests_.is_fresh(0, 0)) {
     digests_.root() = subtree_digest(0, 0, {});
     digests_.set_fresh(0, 0);
-    unhashed_changes_ = 0;
   }
   return digests_.root();
 }

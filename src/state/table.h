@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "state/approval_index.h"
+#include "state/iterator_cache.h"
 #include "state/merkle_cache.h"
 #include "state/tombstones.h"
 #include "wire/stamp.h"
@@ -88,6 +89,9 @@ class Table {
   // Whether the row names a message up to that entry.
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
+  // Whether the newest stamp differs from this one in no more than its fingerprint, and keeps
+  // topics.
+  bool has_stamp_like(ByteSpan stamp) const;
   const DroppedTopics& dropped_topics() const { return stamp_.dropped; }
   // The version of the manifest under which the controller chose those topics.
   ManifestVersion manifest() const { return manifest_; }
@@ -113,7 +117,9 @@ class Table {
   // Whether it was proven when that was last checked, and has since taken only a few changes, from
   // the very next entries. It then lacks nothing, and only a false stamp can leave it unproven.
   // This hashes nothing, and no answer to a reader may rest on it.
-  bool follows_proof() const { return follows_proof_ && unhashed_changes_ < kMostUnhashedChanges; }
+  bool follows_proof() const {
+    return follows_proof_ && digests_.changed_leaves() < kMostUnhashedLeaves;
+  }
   // For those who only look for something to fetch. A false stamp shows at the next is_proven().
   bool may_lack_rows() const { return !follows_proof() && !is_proven(); }
   // Whether it would be proven after putting these rows, each of which is news. The cost
@@ -122,13 +128,20 @@ class Table {
 
  private:
   // This bounds the work of one check, and lets busy keys and the top of the tree share a hash.
-  static constexpr uint32_t kMostUnhashedChanges = 48;
+  static constexpr size_t kMostUnhashedLeaves = 48;
+
+  using KeysBySeq = std::set<std::pair<Seq, Slot>>;
+  struct Iterators {
+    Rows::iterator row;
+    KeysBySeq::iterator by_seq;
+  };
 
   bool take_stamp(const Entry& entry, const OnChange& on_change);
   bool keeps(std::string_view topic, Index index) const;
   void note_restored_topics(bool has_new_seqs);
   void erase(Rows::iterator row, const OnChange& on_change);
-  void unlist(const Slot& slot, const Row& row);
+  const Iterators* find_cached(const Slot& slot) const;
+  KeysBySeq::node_type unlist(const Slot& slot, const Row& row);
   void forget_digests(const Slot& slot);
   Digest subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) const;
 
@@ -139,7 +152,6 @@ class Table {
   Seq last_seq_;
   ManifestVersion manifest_ = kFirstManifest;
   ManifestVersion version_at_;  // that of the newest entry
-  mutable uint32_t unhashed_changes_ = 0;
   mutable bool follows_proof_ = false;
   Stamp stamp_;
   Bytes stamp_tail_;  // What follows the fingerprint in its encoding. Empty if that is not known.
@@ -149,7 +161,8 @@ class Table {
   Topics last_cut_;  // For each topic, the index of the last row that a stamp has taken from it.
   bool has_loss_without_seq_ = false;  // See note_restored_topics().
   // The same rows again, for each topic in the order of their seqs.
-  std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
+  std::map<std::string, KeysBySeq, std::less<>> by_seq_;
+  IteratorCache<Iterators> iterators_;
   mutable MerkleCache digests_;
 };
 

@@ -217,6 +217,30 @@ TEST(Table, HasThePlainFingerprintHoweverSeldomItIsAsked) {
   }
 }
 
+TEST(Table, ACopyOfItChangesWithoutTheOriginal) {
+  const auto put = [](Table& table, int first_seq) {
+    for (int key = 0; key < 50; ++key) {
+      table.put({Index(1), Seq(first_seq + key), {.topic = "routes", .key = std::to_string(key)}},
+                true);
+    }
+  };
+  Table original, assigned;
+  for (Table* table : {&original, &assigned}) {
+    table->keep_only({{"routes", Index(1)}});
+    put(*table, 1);
+  }
+  assigned = original;
+  Table copy = original;
+  for (Table* table : {&assigned, &copy}) {
+    put(*table, 101);
+    EXPECT_EQ(table->changed_after("routes", Seq(100), 100).size(), 50u);
+    EXPECT_EQ(table->fingerprint(), plain_fingerprint(table->rows()));
+  }
+  EXPECT_EQ(original.changed_after("routes", Seq(), 100).back().first, Seq(50));
+  EXPECT_TRUE(std::ranges::all_of(original.rows(),
+                                  [](const auto& row) { return row.second.seq <= Seq(50); }));
+}
+
 TEST(Keeper, ChecksAStampWhenItIsAskedAndAtLeastOnceASecond) {
   for (const bool is_asked : {false, true}) {
     Author author;
