@@ -13,6 +13,6 @@ A later test found that a start on a full disk failed beside such a value, since
 
 **Cost.** A node that hears a quorum, but nothing of the controller for 30 s, begins an unfinished value again.
 
-**Still open,** as issue 124. A whole value keeps its room against other values until its controller returns. We let it give way to them, but [that led to false acknowledgements](receipts-outlived-their-offer.md), and was undone.
+**A whole value** kept its room against other values until its controller returned, which was issue 124. Our first cure [led to false acknowledgements](receipts-outlived-their-offer.md), and was undone. Every answer now counts a receipt for only 25 s, so such a value gives way again, but only to one that would otherwise be refused.
 
-**Test.** tests/blobs/lapsed_offer_test.cc. `KnownIssueOfAnotherValueThatNeedsItsRoom` is expected to fail.
+**Test.** tests/blobs/lapsed_offer_test.cc.

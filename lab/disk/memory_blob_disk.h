@@ -15,6 +15,7 @@ struct Files {
   bool is_committed = false;
   Seq seq;
   bool is_young = true;
+  std::chrono::seconds served{};
 
   Bytes& part(Part which) { return which == Part::kTable ? table : data; }
   TableReader reader() const {
@@ -86,11 +87,12 @@ class MemoryDisk final : public BlobDisk {
     jobs.emplace_back([=, this] { files.erase(id); });
   }
   void save_floors(Source source, blobs::Floors saved) override { floors[source] = saved; }
-  void save_seq(const BlobId& id, Seq seq, bool is_young) override {
+  void save_seq(const BlobId& id, Seq seq, bool is_young, std::chrono::seconds served) override {
     jobs.emplace_back([=, this] {
       if (!files.contains(id)) return;
       files.at(id).seq = seq;
       files.at(id).is_young = is_young;
+      files.at(id).served = served;
     });
   }
   void measure_free(Done<uint64_t> done) override {

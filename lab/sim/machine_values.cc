@@ -15,7 +15,8 @@ void Machine::find_blobs(blobs::BlobStore& store, bool is_damaged, bool is_blank
                 [](const auto& each) { return each.first.ref.table == Digest{}; });
   for (const auto& [blob, files] : blob_disk_.files) {
     if (files.is_committed)
-      store.restore({.id = blob, .seq = files.seq, .is_young = files.is_young});
+      store.restore(
+          {.id = blob, .seq = files.seq, .is_young = files.is_young, .served = files.served});
   }
   for (const auto& [blob, files] : blob_disk_.files) {
     if (!files.is_committed) store.restore_unfinished(blob);

@@ -27,7 +27,7 @@ class SlowNodes {
       world_.controller(source).start();
       world_.controller(source).publisher()->abandon_waiting();
     }
-    for (Duration passed{}; passed < kLength && !is_drained(); passed += kLook) {
+    for (Duration passed{}; passed < 5 * kLength && !is_drained(); passed += kLook) {
       world_.run_for(kLook);
       look();
     }
@@ -61,16 +61,22 @@ class SlowNodes {
   Plan draw_plan() {
     const size_t controllers = random_.between(1, 4);
     const uint64_t retain_bytes = random_.between(4, 6) * MiB * std::max<size_t>(controllers, 2);
-    return {.controllers = controllers,
-            .retain_bytes = retain_bytes,
-            .retain_age = random_.one_in(4) ? 1s * int64_t(random_.between(12, 24)) : 0s,
-            .slow_bytes_per_s = retain_bytes / random_.between(15, 40),
-            .message_bytes = random_.spread(8 * KiB, 60'000),
-            .value_bytes = random_.one_in(3) ? random_.spread(200 * KiB, 4 * MiB) : 0,
-            .is_declared_rate_true = random_.one_in(2),
-            .has_short_logs = random_.one_in(4),
-            .turn = random_.one_in(2) ? random_.spread(1s, 10s) : 0s,
-            .restart_gap = random_.one_in(2) ? random_.spread(3s, 15s) : 0s};
+    Plan plan{.controllers = controllers,
+              .retain_bytes = retain_bytes,
+              .retain_age = random_.one_in(4) ? 1s * int64_t(random_.between(12, 24)) : 0s,
+              .slow_bytes_per_s = retain_bytes / random_.between(15, 40),
+              .message_bytes = random_.spread(8 * KiB, 60'000),
+              .value_bytes = random_.one_in(3) ? random_.spread(200 * KiB, 4 * MiB) : 0,
+              .is_declared_rate_true = random_.one_in(2),
+              .has_short_logs = random_.one_in(4),
+              .turn = random_.one_in(2) ? random_.spread(1s, 10s) : 0s,
+              .restart_gap = random_.one_in(2) ? random_.spread(3s, 15s) : 0s};
+    // No wait can save a value that takes a node longer than the limit on age.
+    if (plan.retain_age > 0s)
+      plan.value_bytes = std::min(plan.value_bytes,
+                                  plan.slow_bytes_per_s * (plan.retain_age / 1s) / 8 / controllers);
+    if (plan.value_bytes <= 2 * kMaxDataBytes) plan.value_bytes = 0;
+    return plan;
   }
 
   WorldOptions draw_world(uint64_t seed, SimOptions run) {

@@ -31,6 +31,7 @@ void Allocator::Usage::add(uint64_t bytes, const Blob& blob) {
     ++history_count;
   }
   if (blob.is_state()) state += bytes;
+  if (blob.is_lapsed && !blob.is_named()) lapsed += bytes;
   if (blob.phase != Blob::kStored || !blob.is_named()) unfinished += bytes;
   if (!blob.is_named()) unnamed += bytes;
   if (blob.is_lacking()) repairs += bytes;
@@ -227,8 +228,12 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (may_displace && total_.history > 0 && most >= size) {
-    waiting_[id].waits_for_young = !store_.evict_next(BlobStore::Rival::kBlob);
+    using enum BlobStore::Rival;
+    waiting_[id].waits_for_young = !store_.evict_next(blob->is_named() ? kNamedBlob : kOffer);
     try_at_ = waiting_[id].waits_for_young ? now_ + kRetryInterval : now_;
+  } else if (may_displace && room_without(total_.history + total_.lapsed) >= size &&
+             drop_lapsed()) {
+    try_at_ = now_;
   } else {
     refuse(id,
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
@@ -246,10 +251,10 @@ void Allocator::review(uint64_t free_bytes) {
   measure();
   const uint64_t spare = free_bytes + excess(log.bytes, log.least_bytes);
   const uint64_t half = (free_bytes + log.bytes + total_.all) / 2;
+  half_bytes_ = half;
   // The other files wait for whatever is on its way to being history.
   uint64_t orders = total_.history;
   std::optional<BlobId> unpromised;  // the largest that no acknowledgement can rest on
-  std::optional<BlobId> lapsed;
   for (const auto& [id, blob] : store_.blobs()) {
     if (blob.phase < Blob::kAllocated || blob.is_state()) continue;
     const bool is_offered = blob.ticket != 0 && store_.has_recent_offers(id.source);
@@ -257,7 +262,6 @@ void Allocator::review(uint64_t free_bytes) {
     if (is_offered || is_unfinished || store_.is_young(blob))
       review_at_ = now_ + kCloseReviewInterval;
     if (is_offered || is_unfinished || blob.is_lapsed) orders += id.ref.size;
-    if (blob.is_lapsed) lapsed = id;
     // A publish on this node could otherwise wait for the log, while the log waits for its room.
     const bool is_unsent = blob.holds > 0 && !blob.is_named();
     if ((is_unfinished || is_unsent) && (!unpromised || id.ref.size > unpromised->ref.size))
@@ -279,12 +283,21 @@ void Allocator::review(uint64_t free_bytes) {
                                     "have grown, and left {:.1f} MiB free",
                                     in_mib(unpromised->ref.size), in_mib(free_bytes)));
     review_at_ = {};
-  } else if (is_short && lapsed) {
-    // This is the last resort, since a controller that was only paused may still count on it.
-    store_.find(*lapsed)->is_lapsed = false;
-    store_.sweep();
+  } else if (is_short && drop_lapsed()) {
     review_at_ = {};
   }
+}
+
+// This is the last resort. The controller no longer counts this node's word on such a blob, but one
+// that was only paused would have to send it again.
+bool Allocator::drop_lapsed() {
+  for (const auto& [id, blob] : store_.blobs()) {
+    if (blob.phase < Blob::kAllocated || blob.is_state() || !blob.is_lapsed) continue;
+    store_.find(id)->is_lapsed = false;
+    store_.sweep();
+    return true;
+  }
+  return false;
 }
 
 // The log must not fill the disk while it waits for a young blob. If further messages keep that

@@ -31,6 +31,8 @@ class Allocator {
   void note_other_files(uint64_t free_bytes = UINT64_MAX);
   // Whether files that can wait should, since a young blob has room that the log will need.
   // Until the disk has been measured, it may have.
+  // What the disk lets the blobs take, as of the last look.
+  uint64_t half_bytes() const { return half_bytes_; }
   bool is_making_room() const { return shortage_ || is_room_unknown_; }
   // Returns when to call it again.
   Time step(Time now);
@@ -41,6 +43,7 @@ class Allocator {
     uint64_t history = 0;  // stored, and free to go
     size_t history_count = 0;
     uint64_t state = 0;
+    uint64_t lapsed = 0;
     uint64_t unnamed = 0;
     uint64_t unfinished = 0;  // not both stored and named
     uint64_t repairs = 0;     // named and not stored
@@ -72,6 +75,7 @@ class Allocator {
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
+  bool drop_lapsed();
   void note_shortage(bool is_short, uint64_t log_cap_bytes);
   void refuse(const BlobId& id, std::string reason);
 
@@ -88,6 +92,7 @@ class Allocator {
   Time try_at_;
   Time review_at_;
   std::optional<Shortage> shortage_;
+  uint64_t half_bytes_ = UINT64_MAX;
   Time evict_at_ = Time::max();  // if every review until then finds too little room
 };
 

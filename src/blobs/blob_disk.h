@@ -8,9 +8,10 @@ namespace toruscast::blobs {
 // A complete blob that a start has found.
 struct FoundBlob {
   BlobId id;
-  Seq seq;                // as last given to save_seq(), or 0
-  Duration age{};         // since it was written
-  bool is_young = false;  // as last given to save_seq(), or true
+  Seq seq;                        // as last given to save_seq(), or 0
+  Duration age{};                 // since it was written
+  bool is_young = false;          // as last given to save_seq(), or true
+  std::chrono::seconds served{};  // the same, or 0
 };
 
 // The last messages of one source whose blobs have been dropped.
@@ -50,7 +51,7 @@ class BlobDisk {
   virtual void save_floors(Source source, Floors floors) = 0;
   // Records beside a blob that this message names it, and whether its readers have yet to have
   // their time. A power cut may undo that, unless a commit has followed.
-  virtual void save_seq(const BlobId& id, Seq seq, bool is_young) = 0;
+  virtual void save_seq(const BlobId& id, Seq seq, bool is_young, std::chrono::seconds served) = 0;
   virtual void measure_free(Done<uint64_t> done) = 0;
   // Only for a start. Unlike the other calls it waits, until the above have taken effect.
   virtual void flush() {}

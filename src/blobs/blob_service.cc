@@ -1,5 +1,7 @@
 #include "blobs/blob_service.h"
 
+#include "broadcast/claims.h"
+
 namespace toruscast::blobs {
 namespace {
 
@@ -93,6 +95,7 @@ bool BlobService::receive(Port port, ByteSpan frame) {
 
 bool BlobService::take(Port port, const BlobStatus& status) {
   if (status.holding > BlobStatus::kGone || status.marks.size() > peers_.size()) return false;
+  if (status.wants_answer && status.holding == BlobStatus::kSome) store_.note_wanted(status.id);
   const auto found = transfers_.find(status.id);
   if (found == transfers_.end()) {
     if (!status.wants_answer || !links_.has_room(port)) return true;
@@ -131,12 +134,25 @@ bool BlobService::take(Port port, const ChunkReply& reply) {
   if (peer.requests.empty()) return false;
   const Request request = peer.requests.front();
   peer.requests.pop_front();
+  note_reply(peer, now_ - request.asked_at);
   const TransferPtr transfer = request.transfer.lock();
   if (!transfer || !transfer->picker.begin_write(request.chunk)) return true;
   ++peer.writes;
   disk_.write(transfer->id, request.chunk, {reply.bytes.begin(), reply.bytes.end()},
               [=, this](const BlobDisk::Write& outcome) { finish_write(port, request, outcome); });
   return true;
+}
+
+// Chunks take no link credit, so orders and roll calls wait behind all that have been asked for.
+// And a node whose links are all slow would get each chunk several times, unless it waited longer.
+void BlobService::note_reply(Peer& peer, Duration took) {
+  peer.reply_time = took;
+  peer.window = std::clamp<size_t>(took > kChunkPatience ? peer.window / 2 : peer.window + 1, 1,
+                                   kChunksPerLink);
+  Claims<Duration> times;
+  for (const Peer& each : peers_) times.add(each.reply_time);
+  chunk_patience_ = std::clamp(2 * times.reached_by(settings_.fault_budget + 1), kChunkPatience,
+                               kMostChunkPatience);
 }
 
 // A false chunk is not counted against its link, since an honest neighbour's file may have rotted.
@@ -484,11 +500,15 @@ BlobService::TransferPtr BlobService::oldest_repair(Source source) {
 
 // A request is small, and their number is bounded, so it need not wait for room on the link.
 bool BlobService::ask_for_chunk(Port port, const TransferPtr& transfer, RateLimit& rate) {
-  const std::optional<ChunkNumber> chunk = transfer->picker.pick(port, now_);
+  const std::optional<ChunkNumber> chunk = transfer->picker.pick(port, now_, chunk_patience_);
   if (!chunk) return false;
   send(port, ChunkRequest{transfer->id, *chunk});
-  rate.spend(static_cast<int64_t>(Layout(transfer->id.ref.size).extent(*chunk).size / KiB), now_);
-  peers_[port.value].requests.push_back({transfer, *chunk});
+  // A node that has been away could otherwise never regain the time.
+  const bool is_behind =
+      *chunk + kChunksBehind < transfer->picker.held_by(settings_.fault_budget + 1);
+  const uint64_t kib = Layout(transfer->id.ref.size).extent(*chunk).size / KiB;
+  rate.spend(static_cast<int64_t>(is_behind ? kib / 2 : kib), now_);
+  peers_[port.value].requests.push_back({transfer, *chunk, now_});
   return true;
 }
 
@@ -501,7 +521,8 @@ Time BlobService::ask(Port port) {
       std::clamp<size_t>(settings_.most_bytes_under_way() / kChunkBytes, 1, kChunksPerLink);
   auto next = transfers_.upper_bound(peer.last_served);
   for (size_t idle = 0;
-       idle < transfers_.size() && peer.is_up && peer.requests.size() + peer.writes < most_chunks;
+       idle < transfers_.size() && peer.is_up && peer.requests.size() < peer.window &&
+       peer.requests.size() + peer.writes < most_chunks;
        ++next) {
     if (next == transfers_.end()) next = transfers_.begin();
     const auto& [id, transfer] = *next;

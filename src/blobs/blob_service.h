@@ -84,11 +84,14 @@ class BlobService final : public Service {
   struct Request {
     std::weak_ptr<Transfer> transfer;
     ChunkNumber chunk;
+    Time asked_at;
   };
   struct Peer {
     bool is_up = false;
     std::deque<Request> requests;  // that it has yet to answer
     size_t writes = 0;             // of its chunks, that the disk has yet to finish
+    size_t window = 2;             // the most requests at a time
+    Duration reply_time{};         // of the last one
     BlobId last_served;            // the transfers take turns
   };
   struct Origin {
@@ -105,6 +108,7 @@ class BlobService final : public Service {
   bool take(Port port, const ChunkReply& reply);
   bool take(Port port, const Receipt& receipt);
   void finish_write(Port port, const Request& request, const BlobDisk::Write& outcome);
+  void note_reply(Peer& peer, Duration took);
   void resume(const TransferPtr& transfer);
   void commit(const TransferPtr& transfer);
 
@@ -141,6 +145,7 @@ class BlobService final : public Service {
   // When the next suspect blob of each source may be verified. Never, while one is being read.
   std::map<Source, Time> verify_at_;
   uint64_t fetched_bytes_ = 0;
+  Duration chunk_patience_ = kChunkPatience;
   Time now_;
   Time scan_at_;
   Time rescan_at_ = Time::max();  // even if the store has no news

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kShortestPause = 3 * kSweepInterval;
+// A young blob's time is saved in these steps.
+constexpr std::chrono::seconds kServedStep = 4s;
 // A compromised controller can name blobs far faster than that, so their number brings one too.
 constexpr size_t kNotesPerSweep = 1024;
 // Each takes the disk some work, so a limit that has been lowered is reached over several steps.
@@ -41,8 +43,10 @@ void BlobStore::restore(const FoundBlob& found) {
                       .known_seq = says_unnamed(found.seq) ? Seq() : found.seq,
                       .saved_seq = found.seq,
                       .is_saved_as_young = found.is_young,
+                      .saved_as_served = found.served,
                       .used_at = Time() - found.age,
-                      .young_until = found.is_young ? Time() + kLeastRetention : Time::min()};
+                      .young_until = found.is_young ? Time() + kLeastRetention : Time::min(),
+                      .owed_until = Time() + kLeastRetention - found.served};
 }
 
 void BlobStore::restore_unfinished(const BlobId& id) {
@@ -109,7 +113,10 @@ void BlobStore::start(const std::function<Seq(Source)>& last_seq, Time now) {
     if (!blob.is_seq_known && !blob.is_named()) check_unnamed(id, blob);
     bound_seqs(blob, last_seq(id.source));
     blob.used_at = now + blob.used_at.time_since_epoch();
-    if (is_young(blob)) blob.young_until = now + kLeastRetention;
+    if (is_young(blob)) {
+      blob.young_until = now + kLeastRetention;
+      blob.owed_until = now + blob.owed_until.time_since_epoch();
+    }
     blob.is_suspect = blob.ticket != 0 && blob.phase == Blob::kStored;
   }
   for (auto& [source, floor] : floors_) {
@@ -173,7 +180,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
     blob.was_displaced = false;
   }
   if (blob.first_seq == Seq() || seq < blob.first_seq) blob.first_seq = seq;
-  if (seq > blob.known_seq) blob.young_until = now_ + kLeastRetention;
+  if (seq > blob.known_seq) blob.keep_until(now_ + kLeastRetention);
   blob.known_seq = std::max(blob.known_seq, seq);
   if (seq > blob.last_seq) {
     blob.last_seq = seq;
@@ -217,7 +224,7 @@ void BlobStore::note_offers(Source source, const BlobOffers& offers) {
       blob.is_suspect |= has_started_ && blob.phase == Blob::kStored && blob.holds == 0;
       // The node is about to vouch for the file again, so a start must not take it for stale.
       if (has_started_ && blob.phase == Blob::kStored && !blob.is_named()) {
-        blob.young_until = now_ + kOfferLifetime;
+        blob.keep_until(now_ + kOfferLifetime);
         save_seq(found->first, blob);
       }
     }
@@ -249,7 +256,7 @@ void BlobStore::lapse_offers() {
       const bool is_unfinished = blob.phase == Blob::kAllocated;
       if (blob.ticket == 0 && !(blob.is_lapsed && is_unfinished)) continue;
       if (host_.is_staged(found->first)) {
-        blob.young_until = std::max(blob.young_until, now_ + kLeastRetention);
+        blob.keep_until(std::max(blob.young_until, now_ + kLeastRetention));
         continue;
       }
       if ((is_unfinished && may_have_missed_offers()) || blob.holds > 0 ||
@@ -261,6 +268,10 @@ void BlobStore::lapse_offers() {
       update(found);
     }
   }
+}
+
+void BlobStore::note_wanted(const BlobId& id) {
+  if (Blob* blob = find(id)) blob->wanted_until = now_ + kPollsUntilStalled * kPollInterval;
 }
 
 void BlobStore::hold(const BlobId& id) { ++blobs_[id].holds; }
@@ -301,7 +312,7 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
-    blob.young_until = now_ + kLeastRetention;
+    blob.keep_until(now_ + kLeastRetention);
     blob.is_stalled = false;
     blob.saved_seq = {};
     blob.is_saved_as_young = true;
@@ -359,10 +370,11 @@ void BlobStore::forget(BlobId id, Rival rival) {
   Floor& floor = floors_[id.source];
   const Seq seq = blob.known_seq > Seq() ? blob.known_seq : blob.last_seq;
   floor.dropped = std::max(floor.dropped, seq);
-  if (rival == Rival::kBlob) floor.for_good = std::max(floor.for_good, seq);
+  if (rival != Rival::kOtherFiles) floor.for_good = std::max(floor.for_good, seq);
   // Otherwise a start would find the message without its file, and wait for it in vain.
   if (blob.phase == Blob::kStored) save_floors(id.source);
   if (blob.phase != Blob::kStored) note_missed(id.source, blob.last_seq);
+  lost_count_ += has_started_ && blob.is_lacking() && !blob.was_state && !blob.was_displaced;
   blob.first_seq = blob.last_seq = blob.known_seq = {};
   blob.keys.clear();
   ++version_;
@@ -375,7 +387,9 @@ bool BlobStore::is_young(const Blob& blob) const {
 
 bool BlobStore::evict_next(Rival rival) {
   const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
-  if (!first || is_young(first->second)) return false;
+  if (!first) return false;
+  const Blob& blob = first->second;
+  if (is_young(blob) && (rival != Rival::kNamedBlob || now_ < blob.owed_until)) return false;
   evict(first->first, rival);
   return true;
 }
@@ -400,17 +414,24 @@ Seq BlobStore::seq_to_save(const BlobId& id, const Blob& blob) const {
 }
 
 void BlobStore::prepare_commit(const BlobId& id) {
-  disk_.save_seq(id, seq_to_save(id, blobs_.at(id)), /*is_young=*/true);
+  disk_.save_seq(id, seq_to_save(id, blobs_.at(id)), /*is_young=*/true, 0s);
 }
 
 void BlobStore::save_seq(const BlobId& id, Blob& blob) {
   const bool is_same =
       blob.is_named() ? blob.saved_seq == blob.known_seq : says_unnamed(blob.saved_seq);
-  if (blob.phase != Blob::kStored || (is_same && blob.is_saved_as_young == is_young(blob))) return;
+  if (blob.phase != Blob::kStored) return;
+  const Duration owed =
+      is_young(blob) ? std::clamp<Duration>(blob.owed_until - now_, 0s, kLeastRetention) : 0s;
+  const std::chrono::seconds served = (kLeastRetention - owed) / kServedStep * kServedStep;
+  const bool has_aged = blob.is_saved_as_young != is_young(blob) ||
+                        (is_young(blob) && blob.saved_as_served != served);
+  if (is_same && !has_aged) return;
+  blob.saved_as_served = served;
   const Seq seq = seq_to_save(id, blob);
   blob.saved_seq = seq;
   blob.is_saved_as_young = is_young(blob);
-  disk_.save_seq(id, seq, blob.is_saved_as_young);
+  disk_.save_seq(id, seq, blob.is_saved_as_young, served);
 }
 
 Seq BlobStore::floor(Source source) const {
@@ -432,7 +453,9 @@ void BlobStore::step(Time now) {
   // No reader is served during a pause, and what has been noted since has the time from before it.
   if (const Duration pause = now - now_; pause > kShortestPause) {
     for (auto& [id, blob] : blobs_) {
-      if (is_young(blob)) blob.young_until += pause;
+      if (!is_young(blob)) continue;
+      blob.young_until += pause;
+      blob.owed_until += pause;
     }
     for (auto& [source, time] : offered_at_) time += pause;
   }
@@ -507,6 +530,23 @@ void BlobStore::trim_history() {
   }
 }
 
+// Back-pressure lets a node lack its source's share and one more value, of any size. So this much
+// is kept beyond the limit on bytes, and no more, since the neighbour may be lying.
+bool BlobStore::is_kept_for_neighbour(const BlobId& id, const Blob& blob) const {
+  if (now_ >= blob.wanted_until) return false;
+  std::set<Source> sources;
+  uint64_t later_bytes = 0;
+  uint64_t largest = 0;
+  for (const auto& [each, other] : blobs_) {
+    if (other.phase != Blob::kStored || !other.is_history()) continue;
+    sources.insert(each.source);
+    if (each.source != id.source || other.known_seq <= blob.known_seq) continue;
+    later_bytes += each.ref.size;
+    largest = std::max(largest, each.ref.size);
+  }
+  return later_bytes - largest <= limits_.retain_bytes / sources.size();
+}
+
 // Nothing gives way to the limits ahead of a value. Until its message is here, a value may turn out
 // to be state, a retry, or a publish that is refused.
 void BlobStore::keep_to_limits() {
@@ -514,7 +554,7 @@ void BlobStore::keep_to_limits() {
   int evicted = 0;
   for (; evicted < kEvictionsPerStep && queue.is_past(limits_); ++evicted) {
     const auto& [id, blob] = *queue.pop();
-    if (is_young(blob)) break;
+    if (is_young(blob) || is_kept_for_neighbour(id, blob)) break;
     evict(id);
   }
   has_history_grown_ = evicted == kEvictionsPerStep;

@@ -67,8 +67,8 @@ struct Blob {
   // An earlier run has left its files unfinished, and they have yet to be searched for chunks.
   bool is_left_over = false;
   // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
-  // until the offer is ended or the log is short of room. Left-over files whose offer the start has
-  // not read wait in the same way, but only for as long as an offer would.
+  // until the offer is ended or the disk is short of room. Left-over files whose offer the start
+  // has not read wait in the same way, but only for as long as an offer would.
   bool is_lapsed = false;
   uint32_t holds = 0;   // by publishes on this node
   uint64_t ticket = 0;  // of its offer, until a message names it
@@ -85,14 +85,19 @@ struct Blob {
   // Other nodes may have given them up for good in between.
   Seq revived_seq;
   bool is_saved_as_young = true;
+  std::chrono::seconds saved_as_served{};
   std::vector<Key> keys;
   // A node that still lacks it at this time is behind.
   Time due_at = Time::min();
   Time used_at;  // when it was last named, stored, or tried in vain
   Time young_until = Time::min();
+  // A start gives a young blob all of its time anew, but not at the cost of a later order.
+  Time owed_until = Time::min();
+  Time wanted_until = Time::min();  // by a neighbour
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
 
+  void keep_until(Time time) { young_until = owed_until = time; }
   bool is_named() const { return last_seq > Seq(); }
   bool is_lacking() const { return is_named() && phase != kStored; }
   bool takes_chunks() const { return phase == kAllocated && !is_left_over; }
@@ -133,6 +138,8 @@ class BlobStore {
   // Replaces the source's offers.
   void note_offers(Source source, const BlobOffers& offers);
   bool has_recent_offers(Source source) const;
+  // A neighbour is fetching it.
+  void note_wanted(const BlobId& id);
   // Keeps a blob for a publish on this node, from one call to the other.
   void hold(const BlobId& id);
   void release(const BlobId& id);
@@ -155,7 +162,7 @@ class BlobStore {
 
   // Deletes the first history to give way, which no lapsed blob is. False if there is none, or if
   // that is young. What gives way to other files is fetched again if a reader asks for it.
-  enum class Rival : uint8_t { kBlob, kOtherFiles };
+  enum class Rival : uint8_t { kOffer, kNamedBlob, kOtherFiles };
   bool evict_next(Rival rival);
   // Whether it is stored, and its readers have not had their time, which passes only while the node
   // runs. No lack of room deletes such a blob, since all disks may be running low together.
@@ -184,6 +191,8 @@ class BlobStore {
   bool can_vouch(Source source, const Blob& blob) const;
   // No blob of a later message has been evicted or given up.
   Seq floor(Source source) const;
+  // The orders since the start whose values this node has stopped waiting for, and never had.
+  uint64_t lost_count() const { return lost_count_; }
   // Goes up whenever a reader that waits for a blob may be able to go on.
   uint64_t version() const { return version_; }
   // Whether any blob has changed since clear_news().
@@ -208,10 +217,11 @@ class BlobStore {
   void update(Blobs::iterator blob);
   void remove_files(const BlobId& id, const Blob& blob);
   void forget_replaced_keys(Source source, Blob& blob) const;
-  void evict(BlobId id, Rival rival = Rival::kBlob);
-  void forget(BlobId id, Rival rival = Rival::kBlob);
+  void evict(BlobId id, Rival rival = Rival::kOffer);
+  void forget(BlobId id, Rival rival = Rival::kOffer);
   void lapse_offers();
   void trim_history();
+  bool is_kept_for_neighbour(const BlobId& id, const Blob& blob) const;
   void keep_to_limits();
   void save_floors(Source source);
   Seq seq_to_save(const BlobId& id, const Blob& blob) const;
@@ -232,6 +242,7 @@ class BlobStore {
   bool has_history_grown_ = false;  // since keep_to_limits()
   size_t notes_since_sweep_ = 0;
   uint64_t version_ = 0;
+  uint64_t lost_count_ = 0;
   Time now_;
   Time sweep_at_;
   Time cut_off_at_ = Time::min();  // the last sweep with unfinished files that heard no quorum

@@ -50,7 +50,7 @@ bool ChunkPicker::is_askable(ChunkNumber chunk, Port port, Time now) const {
   return asked == asked_.end() || (asked->second.port != port && now >= asked->second.again_at);
 }
 
-std::optional<ChunkNumber> ChunkPicker::pick(Port port, Time now) {
+std::optional<ChunkNumber> ChunkPicker::pick(Port port, Time now, Duration patience) {
   if (now >= age_at_) age(now);
   const Neighbour& neighbour = neighbours_[port.value];
   if (now < neighbour.ask_from) return std::nullopt;
@@ -72,7 +72,7 @@ std::optional<ChunkNumber> ChunkPicker::pick(Port port, Time now) {
       best = std::min(best, first_askable(stripe, std::min(best, overdue_[stripe])));
   }
   if (best == limit) return std::nullopt;
-  asked_[best] = {port, now + kChunkPatience};
+  asked_[best] = {port, now + patience};
   return best;
 }
 

@@ -21,8 +21,8 @@ class ChunkPicker {
   void set_marks(Port port, const Marks& marks);
   void set_has_all(Port port);
 
-  // The next chunk to ask this neighbour for, which then counts as asked.
-  std::optional<ChunkNumber> pick(Port port, Time now);
+  // The next chunk to ask this neighbour for, which is asked of no other for that long.
+  std::optional<ChunkNumber> pick(Port port, Time now, Duration patience = kChunkPatience);
   // A neighbour has sent the chunk. False if it is not needed. Otherwise tell finish_write().
   bool begin_write(ChunkNumber chunk);
   void finish_write(ChunkNumber chunk);

@@ -24,6 +24,9 @@ constexpr uint32_t kReleaseWindowChunks = 256;
 constexpr Duration kParentPatience = 50ms;
 // After this, a chunk that one neighbour has been asked for may be asked of another.
 constexpr Duration kChunkPatience = 250ms;
+constexpr Duration kMostChunkPatience = 4s;  // where most neighbours are as slow
+// A chunk that lies this far behind those of most neighbours counts half against its source's rate.
+constexpr uint32_t kChunksBehind = 32;
 // A child hears at once that its tree has advanced. The other neighbours hear this often.
 constexpr Duration kStatusInterval = 20ms;
 // A transfer asks all neighbours for their status this often, which mends any that was lost.

@@ -150,6 +150,8 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   if (const std::string lost = node.lost_messages(); !lost.empty()) {
     judgement.worsen(kWarning, lost);
   }
+  // The node is well again, so these do not take it out of service.
+  if (const std::string gaps = node.gaps(); !gaps.empty()) judgement.reason += "; " + gaps;
   if (const std::string missing = node.missing_state(); !missing.empty()) {
     judgement.worsen(kWarning, missing);
   }

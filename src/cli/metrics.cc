@@ -212,6 +212,8 @@ class NodeScrape : public Scrape {
     const Json& kept = status.at("kept");
     add("state_missing", "Sources of whose current state this node lacks a part.",
         std::count_if(kept.begin(), kept.end(), lacks_state));
+    add("large_values_lost_total", "Large orders whose values it never got.",
+        status.value("/large_values/lost"_json_pointer, 0.0));
     if (const Json pressure = status.value("back_pressure", Json()); !pressure.is_null()) {
       add_back_pressure(pressure);
     }

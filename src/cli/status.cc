@@ -52,6 +52,7 @@ void print_summary(const NodeStatus& node) {
              mebibytes(log, "scrubbed_bytes"), text(log, "scrub_passes"),
              text(log, "damaged_entries"), text(log, "damaged_segments"));
   if (const std::string lost = node.lost_messages(); !lost.empty()) fmt::print("  {}\n", lost);
+  if (const std::string gaps = node.gaps(); !gaps.empty()) fmt::print("  {}\n", gaps);
   for (const Json& finding : log.at("findings")) {
     fmt::print("  found: {}\n", printable(finding.get<std::string>()));
   }

@@ -56,6 +56,13 @@ std::string NodeStatus::lost_messages() const {
                      fmt::join(ranges, ", "));
 }
 
+std::string NodeStatus::gaps() const {
+  const auto skips = json.value("/log/skips"_json_pointer, uint64_t{0});
+  const auto values = json.value("/large_values/lost"_json_pointer, uint64_t{0});
+  if (skips == 0 && values == 0) return {};
+  return fmt::format("gaps since the start: {} in the log, {} of large values", skips, values);
+}
+
 std::string NodeStatus::missing_state() const {
   std::vector<std::string> sources;
   for (const Json& kept : json.at("kept")) {

@@ -28,6 +28,7 @@ struct NodeStatus {
   std::string time_left() const;
   // The same for a controller whose messages reach the torus seconds late.
   std::string crawl() const;
+  std::string gaps() const;        // that its readers may have met, and that nothing can mend
   std::string slow_nodes() const;  // those that a controller names before it waits for them
   std::string held_back() const;   // how a controller's publishers are, if they are
   std::string names(const Json& ids) const;  // as a hostlist

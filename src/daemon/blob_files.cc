@@ -230,15 +230,18 @@ blobs::FoundBlob BlobFiles::describe(const BlobId& id) const {
     if (seq != ~inverse) return found;
     found.seq = Seq(seq);
     found.is_young = aged != inverse;
+    if (aged <= uint64_t(blobs::kLeastRetention / 1s)) found.served = std::chrono::seconds(aged);
   }
   return found;
 }
 
 // The seq follows the last page of the table, and its inverse follows that, so that damage shows.
-// The inverse is repeated once the blob is no longer young.
-void BlobFiles::save_seq(const BlobId& id, Seq seq, bool is_young) const {
+// The inverse is repeated once the blob is no longer young. Until then that place says for how long
+// its readers have had it.
+void BlobFiles::save_seq(const BlobId& id, Seq seq, bool is_young,
+                         std::chrono::seconds served) const {
   Bytes record;
-  Writer{record}(seq.value, ~seq.value, is_young ? uint64_t{0} : ~seq.value);
+  Writer{record}(seq.value, ~seq.value, is_young ? uint64_t(served.count()) : ~seq.value);
   write_at(open_file(path(id, kTable), O_WRONLY), Layout(id.ref.size).table_bytes(), record);
 }
 

@@ -40,7 +40,7 @@ class BlobFiles {
   Result<> commit(const blobs::BlobId& id) const;
   void remove(const blobs::BlobId& id) const;
   void save_floors(Source source, blobs::Floors earlier, blobs::Floors floors) const;
-  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) const;
+  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young, std::chrono::seconds served) const;
   uint64_t measure_free() const;
   blobs::BlobDisk::Write verify(const blobs::BlobId& id) const;
   blobs::BlobDisk::Write write(const blobs::BlobId& id, blobs::ChunkNumber chunk,

@@ -192,9 +192,8 @@ void BlobWorkers::save_floors(Source source, blobs::Floors floors) {
                  floors] { shared->files.save_floors(source, earlier, floors); });
 }
 
-void BlobWorkers::save_seq(const BlobId& id, Seq seq, bool is_young) {
-  folder_->push(
-      [shared = shared_, id, seq, is_young] { shared->files.save_seq(id, seq, is_young); });
+void BlobWorkers::save_seq(const BlobId& id, Seq seq, bool is_young, std::chrono::seconds served) {
+  folder_->push([=, shared = shared_] { shared->files.save_seq(id, seq, is_young, served); });
 }
 
 void BlobWorkers::measure_free(Done<uint64_t> done) {

@@ -24,7 +24,8 @@ class BlobWorkers final : public blobs::BlobDisk {
   void commit(const blobs::BlobId& id, Done<Result<>> done) override;
   void remove(const blobs::BlobId& id) override;
   void save_floors(Source source, blobs::Floors floors) override;
-  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young) override;
+  void save_seq(const blobs::BlobId& id, Seq seq, bool is_young,
+                std::chrono::seconds served) override;
   void measure_free(Done<uint64_t> done) override;
   void flush() override;
   void verify(const blobs::BlobId& id, Done<Write> done) override;

@@ -304,8 +304,11 @@ Json describe_large_values(const Core& core) {
                                 "again, or go on without it by `toruscast skip-gap`"
                               : blob.refusal);
   }
-  return {
-      {"stored", stored}, {"lacking", lacking}, {"disk_bytes", disk_bytes}, {"problem", problem}};
+  return {{"stored", stored},
+          {"lacking", lacking},
+          {"lost", core.large_values().store().lost_count()},
+          {"disk_bytes", disk_bytes},
+          {"problem", problem}};
 }
 
 }  // namespace

@@ -163,7 +163,7 @@ struct LogHealth {
   uint64_t damaged_segments = 0;  // among those that are still kept
   uint64_t scrubbed_bytes = 0;
   uint64_t scrub_passes = 0;  // that are complete
-  uint64_t skips = 0;         // of entries that the neighbours no longer kept
+  uint64_t skips = 0;         // of entries that the neighbours no longer kept, also in holes
 };
 
 // The clock that gives `now` may be set between two runs, but must not jump while the log is open.

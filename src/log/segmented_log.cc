@@ -321,6 +321,7 @@ void SegmentedLog::give_up(Source source, Index from) {
   LoggedStream& stream = streams_[source];
   stream.give_up(from);
   if (!writer_) return;
+  ++skips_;
   if (std::ranges::count(stream.facts().skips, from, &Skip::to) == 0) return wake_readers(source);
   const Skip skip{from, std::ranges::find(stream.holes(), from, &Hole::from)->to};
   write(source, skip_record(source, skip));

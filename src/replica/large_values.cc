@@ -246,6 +246,16 @@ std::optional<Seq> LargeValues::first_fetching(Source source) const {
   return first;
 }
 
+std::multimap<Seq, blobs::BlobId> LargeValues::maybe_lacked() const {
+  std::multimap<Seq, blobs::BlobId> values;
+  for (const auto& [id, blob] : store_.blobs()) {
+    if (own_source_ && blob.known_seq > Seq() &&
+        (id.source == own_source_ || store_.is_young(blob)))
+      values.emplace(blob.known_seq, id);
+  }
+  return values;
+}
+
 // A stalled blob does not count, or a compromised controller could keep every node from being
 // ready.
 void LargeValues::add_to(Status& status, Time now) const {

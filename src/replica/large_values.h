@@ -50,6 +50,8 @@ class LargeValues final : public read::ValueSupply, private blobs::BlobHost {
   std::optional<Index> first_lacking(Source source) const;
   // The first message of the source whose blob this node is fetching, and its log still holds.
   std::optional<Seq> first_fetching(Source source) const;
+  // On a controller, by seq: the values of its own that it keeps, and the others' that are young.
+  std::multimap<Seq, blobs::BlobId> maybe_lacked() const;
   // A node that is fetching blobs which it has missed is catching up.
   void add_to(Status& status, Time now) const;
 

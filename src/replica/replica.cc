@@ -205,14 +205,21 @@ void Replica::start(Store& store, Links& links, Time now) {
   clerk_->fetched_value_bytes = [this] {
     return large_values_ ? large_values_->service().fetched_bytes() : 0;
   };
-  clerk_->set_retain_value_bytes(options_.blob_limits.retain_bytes, blobs::kMaxHistoryBlobs);
-  clerk_->set_history_bytes(log_->least_history_bytes());
+  clerk_->kept_values = [this] {
+    const uint64_t room =
+        large_values_ ? large_values_->service().allocator().half_bytes() : UINT64_MAX;
+    return rollcall::ValueBackstop::Share{std::min(options_.blob_limits.retain_bytes, room),
+                                          blobs::kMaxHistoryBlobs};
+  };
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);
   if (large_values_) {
     large_values_->start(*node_, *quorum_, now);
     router_->add(large_values_->service(), Router::Order::kAfterProtocol);
+    for (const auto& [seq, id] : large_values_->maybe_lacked())
+      clerk_->note_value(id.source, seq, id.ref.size);
   }
+  clerk_->set_history_bytes(log_->least_history_bytes());
   result_store_.start([this](Source source) { return log_->delivered(source); }, now);
   logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
   result_service_ =

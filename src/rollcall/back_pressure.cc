@@ -197,6 +197,7 @@ Time BackPressure::step(Time now, Seq committed) {
   // A node that takes just the declared rate lacks all of a burst, so the logs must hold that.
   const auto window = double(options_.window_bytes);
   site_rate_.limit_bursts(window, window * options_.own_part);
+  values_.note_fill(fill_, options_.window_bytes / 2);
   site_rate_.refill(passed, values_.pay(passed));
   overload_.step(now, passed, options_.own_part);
 

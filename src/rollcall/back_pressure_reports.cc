@@ -138,10 +138,10 @@ void BackPressure::update_backstops() {
     has_open_backstops_ |= node.decided >= last_admitted_;
     const double distrust = node.round == 0 ? (1 - kPartBeforeReport) * window_of(node) : 0;
     // After a restart under overload, many nodes are at their backstops and slow to report.
-    // Some nodes are always off, so those do not hold up a start for long.
+    // Some nodes are always off, so a minority gets more trust, and soon all of it.
     const double if_unheard = first_admitted_ > Seq(1) ? distrust : 0;
     const double binding = node.is_hidden && !node.lags ? kNever : backstop;
-    among_some.emplace_back(binding - (node.waited_s < kSilentPatienceS ? if_unheard : 0),
+    among_some.emplace_back(binding - (node.waited_s < kSilentPatienceS ? if_unheard / 2 : 0),
                             window_of(node));
     const double lead = std::max<double>(kMostLeadBytes, node.allowed_lag);
     among_many.emplace_back(binding == kNever
@@ -202,7 +202,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     if (node.is_gone) {
       values_.note_gone(id);
     } else {
-      values_.note_position(id, node.decided, was_gone || node.decided < had);
+      const uint64_t in_time =
+          options_.retain_age > 0s ? uint64_t(usual_window(node)) / controllers_ : UINT64_MAX;
+      values_.note_position(id, node.decided, was_gone || node.decided < had, in_time);
     }
   }
   const bool was_at_backstop = double(fill_) >= backstops_.savable;

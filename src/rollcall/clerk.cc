@@ -130,7 +130,7 @@ void Clerk::follow_smallest_logs(std::span<const std::optional<Position>> positi
     return sizes[settings_.fault_budget];
   };
   smallest_.log_size = smallest(&RetentionReport::log_size, kLeastHistoryBytes, history_bytes_);
-  smallest_.values_size = smallest(&RetentionReport::values_size, 0, kept_values_.bytes);
+  smallest_.values_size = smallest(&RetentionReport::values_size, 0, kept_values().bytes);
   fit_to_retention();
 }
 
@@ -140,7 +140,7 @@ void Clerk::fit_to_retention() {
   if (!back_pressure_) return;
   const uint64_t bytes = std::min(history_bytes_, RetentionReport::bytes_of(smallest_.log_size));
   const uint64_t value_bytes =
-      std::min(kept_values_.bytes, RetentionReport::bytes_of(smallest_.values_size));
+      std::min(kept_values().bytes, RetentionReport::bytes_of(smallest_.values_size));
   const size_t sources = std::ranges::count_if(settings_.controllers, &Controller::is_running);
   const uint64_t share = bytes / 2 / sources;
   // Each source is sure of an equal part of the room for values. And while a node fetches what it
@@ -148,7 +148,7 @@ void Clerk::fit_to_retention() {
   back_pressure_->set_value_share(
       {std::min(value_bytes / 2 / sources,
                 std::clamp(share, kLeastShareBytes, kMostValueShareBytes)),
-       kept_values_.count / 2 / sources});
+       kept_values().count / 2 / sources});
   back_pressure_->set_window(std::max(bytes / 2, kLeastShareBytes), bytes >= kLeastHistoryBytes);
 }
 
@@ -165,9 +165,14 @@ void Clerk::note_entry(const Entry& entry) {
   for (const StoredMessage& message : entry.messages()) {
     const Seq seq = std::exchange(next, next + 1);
     if (const std::optional<BlobRef> ref = BlobRef::decode(message.blob))
-      is_own ? back_pressure_->note_value(seq, ref->size)
-             : back_pressure_->note_other_value(ref->size);
+      note_value(entry.source(), seq, ref->size);
   }
+}
+
+void Clerk::note_value(Source source, Seq seq, uint64_t bytes) {
+  if (!own_) return;
+  source == own_->source ? back_pressure_->note_value(seq, bytes)
+                         : back_pressure_->note_other_value(bytes);
 }
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
@@ -254,7 +259,7 @@ PositionReport Clerk::own_position(Source caller, Question question, Round round
   if (question == kRetentionQuestion) {
     report.retention = {.used = uint16_t(std::min(gauge_.used(), 1.5) * RetentionReport::kWhole),
                         .log_size = RetentionReport::size_of(history_bytes_),
-                        .values_size = RetentionReport::size_of(kept_values_.bytes),
+                        .values_size = RetentionReport::size_of(kept_values().bytes),
                         .is_fetching = gauge_.is_fetching(caller),
                         .pace = RetentionReport::size_of(gauge_.bytes_per_s()),
                         .backlog = RetentionReport::size_of(gauge_.backlog_bytes())};

@@ -56,8 +56,8 @@ class Clerk final : public Service {
   // How much history this node's log is sure to have. Until this is called, it is taken to keep it
   // all.
   void set_history_bytes(uint64_t bytes);
-  // How many bytes of large values this node keeps, and how many values. Call it before the above.
-  void set_retain_value_bytes(uint64_t bytes, size_t count) { kept_values_ = {bytes, count}; }
+  // How many bytes of large values this node keeps, and how many values.
+  std::function<ValueBackstop::Share()> kept_values = [] { return ValueBackstop::Share(); };
 
   // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
   // about in every round, so what happens within half a minute is told together.
@@ -75,6 +75,10 @@ class Clerk final : public Service {
 
   // Call for each entry that this node decides.
   void note_entry(const Entry& entry);
+
+  // At a start, call for each large value that other nodes may still lack, in the order of the
+  // seqs.
+  void note_value(Source source, Seq seq, uint64_t bytes);
 
   // Null unless this node is a controller. The clerk calls the roll whenever this wants it.
   BackPressure* back_pressure() { return back_pressure_ ? &*back_pressure_ : nullptr; }
@@ -147,7 +151,6 @@ class Clerk final : public Service {
   RetentionGauge gauge_;
   Time look_at_streams_at_;
   uint64_t history_bytes_ = UINT64_MAX;
-  ValueBackstop::Share kept_values_;
 
   // For a controller.
   const Controller* own_ = nullptr;

@@ -25,6 +25,7 @@ void ValueBackstop::set_rates(Rates rates) {
 
 // The debt is at most a second and this one value, so a quiet sender does not pay for a storm.
 void ValueBackstop::note_value(Seq seq, uint64_t bytes) {
+  if (seq <= last_sent_) return;  // It has filled a hole in the log.
   positions_.resize(nodes_);
   // Without this mark, the bytes would be spread over the small messages since the last value.
   if (std::exchange(last_sent_, seq) + 1 < seq) sent_.add(seq - 1, 0);
@@ -41,28 +42,40 @@ void ValueBackstop::note_entries(size_t bytes) {
   entries_debt_ = std::min(entries_debt_, rates_.site_bytes_per_s) + double(bytes);
 }
 
+void ValueBackstop::note_fill(uint64_t fill, uint64_t most_growth) {
+  oldest_debt_ = std::min(oldest_debt_, own_debt_ + others_debt_);
+  if (oldest_debt_ <= 0) {
+    oldest_debt_ = own_debt_ + others_debt_;
+    oldest_debt_fill_ = fill;
+  }
+  are_values_overdue_ = !oldest_debt_fill_ || fill - *oldest_debt_fill_ > most_growth;
+}
+
 // Entries and values are each sure of half, and either may use what the other leaves.
 SharedRate::Times ValueBackstop::pay(Duration passed) {
   guarantee_.refill(passed);
   const double whole = rates_.site_bytes_per_s * double(passed / 1.0s);
   double budget = whole;
-  repay(entries_debt_, budget, whole / 2);
+  repay(entries_debt_, budget, are_values_overdue_ ? 0 : whole / 2);
   double own = repay(own_debt_, budget, budget * rates_.own_part);
   const double others = repay(others_debt_, budget, whole);
   own += repay(own_debt_, budget, whole);
   repay(entries_debt_, budget, whole);
+  oldest_debt_ -= own + others;
 
   const auto time_for = [&](double paid, double of) {
     return paid > 0 ? std::chrono::floor<Duration>(passed * std::min(paid / of, 0.5)) : Duration();
   };
+  if (are_values_overdue_) return {passed, passed};
   return {.all = time_for(own + others, whole), .own = time_for(own, whole * rates_.own_part)};
 }
 
-void ValueBackstop::note_position(NodeId node, Seq position, bool is_back) {
+void ValueBackstop::note_position(NodeId node, Seq position, bool is_back, uint64_t most_bytes) {
   if (positions_.empty()) return;
   Node& known = positions_[node.value];
   known.position = sent_.after(position);
-  const uint64_t lag_with_slack = bytes_after(position) + share_.bytes / 2;
+  const uint64_t lag_with_slack = bytes_after(position) + std::min(share_.bytes, most_bytes) / 2;
+  known.most_bytes = most_bytes;
   known.allowed_lag = is_back ? lag_with_slack : std::min(known.allowed_lag, lag_with_slack);
 }
 
@@ -74,7 +87,9 @@ std::vector<NodeId> ValueBackstop::laggards() const {
   std::vector<NodeId> nodes;
   for (NodeId id; id.value < positions_.size(); ++id) {
     const Node& node = positions_[id.value];
-    if (sent_.end() - node.position > std::max(share_.bytes, node.allowed_lag)) nodes.push_back(id);
+    if (sent_.end() - node.position >
+        std::max(std::min(share_.bytes, node.most_bytes), node.allowed_lag))
+      nodes.push_back(id);
   }
   return nodes;
 }

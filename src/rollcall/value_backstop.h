@@ -38,12 +38,15 @@ class ValueBackstop {
   // The entries of all controllers use the site's rate too.
   void note_entries(size_t bytes);
   // Lets the site's rate pay for what has been sent. Returns how much of the time has gone to
-  // values, and so is not left for entries. That is at most half.
+  // values, and so is not left for entries. That is at most half, unless the values are overdue.
   SharedRate::Times pay(Duration passed);
+  // A value goes when the logs trim its message. So those that the site's rate has not paid for are
+  // overdue once the fill has grown by this much since.
+  void note_fill(uint64_t fill, uint64_t most_growth);
 
   // The node has every value up to this seq. If it is back from an outage, it holds nothing back
-  // unless it loses yet more ground.
-  void note_position(NodeId node, Seq position, bool is_back);
+  // unless it loses yet more ground. `most_bytes` may lower its share.
+  void note_position(NodeId node, Seq position, bool is_back, uint64_t most_bytes = UINT64_MAX);
   void note_gone(NodeId node);
   // The bytes of the values after this seq, where a small one counts for its place in the share.
   uint64_t bytes_after(Seq position) const { return sent_.end() - sent_.after(position); }
@@ -54,10 +57,10 @@ class ValueBackstop {
   std::vector<NodeId> laggards() const;
 
  private:
-  // Both are offsets in `sent_`.
   struct Node {
-    uint64_t position = 0;
-    uint64_t allowed_lag = 0;  // if that is more than the share
+    uint64_t position = 0;     // an offset in `sent_`
+    uint64_t allowed_lag = 0;  // if that is more than its share
+    uint64_t most_bytes = UINT64_MAX;
   };
 
   const size_t nodes_;
@@ -71,6 +74,10 @@ class ValueBackstop {
   double own_debt_ = 0;
   double others_debt_ = 0;
   double entries_debt_ = 0;
+  // What is left of the values' debt as it was at that fill.
+  double oldest_debt_ = std::numeric_limits<double>::max();
+  std::optional<uint64_t> oldest_debt_fill_;  // none for what is owed at the start
+  bool are_values_overdue_ = false;
 };
 
 }  // namespace toruscast::rollcall

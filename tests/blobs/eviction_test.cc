@@ -102,6 +102,54 @@ TEST(KnownIssue, ValuesThatCameTogetherStayWithinTheLimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(torus[4].disk.used(), MiB), "disk.used()");
 }
 
+TEST(Eviction, SparesAValueThatANeighbourIsFetchingButNotForALiarsSake) {
+  Torus torus("3x3", {.retain_bytes = 3 * MiB});
+  const Value first(2 * MiB, 1);
+  const auto run_while_wanted = [&] {
+    for (int second = 0; second < 60; ++second, torus.run(1s))
+      torus[4].store->note_wanted(id_of(first));
+  };
+  std::array together{torus.upload(0, first), torus.upload(1, Value(2 * MiB, 2))};
+  for (auto& outgoing : together) {
+    torus.run(1s);
+    torus.log_message(outgoing->id);
+    outgoing.reset();
+  }
+  run_while_wanted();
+  EXPECT_TRUE(torus[4].holds(id_of(first)));
+  EXPECT_FALSE(torus[5].holds(id_of(first)));
+  for (const uint32_t seed : {3, 4}) ASSERT_EQ(torus.publish(0, Value(2 * MiB, seed)), "");
+  run_while_wanted();
+  EXPECT_FALSE(torus[4].holds(id_of(first)));
+}
+
+TEST(Eviction, ANodeCountsTheOrdersThatItNeverGot) {
+  Torus torus("3x3", {.retain_bytes = MiB});
+  torus.kill(4);
+  for (const uint32_t seed : {1, 2}) ASSERT_EQ(torus.publish(0, Value(MiB, seed)), "");
+  torus.run(1min);
+  torus.start(4);
+  torus.run(1min);
+  EXPECT_EQ(torus[4].store->lost_count(), 1u);
+  EXPECT_EQ(torus[5].store->lost_count(), 0u);
+}
+
+// A value needs its room before anybody knows whether its message will come.
+TEST(KnownIssue, AnAbandonedPublishEvictsNoOrder) {
+  Torus torus("3x3");
+  torus[4].disk.capacity = 5 * MiB;
+  torus[4].host.room.margin_bytes = 2 * MiB;
+  const Value order(2 * MiB, 1);
+  ASSERT_EQ(torus.publish(0, order), "");
+  torus.run(1min);
+  ASSERT_TRUE(torus[4].holds(id_of(order)));
+  auto abandoned = torus.upload(0, Value(2 * MiB, 2));
+  torus.run(5s);
+  abandoned.reset();
+  torus.run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus[4].holds(id_of(order))), "holds(id_of(order))");
+}
+
 TEST(Eviction, GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf) {
   Torus torus("3x3");
   const Value order(2 * MiB, 1), state(MiB, 2);

@@ -111,14 +111,14 @@ TEST_F(LapsedOffer, OutlastsTheRetentionOfAnEarlierOrderWithItsBytes) {
 }
 
 // See journal/bugs/dead-controllers-offer.md.
-TEST_F(LapsedOffer, KnownIssueOfAnotherValueThatNeedsItsRoom) {
+TEST_F(LapsedOffer, GivesWayToAnotherValueThatNeedsItsRoom) {
   offer_until(Blob::kStored);
   torus.run(1min);
   torus[4].disk.capacity = 14 * MiB;
   const auto other = torus.upload(1, Value(7 * MiB, 2));
   torus.run(10s);
-  EXPECT_TRUE(torus[4].holds(id));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus[4].holds(other->id)), "holds(other->id)");
+  EXPECT_TRUE(torus[4].holds(other->id));
+  EXPECT_TRUE(torus[5].holds(id)) << "it goes only where the room is needed";
 }
 
 // See journal/bugs/receipts-outlived-their-offer.md.

@@ -182,11 +182,10 @@ bool gets_the_next_order(bool restarts) {
   return torus.run(2 * kLeastRetention, [&] { return torus[4].holds(id_of(next)); });
 }
 
-// A start gives each young value all of its time anew. See journal/resuming-transfers.md.
-TEST(KnownIssue, ARestartOnAFullDiskCostsNoOrder) {
+// See journal/bugs/restart-renewed-a-values-time.md.
+TEST(MakingRoom, ARestartOnAFullDiskCostsNoOrder) {
   EXPECT_TRUE(gets_the_next_order(/*restarts=*/false));
-  const bool has_got_it = gets_the_next_order(/*restarts=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_got_it), "has_got_it");
+  EXPECT_TRUE(gets_the_next_order(/*restarts=*/true));
 }
 
 TEST(MakingRoom, AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder) {

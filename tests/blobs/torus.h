@@ -89,7 +89,7 @@ class Torus {
     Member& member = members[id];
     BlobStore& store = member.store.emplace(limits_, member.disk, member.host);
     for (const auto& [blob, files] : member.disk.files) {
-      if (files.is_committed) store.restore({blob, files.seq, 1h, files.is_young});
+      if (files.is_committed) store.restore({blob, files.seq, 1h, files.is_young, files.served});
       if (!files.is_committed) store.restore_unfinished(blob);
     }
     for (const auto& [source, floor] : member.disk.floors) store.restore_floors(source, floor);

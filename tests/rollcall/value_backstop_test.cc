@@ -44,6 +44,20 @@ TEST_F(Values, AFewNodesHoldThemToTheDeclaredRateAndLeaveHalfOfItToEntries) {
   EXPECT_EQ(most_taken_, 50ms);
 }
 
+TEST_F(Values, ThatTheLogsMayOvertakeGetTheWholeDeclaredRateUntilTheyArePaidFor) {
+  backstop_.note_fill(0, MiB);
+  backstop_.note_other_value(kValueBytes);
+  backstop_.note_fill(0, MiB);
+  backstop_.note_fill(MiB, MiB);
+  EXPECT_EQ(backstop_.pay(1s).all, 500ms);
+  for (int second = 1; second < 10; ++second) {
+    backstop_.note_fill(MiB + 1, MiB);
+    EXPECT_EQ(backstop_.pay(1s).all, 1s);
+  }
+  backstop_.note_fill(MiB + 1, MiB);
+  EXPECT_EQ(backstop_.pay(1s).all, 0s);
+}
+
 TEST_F(Values, MoreNodesHoldThemToTheGuaranteedRate) {
   send(kFew + 1);
   EXPECT_EQ(send(kFew + 1) + send(kFew + 1), 5);

@@ -210,8 +210,8 @@ class SixSlowNodes : public testing::Test {
       }
     }
   }
-  void offer_and_restart(const std::vector<Source>& sources) {
-    offer(4500ms);
+  void offer_and_restart(const std::vector<Source>& sources, Duration first = 4500ms) {
+    offer(first);
     for (const Source source : sources) world_.controller(source).kill();
     offer(500ms);
     for (const Source source : sources) world_.controller(source).start();
@@ -231,10 +231,21 @@ class SixSlowNodes : public testing::Test {
 
 TEST_F(SixSlowNodes, LoseNothingWhileTheControllersRestartInTurn) {
   slow_down(kSlowBytesPerS);
-  for (size_t turn = 0; turn < 5; ++turn) offer_and_restart({world_.sources()[turn % 3]});
+  const auto fetched = [&] {
+    return world_.network().wire_bytes().by_kind[Frame(Detour{}).index()];
+  };
+  const uint64_t before_the_load = fetched();
+  uint64_t between_restarts = 0;
+  for (size_t turn = 0; turn < 5; ++turn) {
+    offer(1500ms);
+    const uint64_t before = fetched();
+    offer(3s);
+    between_restarts += fetched() - before;
+    offer_and_restart({world_.sources()[turn % 3]}, /*first=*/0s);
+  }
   // The slow neighbours do not also fetch from their peers what they are pulling.
-  const auto& bytes = world_.network().wire_bytes().by_kind;
-  EXPECT_LT(bytes[Frame(Detour{}).index()], 25 * kSlowBytesPerS / 2);
+  EXPECT_LT(between_restarts, 15 * kSlowBytesPerS / 10);
+  EXPECT_LT(fetched() - before_the_load, 25 * kSlowBytesPerS / 2);
   expect_no_loss();
 }
 
@@ -276,6 +287,7 @@ TEST_F(TwoSlowerStill, NorWhenTheLoadMovesBetweenTheControllers) {
   expect_no_loss(kSlowBytesPerS / 2);
 }
 
+// These two take less than the declared rate, and could be liars. So the promise leaves them out.
 // See journal/overload-loses-nothing.md.
 TEST_F(TwoSlowerStill, KnownIssueOfThoseThatTakeLittleOverHalf) {
   slow_down_two_to(kSlowBytesPerS * 51 / 100);
@@ -336,6 +348,96 @@ TEST_F(NineControllers, ThatBeginToFloodTogetherOverrunNoLog) {
   slow_down(kSlowBytesPerS);
   offer(5s);
   expect_no_loss();
+}
+
+// The site declares the default rate. A rack is a sixteenth of the nodes, and the logs last about ten seconds.
+class Rack : public testing::Test {
+ protected:
+  static constexpr uint64_t kLoadBytesPerS = 1'000'000;
+  static constexpr std::array kRack{NodeId(42), NodeId(43), NodeId(46), NodeId(47)};
+
+  void offer(Duration duration, Duration gap = 50ms) {
+    for (; duration > 0s; duration -= gap, world_.run_for(gap)) {
+      if (world_.controller(kSource).publisher()->waiting() < 10)
+        world_.publish(kSource, kLoadBytesPerS / 20, false, Content::kPooled);
+    }
+  }
+  rollcall::BackPressure::Status status() {
+    return world_.controller(kSource).clerk().back_pressure()->status();
+  }
+  void set_rate(uint64_t bytes_per_s) {
+    for (const NodeId node : kRack) world_.network().set_receive_rate(node, bytes_per_s);
+  }
+  // Returns how long the outage has held the controller back.
+  Duration return_after(Duration absence, uint64_t bytes_per_s) {
+    offer(2s);
+    for (const NodeId node : kRack) world_.machine(node).lose_power();
+    offer(absence);
+    set_rate(bytes_per_s);
+    for (const NodeId node : kRack) world_.machine(node).start();
+    return status().held_back_for;
+  }
+  uint64_t skips() {
+    uint64_t count = 0;
+    for (const NodeId node : kRack) count += world_.machine(node).replica().log().health().skips;
+    return count;
+  }
+  void SetUp() override { ASSERT_TRUE(world_.settle(5s)); }
+
+  World world_{{.shape = *Shape::parse("4x4x4"),
+                .controllers = {NodeId(0)},
+                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 16 * MiB}},
+                .skip_gaps = true}};
+};
+
+TEST_F(Rack, ThatIsSlowIsNamedAndThenWaitedFor) {
+  set_rate(kLoadBytesPerS / 2);
+  for (int second = 0; second < 30 && status().slow.size() < kRack.size(); ++second) offer(1s);
+  EXPECT_THAT(status().slow, testing::IsSupersetOf(kRack));
+  EXPECT_EQ(status().held_back_for, 0s);
+  offer(35s);
+  EXPECT_GT(status().held_back_for, 0s);
+  EXPECT_EQ(skips(), 0u);
+  world_.repair();
+  EXPECT_TRUE(world_.settle(10s));
+  world_.run_for(10s);
+  EXPECT_THAT(status().slow, testing::IsEmpty());
+}
+
+TEST_F(Rack, ThatReturnsWithinRetentionHoldsNothingBack) {
+  const Duration for_the_outage = return_after(9s, 3 * kLoadBytesPerS);
+  EXPECT_LT(for_the_outage, 3s);
+  offer(15s);
+  EXPECT_EQ(status().held_back_for, for_the_outage);
+  EXPECT_EQ(skips(), 0u);
+}
+
+TEST_F(Rack, NorOneThatReturnsPastRetention) {
+  const Duration for_the_outage = return_after(20s, 3 * kLoadBytesPerS);
+  offer(20s);
+  EXPECT_LT(status().held_back_for - for_the_outage, 500ms);
+  EXPECT_TRUE(world_.settle(5s));
+}
+
+TEST_F(Rack, ThatReturnsPastRetentionAndIsSlowSoonStopsSkipping) {
+  return_after(20s, kLoadBytesPerS * 3 / 4);
+  offer(15s);
+  const uint64_t at_first = skips();
+  const Seq before = world_.ledger().last_seq(kSource);
+  offer(20s);
+  EXPECT_EQ(skips(), at_first);
+  EXPECT_GT(world_.ledger().last_seq(kSource) - before, 20 * 20 / 5u);
+}
+
+// At this load the logs last half a minute.
+TEST_F(Rack, ThatIsOffDoesNotHoldUpAControllerThatStarts) {
+  for (const NodeId node : kRack) world_.machine(node).lose_power();
+  offer(15s, 150ms);
+  EXPECT_EQ(status().held_back_for, 0s);
+  world_.controller(kSource).kill();
+  world_.controller(kSource).start();
+  offer(20s, 150ms);
+  EXPECT_EQ(status().held_back_for, 0s);
 }
 
 // Two of its neighbours keep little, and would never answer.
