@@ -29,7 +29,7 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 
 ## What each part is for
 
-- **A sixteenth still decides when the whole cluster counts as slow:** for the bound of 1 GiB, for the mark that makes nodes pull, and for entering the floor early. Otherwise a hiccup of one machine would give two liars a hold. Three nodes bring the floor in only once they hold the controller back.
+- **A sixteenth still decides when the whole cluster counts as slow:** for the bound of 1 GiB, for the mark that makes nodes pull, and for the floor. Otherwise one machine would give a liar a hold. Our first version brought the floor in once three nodes held the controller back. On 4,096 nodes that gave no gap, but the site took 220 to 370 messages a second beside a machine that took 1,000, and the one liar held it after the machine had recovered.
 - **The window is no longer capped at 1 GiB** for a minority, so a longer log buys a starved machine more time. The default allows 2.5 GiB.
 - **A node that skips keeps its place.** In one seed, two nodes were left behind, counted as returning after each skip, and so let a third fall.
 - **Under `retain_age_s` a node states its pace.** The controller's estimate came from jumps of a position, and gave windows of 20 to 33 MB for nodes that took 0.5 to 1 MB a second.
@@ -38,7 +38,7 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 
 ## What the waits cost
 
-- The site goes at the pace of its third slowest node, once that is 5/16 of the log behind. If that lasts 2 s, the floor halves the pace until the slowest have freed half of their windows.
+- The site goes at the pace of its third slowest node, once that is 5/16 of the log behind. The busiest controller makes most of that cut.
 - Three nodes that die now count as an outage. On simulated logs of 10 s, four of 64 cost one wait of 1.6 s, and their return none. On logs of half a minute neither their death nor a controller's restart beside them cost anything.
 - A report has 15 bytes in place of 8. A controller that sends nothing now calls the roll once in half a window of the others' traffic.
 - With `retain_age_s`, the first window is only what the guaranteed rates send in a quarter of that time.

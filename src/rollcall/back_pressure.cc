@@ -202,7 +202,7 @@ Time BackPressure::step(Time now, Seq committed) {
   overload_.step(now, passed, options_.own_part);
 
   is_blocked_ &= !has_room();
-  was_at_cluster_backstop_ = do_more_than_few_lag_ && double(fill_) >= backstops_.cluster;
+  was_at_cluster_backstop_ = is_cluster_lagging_ && double(fill_) >= backstops_.many;
   const bool awaits_call = (is_blocked_ || holds_value) && !is_in_round_ && !wants_round();
   return std::min(has_room() ? Time::max() : next_room(),
                   awaits_call ? next_round_at() : Time::max());

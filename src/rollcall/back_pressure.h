@@ -137,6 +137,7 @@ class BackPressure final : public AdmissionControl {
   // Fills, as of the last round.
   struct Backstops {
     double cluster = kNever;   // the lowest once the slowest few are passed over
+    double many = kNever;      // the same for a minority
     double slowest = kNever;   // the lowest of all; it binds above the site's rate
     double savable = kNever;   // the lowest of those not yet lost
     double overload = kNever;  // the same less some slack; it binds above the overload's floor
@@ -160,11 +161,10 @@ class BackPressure final : public AdmissionControl {
     // A liar may be on the only path of its reports, and delay them. So it counts as more than the
     // few only while it has itself said that it lags.
     bool is_hidden : 1 = false;
-    bool is_gone : 1 = false;   // it has no backstop
-    bool is_slow : 1 = false;   // it is halfway to its backstop, and not just catching up
-    bool was_slow : 1 = false;  // in this overload
-    uint8_t untold : 4 = 0;     // a bit for each GivenUp that take_given_up() has yet to tell
-    uint8_t told : 4 = 0;       // and for each that has come up since the node was last well
+    bool is_gone : 1 = false;  // it has no backstop
+    bool is_slow : 1 = false;  // it is halfway to its backstop, and not just catching up
+    uint8_t untold : 4 = 0;    // a bit for each GivenUp that take_given_up() has yet to tell
+    uint8_t told : 4 = 0;      // and for each that has come up since the node was last well
   };
 
   size_t few() const { return options_.fault_budget; }
@@ -224,8 +224,7 @@ class BackPressure final : public AdmissionControl {
   double cluster_window_ = 0;
   bool has_open_backstops_ = true;   // some node lacks nothing, so the next message fixes its own
   bool is_cluster_lagging_ = false;  // more than a minority lag
-  bool do_more_than_few_lag_ = false;
-  uint64_t cluster_total_ = 0;  // what all but the few had at the last round
+  uint64_t cluster_total_ = 0;       // what all but the few had at the last round
   bool has_given_up_ = false;
   bool has_slow_nodes_ = false;
 

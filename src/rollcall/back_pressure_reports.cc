@@ -157,8 +157,9 @@ void BackPressure::update_backstops() {
     }
     backstops_.slowest = std::min(backstops_.slowest, is_awaited ? backstop - distrust : backstop);
   }
-  std::tie(backstops_.cluster, cluster_window_) =
-      std::min(nth_lowest(among_some, few()), nth_lowest(among_many, minority()));
+  const std::pair of_many = nth_lowest(among_many, minority());
+  backstops_.many = of_many.first;
+  std::tie(backstops_.cluster, cluster_window_) = std::min(nth_lowest(among_some, few()), of_many);
   if (hidden_position_) {
     const Follower hidden{.decided = *hidden_position_, .round = last_round_};
     backstops_.slowest = std::min(backstops_.slowest, backstop_of(hidden));
@@ -222,11 +223,8 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
 void BackPressure::measure_cluster(bool was_at_backstop) {
   size_t lagging = 0;
   size_t far_behind = 0;
-  size_t slow_again = 0;
   std::vector<std::pair<Seq, float>> heard;
-  for (Follower& node : followers_) {
-    node.was_slow = overload_.is_in_force() && (node.was_slow || node.is_slow);
-    slow_again += node.was_slow && node.lags && !node.is_gone;
+  for (const Follower& node : followers_) {
     if (!node.is_gone) heard.emplace_back(node.decided, node.rate);
     lagging += !node.is_gone && node.lags;
     const bool is_behind =
@@ -237,7 +235,6 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
   has_slow_nodes_ = std::ranges::any_of(
       followers_, [](const Follower& node) { return node.is_slow && !node.is_gone; });
   is_cluster_lagging_ = lagging > minority();
-  do_more_than_few_lag_ = lagging > few();
   const Duration without_room_for = std::exchange(without_room_for_, {});
   held_back_gap_ = Duration::max();
   if (heard.size() <= few()) return;
@@ -253,7 +250,7 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
   if (const Round* earlier = find_round(last_round_ - 1)) {
     const Duration interval = rounds_.back().begun - earlier->begun;
     // Slow machines are common, so some that lag a little are no overload.
-    const bool is_full = far_behind > minority() || slow_again > few() ||
+    const bool is_full = far_behind > minority() ||
                          lagging * kLaggingMinority > followers_.size() ||
                          2 * without_room_for > interval;
     overload_.note_round(now_, {interval, taken, is_full, was_at_backstop});
@@ -333,7 +330,7 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
 // than the site's rate. Nor does its position move while it fetches large values side by side.
 float BackPressure::patience_s(const Follower& node) const {
   // A controller that has restarted cannot know whether an unheard node was lagging.
-  const bool may_lag = node.lags || (node.round == 0 && first_admitted_ > Seq(1));
+  const bool may_lag = node.lags || node.is_slow || (node.round == 0 && first_admitted_ > Seq(1));
   if (node.is_silent && !may_lag) return kSilentPatienceS;
   const Round* answered = find_round(node.round);
   if (!answered || seconds(rounds_.back().begun - answered->begun) >= kPatienceS) return kPatienceS;

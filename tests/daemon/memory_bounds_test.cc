@@ -19,9 +19,9 @@ size_t total_at(NodeId self, const LogLimits& log = Config().log) {
 
 // A change to any bound belongs in that document too.
 TEST(MemoryBounds, AddUpToWhatDocsMemorySays) {
-  EXPECT_NEAR(double(total_at(NodeId(2))) / MiB, 52.5, 0.05);  // a relay
-  EXPECT_NEAR(double(total_at(NodeId(1))) / MiB, 63.5, 0.05);  // a controller's neighbour
-  EXPECT_NEAR(double(total_at(NodeId(0))) / MiB, 63.0, 0.05);  // a controller
+  EXPECT_NEAR(double(total_at(NodeId(2))) / MiB, 52.6, 0.05);  // a relay
+  EXPECT_NEAR(double(total_at(NodeId(1))) / MiB, 63.6, 0.05);  // a controller's neighbour
+  EXPECT_NEAR(double(total_at(NodeId(0))) / MiB, 63.3, 0.05);  // a controller
 }
 
 TEST(MemoryBounds, FitTheDefaultMemoryBytesOnEveryNode) {

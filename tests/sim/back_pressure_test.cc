@@ -350,7 +350,8 @@ TEST_F(NineControllers, ThatBeginToFloodTogetherOverrunNoLog) {
   expect_no_loss();
 }
 
-// The site declares the default rate. A rack is a sixteenth of the nodes, and the logs last about ten seconds.
+// The site declares the default rate. A rack is a sixteenth of the nodes, and the logs last about
+// ten seconds.
 class Rack : public testing::Test {
  protected:
   static constexpr uint64_t kLoadBytesPerS = 1'000'000;
@@ -402,6 +403,33 @@ TEST_F(Rack, ThatIsSlowIsNamedAndThenWaitedFor) {
   EXPECT_TRUE(world_.settle(10s));
   world_.run_for(10s);
   EXPECT_THAT(status().slow, testing::IsEmpty());
+}
+
+// The liar says that it has half of what it has, and is always past its backstop.
+TEST_F(Rack, ThatIsSlowSetsThePaceAndGivesALiarNoHold) {
+  Machine& liar = world_.machine(NodeId(21));
+  liar.intercept({.on_send = [&liar](Port port, const Frame& frame) {
+    const auto* answer = std::get_if<RollAnswer>(&frame);
+    Bytes scratch;
+    if (answer) liar.inject(port, perjure(*answer, Seq(), scratch));
+    return !answer;
+  }});
+  const auto sent_and_taken_in = [&](Duration duration) {
+    const Seq sent = world_.ledger().last_seq(kSource);
+    const Seq taken = world_.machine(kRack[0]).delivered(kSource);
+    offer(duration);
+    return std::pair(world_.ledger().last_seq(kSource) - sent,
+                     world_.machine(kRack[0]).delivered(kSource) - taken);
+  };
+  set_rate(kLoadBytesPerS / 3);
+  offer(8s);
+  const auto [sent, taken] = sent_and_taken_in(10s);
+  EXPECT_GT(sent, taken * 8 / 10);
+  set_rate(10 * kLoadBytesPerS);
+  offer(2s);
+  const Duration until_recovered = status().held_back_for;
+  offer(10s);
+  EXPECT_EQ(status().held_back_for, until_recovered);
 }
 
 TEST_F(Rack, ThatReturnsWithinRetentionHoldsNothingBack) {
