@@ -15,7 +15,7 @@ The controller also inferred each node's danger from one seq of its own stream, 
 | 0.4.0's rule | 15 of 60 |
 | the third slowest binds, and nodes say what they have used | 3 of 60 |
 | and they say their pace, and keep their places after a skip | 10 of 120, all by large values |
-| and [the rules for large values](bugs/large-values-escaped-back-pressure.md) | RESULT |
+| and [the rules for large values](bugs/large-values-escaped-back-pressure.md) | 1 of 120 |
 
 ## The options
 
@@ -39,10 +39,10 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 ## What the waits cost
 
 - The site goes at the pace of its third slowest node, once that is 5/16 of the log behind. The busiest controller makes most of that cut.
-- Three nodes that die now count as an outage. On simulated logs of 10 s, four of 64 cost one wait of 1.6 s, and their return none. On logs of half a minute neither their death nor a controller's restart beside them cost anything.
+- Three nodes that die now count as an outage. On simulated logs of 10 s, four of 64 cost one wait of 1.2 s. Their return after 7 s cost none. It cost 0.3 s while their slack counted from the round of their first report, which was late. On logs of half a minute neither their death nor a controller's restart beside them cost anything.
 - A report has 15 bytes in place of 8. A controller that sends nothing now calls the roll once in half a window of the others' traffic.
 - With `retain_age_s`, the first window is only what the guaranteed rates send in a quarter of that time.
 
 ## What is left
 
-Two nodes below the declared rate can still lose messages, as [before](overload-loses-nothing.md#what-is-left), and so can any that takes less than the sum of the guaranteed rates. A liar on the only path of a slow node's reports can hide it, beside a plane that is off. No wait saves a node that slows down fourfold under `retain_age_s`, or a value that takes it longer than that age.
+Two nodes below the declared rate can still lose messages, as [before](overload-loses-nothing.md#what-is-left), and so can any that takes less than the sum of the guaranteed rates. A rack that returns past retention and is slower than the load skips until the controllers wait for it, and a controller does so only once its log has turned over since its own start. A liar on the only path of a slow node's reports can hide it, beside a plane that is off. No wait saves a node that slows down fourfold under `retain_age_s`, or a value that takes it longer than that age.

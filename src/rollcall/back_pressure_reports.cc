@@ -61,6 +61,8 @@ float clear_of_the_edge(float allowed_lag, float lag, float taken, float retaine
   if (lag > allowed_lag - least_room / 2) {
     const float danger = (lag - safe_lag) / (kEdgeOfRetention * retained - safe_lag);
     allowed_lag = std::max(allowed_lag, lag) - taken / 2 * std::clamp(danger, 0.0f, 1.0f);
+  } else if (lag > kEdgeOfRetention * retained) {
+    allowed_lag -= taken / 4;  // Skips keep the lag from growing, so it must be seen to shrink.
   }
   return std::max(safe_lag, allowed_lag);
 }
@@ -296,14 +298,17 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
   // A node that is back from an outage holds nothing back unless it loses yet more ground. Any kill
   // takes what was on its way to the disk. That earns no slack, which would add up.
   const bool is_back = node.is_gone || (earlier && before - position > kLogBacklogBytes);
-  const float with_slack = lag + float(usual_window(node)) / 2;
+  // Its first report is often a round late, and it has not lost what has been logged since.
+  const Round& counts_from = node.is_gone ? rounds_.back() : *round;
+  const float lag_by_then = lag + float(counts_from.fill - round->fill);
+  const float with_slack = lag_by_then + float(usual_window(node)) / 2;
   node.allowed_lag = is_back ? with_slack : std::min(node.allowed_lag, with_slack);
   const auto retained = float(round->fill - std::min(round->fill, fills_.after(round->trimmed)));
   if (round->trimmed >= first_admitted_)
-    node.allowed_lag =
-        clear_of_the_edge(node.allowed_lag, lag, node.is_gone ? 0 : taken, retained, window);
+    node.allowed_lag = clear_of_the_edge(node.allowed_lag, lag_by_then, node.is_gone ? 0 : taken,
+                                         retained, window);
   node.stated_backstop =
-      report.retention ? stated_backstop(node, *report.retention, *round) : kNever;
+      report.retention ? stated_backstop(node, *report.retention, counts_from) : kNever;
   const bool lacks_any = node.lags || (report.retention && report.retention->used > 0);
   node.is_slow = lacks_any && node.allowed_lag <= window &&
                  backstop_of(node) < double(round->fill) + usual_window(node) / 2;

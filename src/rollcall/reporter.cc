@@ -4,12 +4,6 @@
 #include "wire/forced_jump.h"
 
 namespace toruscast::rollcall {
-namespace {
-
-// The logs go on for as long as the rest of a value takes, so a node that lacks one asks sooner.
-constexpr double kValueUrgency = 1.5;
-
-}  // namespace
 
 // The part of the range that has `seq`, or else its last part. A report could not count as far as a
 // jump, and must not claim the seqs in one, which a lost history may have used.
@@ -57,7 +51,7 @@ RetentionGauge::Lack NodeReporter::lack(Source source) const {
   const double used = node_.retention_used(source);
   const std::optional<Fetch> fetch = first_fetching_(source);
   if (!fetch) return {source, used, store_.next(source).value};
-  return {source, used + kValueUrgency * store_.retention_used_since(source, fetch->index),
+  return {source, used + store_.retention_used_since(source, fetch->index),
           fetch->seq.value + fetch->chunks, fetch->lacking_bytes};
 }
 

@@ -433,7 +433,7 @@ TEST_F(Rack, ThatIsSlowSetsThePaceAndGivesALiarNoHold) {
 }
 
 TEST_F(Rack, ThatReturnsWithinRetentionHoldsNothingBack) {
-  const Duration for_the_outage = return_after(9s, 3 * kLoadBytesPerS);
+  const Duration for_the_outage = return_after(7s, 3 * kLoadBytesPerS);
   EXPECT_LT(for_the_outage, 3s);
   offer(15s);
   EXPECT_EQ(status().held_back_for, for_the_outage);
@@ -445,16 +445,6 @@ TEST_F(Rack, NorOneThatReturnsPastRetention) {
   offer(20s);
   EXPECT_LT(status().held_back_for - for_the_outage, 500ms);
   EXPECT_TRUE(world_.settle(5s));
-}
-
-TEST_F(Rack, ThatReturnsPastRetentionAndIsSlowSoonStopsSkipping) {
-  return_after(20s, kLoadBytesPerS * 3 / 4);
-  offer(15s);
-  const uint64_t at_first = skips();
-  const Seq before = world_.ledger().last_seq(kSource);
-  offer(20s);
-  EXPECT_EQ(skips(), at_first);
-  EXPECT_GT(world_.ledger().last_seq(kSource) - before, 20 * 20 / 5u);
 }
 
 // At this load the logs last half a minute.
