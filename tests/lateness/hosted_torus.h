@@ -13,12 +13,12 @@ class HostedTorus {
  public:
   static constexpr int kCoresPerHost = 4;
   static constexpr Duration kResolution = 5ms;
-  static constexpr size_t kMessageBytes = 1200;
 
   struct Options {
     std::string shape = "12x6x4";
     std::vector<uint32_t> controllers{0, 41, 102, 127, 165, 214, 236, 283};
     int messages_per_s = 240;
+    int64_t message_bytes = 1200;
     uint64_t seed = 1;
   };
 
@@ -113,7 +113,7 @@ class HostedTorus {
     // Each source stands for its share of 40, so its frames and bytes cost that much more. A calm
     // node then takes about 0.08 core.
     const auto sources = static_cast<int64_t>(options_.controllers.size());
-    const CpuCosts costs{.step = 200us, .frame = 64'000ns / sources, .kib = 400'000ns / sources};
+    const CpuCosts costs{.step = 200us, .frame = 64'000ns / sources, .kib = Duration(480ms) / sources / options_.message_bytes};
     WorldOptions options{.shape = *Shape::parse(options_.shape),
                          .seed = options_.seed,
                          .network = {.notice = 100ms},
@@ -133,7 +133,7 @@ class HostedTorus {
     for (size_t i = 0; i < sources.size(); ++i) {
       if (random_.below(1s / kResolution * sources.size()) >= size_t(options_.messages_per_s))
         continue;
-      world.publish(sources[i], kMessageBytes, /*with_publish_id=*/false, Content::kPooled);
+      world.publish(sources[i], options_.message_bytes, /*with_publish_id=*/false, Content::kPooled);
       due_[i].push_back(world.clock().now());
     }
   }
