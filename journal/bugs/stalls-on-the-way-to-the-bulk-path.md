@@ -16,8 +16,8 @@
 | beside two dead nodes | 238 to 682 | 701 to 759 |
 | beside two slow liars | 396 to 869 | 652 to 993 |
 
-We did not measure the two parts one by one.
+The first part is the gain. Without the second, sixteen seeds had the same rates within their spread, so it rests on one trace. The nodes still take the path over about 250 ms, and one of sixteen other seeds misses the storm test's nine tenths by 1%.
 
-**Test.** `FallingBehindInAStorm.NoNodeWaitsForATick`.
+**Tests.** `FallingBehindInAStorm.NoNodeWaitsForATick`, and `VoteStride.AlsoSuitsAChildThatMayBeLevelAndHasNotSaidSo`.
 
-**Cost.** A few more windows after the change of path, and more votes from one parent while a child is up to 64 entries behind.
+**Cost.** A few more windows after the change of path, and more votes from one parent while a child is up to 64 entries behind. A simulated starved host took up to 2% more CPU for that.

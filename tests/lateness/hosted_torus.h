@@ -113,7 +113,9 @@ class HostedTorus {
     // Each source stands for its share of 40, so its frames and bytes cost that much more. A calm
     // node then takes about 0.08 core.
     const auto sources = static_cast<int64_t>(options_.controllers.size());
-    const CpuCosts costs{.step = 200us, .frame = 64'000ns / sources, .kib = Duration(480ms) / sources / options_.message_bytes};
+    const CpuCosts costs{.step = 200us,
+                         .frame = 64'000ns / sources,
+                         .kib = Duration(480ms) / sources / options_.message_bytes};
     WorldOptions options{.shape = *Shape::parse(options_.shape),
                          .seed = options_.seed,
                          .network = {.notice = 100ms},
@@ -133,7 +135,8 @@ class HostedTorus {
     for (size_t i = 0; i < sources.size(); ++i) {
       if (random_.below(1s / kResolution * sources.size()) >= size_t(options_.messages_per_s))
         continue;
-      world.publish(sources[i], options_.message_bytes, /*with_publish_id=*/false, Content::kPooled);
+      world.publish(sources[i], options_.message_bytes, /*with_publish_id=*/false,
+                    Content::kPooled);
       due_[i].push_back(world.clock().now());
     }
   }

@@ -57,6 +57,22 @@ TEST_F(MachineOutage, NodesThatLoseThreeTreesWaitLessThanTwiceAsLongAsUsual) {
   EXPECT_LT(longest_wait(10, 100ms), 2 * calm);
 }
 
+// Each invented copy opens the spares in vain, long before the true entry exists.
+TEST_F(MachineOutage, ALiarCannotTeachTheNodesToWaitLonger) {
+  const Duration calm = longest_wait(70, 100ms);
+  const NodeId liar = world.neighbours(NodeId(0))[1];
+  for (int round = 0; round < 2; ++round) {
+    const EntryPtr last = world.controller(kSource).store().newest(kSource);
+    const EntryPtr invented = world.sign(kSource, last, last->header().incarnation, "invented");
+    for (Port port : world.ports()) world.machine(liar).inject_copy(port, *invented);
+    world.run_for(500ms);
+    longest_wait(1, 100ms);
+  }
+  ASSERT_GT(world.ledger().spare_copies(), 0u);
+  take_out(world, block, Absence::kPaused);
+  EXPECT_LT(longest_wait(10, 100ms), 3 * calm);
+}
+
 // The node is far behind, so it takes few votes. Each supplier falls silent after three entries.
 TEST(ChangeOfSupplier, KeepsTheEntriesThatAwaitTheirVote) {
   World world(
