@@ -33,6 +33,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [one-chain-walk](one-chain-walk.md) | One walk of the hash chain | Stands. |
 | [bulk-path](bulk-path.md) | Votes from six trees, and bytes from one neighbour | Stands. |
 | [two-stalls](two-stalls.md) | A timeout that outlasted its cause, and a controller that waited for itself after a skip | Record. |
+| [spares-opened-in-vain](spares-opened-in-vain.md) | One backoff for all sources, and what else lateness costs | Stands. |
 
 ### Entries and signatures (`src/wire`)
 
@@ -62,6 +63,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [one-command-for-a-stalled-restart](one-command-for-a-stalled-restart.md) | How an operator's consent reaches five nodes | Stands. |
 | [publish-ids](publish-ids.md) | How a retry is recognised after retention has taken the first try | Stands. |
 | [reused-publish-ids](reused-publish-ids.md) | Telling a retry from another message, without hashing it on every node | Stands. |
+| [ids-as-long-as-the-log](ids-as-long-as-the-log.md) | Knowing an id for as long as the log keeps it | Stands. |
 
 ### The quorum and readiness (`src/quorum`, `src/node`)
 
@@ -78,6 +80,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [restarts-and-the-quorum](restarts-and-the-quorum.md) | A controller asks the sentinels at every start | Stands. |
 | [unsettled-entries](unsettled-entries.md) | What has not settled is neither skipped nor trimmed | Stands. |
 | [lateness-causes-no-work](lateness-causes-no-work.md) | Lateness causes no work elsewhere | Stands. |
+| [statements-on-demand](statements-on-demand.md) | Prompt statements go only where somebody waits | Stands. |
 
 ### Overload and attacks (`src/broadcast`, `src/rollcall`)
 
@@ -103,6 +106,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [attacks](attacks.md) | What two hostile nodes can cost the others | Record. |
 | [work-budgets](work-budgets.md) | A bounded share of a turn for each neighbour, and a flood of each kind of frame | Stands. |
 | [long-steps-under-floods](long-steps-under-floods.md) | Hashing the state with each entry, one malformed proposal on a connection, and the state's files a few at a time | Stands. |
+| [three-cannot-be-lying](three-cannot-be-lying.md) | Why publishers wait for the third slowest node, and what that costs | Stands. |
 
 ### The log (`src/log`)
 
@@ -144,6 +148,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [costs-in-proportion](costs-in-proportion.md) | Two costs that grew too fast | Stands. |
 | [data-path-bounds](data-path-bounds.md) | Where time and CPU go at peak, and the most that each redesign could gain | Record. |
 | [rules-without-io](rules-without-io.md) | The rules for clients leave the daemon, and the seeds send large values, read keys and run `apply` | Stands. |
+| [cold-caches](cold-caches.md) | Prefetching a turn's memory, and what the build could gain | Stands. |
 
 ### State and large values (`src/state`, `src/standby`, `src/blobs`)
 
@@ -158,6 +163,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [large-values](large-values.md) | The bytes travel beside the log, and ahead of their message | Stands. |
 | [confirming-large-values](confirming-large-values.md) | When a large value counts as on a quorum | Stands. |
 | [resuming-transfers](resuming-transfers.md) | A restart keeps the pieces of a large value | Stands. |
+| [cheaper-state](cheaper-state.md) | Stamps that are checked on demand, and values that are saved in packs | Stands. |
 
 ### The manifest, revocations and upgrades (`src/manifest`, `src/reconfig`, `src/site`)
 
@@ -259,6 +265,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [failing-machines](failing-machines.md) | Machines that fail at the peak | Stands. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The main job and the interfaces, before and after the fixes to 0.2.0 | Record. |
 | [past-results](past-results.md) | The published results of earlier commits | Record. |
+| [the-lab-plays-a-site](the-lab-plays-a-site.md) | State, readers and the check of the tables in the lab | Stands. |
 
 ## Bugs
 
@@ -266,31 +273,29 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 
 ### Open, wholly or in part
 
+- [abandoned-publish-evicted-orders](bugs/abandoned-publish-evicted-orders.md): An abandoned publish evicted old large orders from a small disk
 - [apply-orders-beside-state](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [dead-controllers-offer](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
+- [cancelled-job-left-its-order](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind
 - [default-rates](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
+- [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation
 - [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [full-disk-cost-waiting-orders](bugs/full-disk-cost-waiting-orders.md): A disk that was full for 15 s cost the large orders that waited in `apply`
-- [job-ran-on-the-table-before-its-own](bugs/job-ran-on-the-table-before-its-own.md): A job ran on the table before its own
 - [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` hands nothing over beside a daemon of 0.3.0
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
-- [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
 - [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off takes an approved value out of force (open)
 - [liar-hides-a-corrupting-cable](bugs/liar-hides-a-corrupting-cable.md): A liar nearby hides a corrupting cable from `torus` and `check`
 - [lock-beside-a-reimaged-neighbour](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [lost-ranks-let-an-older-value-back](bugs/lost-ranks-let-an-older-value-back.md): Lost ranks can let an older approved value back (open)
+- [part-of-an-approved-transaction](bugs/part-of-an-approved-transaction.md): Part of an approved transaction can be published alone (open)
 - [passed-descriptors](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready
 - [promise-strands-acknowledged-messages](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [promise-that-few-have](bugs/promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
-- [refused-and-delivered](bugs/refused-and-delivered.md): A publish was *refused*, and was delivered
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
 - [restart-among-rival-locks](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
-- [retired-apply-is-expected-back](bugs/retired-apply-is-expected-back.md): A retired `apply` is expected back after a restart
 - [rival-queued-revocations](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [slow-links-half-used](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
@@ -304,9 +309,9 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 
 ### Fixed as far as any rule can
 
+- [retired-apply-is-expected-back](bugs/retired-apply-is-expected-back.md): A retired `apply` was expected back after a restart
 What is left of these is among [the limits](../docs/limits.md#what-no-node-can-know).
 
-- [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation
 - [node-among-faults-falls-past-retention](bugs/node-among-faults-falls-past-retention.md): A connected node among three faults falls past retention
 - [orders-repeated-after-a-restore](bugs/orders-repeated-after-a-restore.md): An order ran again after a crash, or after a restore that nobody can see
 - [went-back-to-a-withheld-value](bugs/went-back-to-a-withheld-value.md): A canary went back to a value that a revocation had withheld
@@ -398,8 +403,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [restarted-controller-outran-a-slow-node](bugs/restarted-controller-outran-a-slow-node.md): A controller's restart pushed a slow node past retention
 - [saved-up-site-rate-passed-retention](bugs/saved-up-site-rate-passed-retention.md): A saved-up second of the declared rate was more than the logs kept
 - [slow-disk-given-up](bugs/slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
+- [slow-machine-was-left-behind](bugs/slow-machine-was-left-behind.md): A slow machine was left behind, and nobody waited
 - [slow-node-named-only-at-times](bugs/slow-node-named-only-at-times.md): A controller that was held back at times named nobody
 - [slow-node-uneven-lag](bugs/slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
+- [stalls-on-the-way-to-the-bulk-path](bugs/stalls-on-the-way-to-the-bulk-path.md): Nodes stalled for a tick or two on their way onto the bulk path
+- [timer-fired-early](bugs/timer-fired-early.md): A timer was given a time in the future
 - [very-slow-links-wasted](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 
 ### Fixed: the quorum and readiness
@@ -537,6 +545,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [nul-in-a-json-line](bugs/nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
 - [octal-options](bugs/octal-options.md): `get --source 010` gave the value of controller 8
 - [one-pipe-for-two-keys](bugs/one-pipe-for-two-keys.md): `txn` gave a key an empty value if one pipe was named for two keys
+- [outage-hid-healthy-nodes](bugs/outage-hid-healthy-nodes.md): An outage hid healthy nodes from `publish --wait` and `torus`
 - [publish-timeout](bugs/publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [replaced-liar-still-named](bugs/replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
 - [republished-key](bugs/republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
@@ -562,7 +571,9 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [fetched-ids-not-saved](bugs/fetched-ids-not-saved.md): Publish ids that were fetched quickly were not saved
 - [id-from-a-recovering-controller](bugs/id-from-a-recovering-controller.md): A `ReconnectingPublisher` never sent its message after a reimage
 - [ids-of-a-new-controller](bugs/ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [late-retry-of-a-plain-id](bugs/late-retry-of-a-plain-id.md): A late retry with a plain id was delivered twice
 - [readded-controller-forgot-older-ids](bugs/readded-controller-forgot-older-ids.md): A controller that was removed and added again sent an old retry twice
+- [refused-and-delivered](bugs/refused-and-delivered.md): A publish was *refused*, and was delivered
 - [removed-controller-loses-its-ids](bugs/removed-controller-loses-its-ids.md): A removed controller lost its publish ids
 - [resent-message-overtaken](bugs/resent-message-overtaken.md): A `ReconnectingPublisher` let a key end on its older value
 - [retried-condition-was-unknown-for-good](bugs/retried-condition-was-unknown-for-good.md): The retry of a condition was unknown for good
@@ -578,6 +589,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [applied-failed-without-a-quorum](bugs/applied-failed-without-a-quorum.md): `--wait applied` failed although the order had run on all its targets
 - [applied-key-answered-for-its-transaction](bugs/applied-key-answered-for-its-transaction.md): `applied --key` gave another key's failure
 - [apply-arguments](bugs/apply-arguments.md): `apply` ran its program with other arguments than it was given
+- [apply-asked-one-controller-at-a-time](bugs/apply-asked-one-controller-at-a-time.md): `apply` fell ever further behind beside many controllers
 - [apply-counter-fell](bugs/apply-counter-fell.md): A counter of commands fell when a program left
 - [apply-cursor-rot](bugs/apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
 - [apply-expired](bugs/apply-expired.md): `apply` handed over an order that had expired while its node was paused
@@ -614,6 +626,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [invented-state](bugs/invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
 - [job-failed-after-a-risky-takeover](bugs/job-failed-after-a-risky-takeover.md): A job failed after `take-over --accept-risk`, although its table was installed
 - [job-killed-its-guard](bugs/job-killed-its-guard.md): A job that killed its own session stopped `apply`
+- [job-ran-on-the-table-before-its-own](bugs/job-ran-on-the-table-before-its-own.md): A job ran on the table before its own
 - [job-signalled-applys-group](bugs/job-signalled-applys-group.md): One job's `kill 0` had every job launched again without end
 - [long-jobs-result-dropped-at-once](bugs/long-jobs-result-dropped-at-once.md): A long job's result was dropped as it arrived
 - [lost-value-of-another-key-stopped-apply](bugs/lost-value-of-another-key-stopped-apply.md): The lost value of an order for another key stopped `apply --key`
@@ -654,11 +667,12 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 ### Fixed: large values
 
-- [abandoned-publish-evicted-orders](bugs/abandoned-publish-evicted-orders.md): An abandoned publish evicted old large orders from a small disk
 - [backlog-of-large-orders-stopped-jobs](bugs/backlog-of-large-orders-stopped-jobs.md): A backlog of large orders stopped all jobs
 - [copy-discarded-a-mended-value](bugs/copy-discarded-a-mended-value.md): A takeover could discard a large value that had just been mended
 - [count-limit-evicted-anothers-order](bugs/count-limit-evicted-anothers-order.md): One controller's many small values evicted another's only large order
 - [damaged-large-values-were-confirmed](bugs/damaged-large-values-were-confirmed.md): Damaged copies of a large value were confirmed and served, and never mended
+- [dead-controllers-offer](bugs/dead-controllers-offer.md): A dead controller's offer kept its room for ever
+- [full-disk-cost-waiting-orders](bugs/full-disk-cost-waiting-orders.md): A disk that was full for 15 s cost the large orders that waited in `apply`
 - [id-ages-during-an-upload](bugs/id-ages-during-an-upload.md): An id aged while its large value was on its way
 - [killed-controller-kept-its-value](bugs/killed-controller-kept-its-value.md): A controller that was killed as it began to send a value kept the file
 - [large-order-through-dev-stdin](bugs/large-order-through-dev-stdin.md): A program that opened `/dev/stdin` failed every large order
@@ -666,6 +680,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [large-publish-refused-under-load](bugs/large-publish-refused-under-load.md): A large publish was refused while its neighbours only waited for room
 - [large-state-counted-twice](bugs/large-state-counted-twice.md): Large state that fitted its limit was refused
 - [large-value-skipped-after-a-reimage](bugs/large-value-skipped-after-a-reimage.md): A subscriber passed over a large value that its reimaged node was about to fetch
+- [large-values-escaped-back-pressure](bugs/large-values-escaped-back-pressure.md): Large values escaped back-pressure in six ways
 - [log-shrank-too-little-for-a-value](bugs/log-shrank-too-little-for-a-value.md): A log that had filled its disk shrank just too little for a large value
 - [low-disks-deleted-a-new-large-order](bugs/low-disks-deleted-a-new-large-order.md): Disks that ran low together deleted a new large order everywhere
 - [missed-orders-waited-behind-new-ones](bugs/missed-orders-waited-behind-new-ones.md): A node that was paused within retention lost large orders
@@ -684,6 +699,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [reimaged-controller-got-large-state-evicted](bugs/reimaged-controller-got-large-state-evicted.md): A publish to a reimaged controller got an acknowledged large value deleted on every node
 - [restart-beside-a-large-value-saved-no-state](bugs/restart-beside-a-large-value-saved-no-state.md): A node that restarted beside a large value saved no more state
 - [restart-evicted-the-newest-large-order](bugs/restart-evicted-the-newest-large-order.md): After a restart, nodes evicted the newest large order and kept older ones
+- [restart-renewed-a-values-time](bugs/restart-renewed-a-values-time.md): A restart on a full disk cost a large order
 - [retry-acknowledged-beside-a-gap](bugs/retry-acknowledged-beside-a-gap.md): A retried large order was acknowledged, though some nodes had a gap for it
 - [retry-and-restart-deleted-a-large-order](bugs/retry-and-restart-deleted-a-large-order.md): A retry and a restart deleted a large order everywhere
 - [retry-took-the-room-of-its-first-try](bugs/retry-took-the-room-of-its-first-try.md): The retry of a large order took the room of its first try
@@ -830,7 +846,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 ### Fixed: the package and the examples
 
-- [cancelled-job-left-its-order](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind
 - [example-units-started-a-stopped-daemon](bugs/example-units-started-a-stopped-daemon.md): The example units started a daemon that had been stopped
 - [half-a-routing-table](bugs/half-a-routing-table.md): Half of a routing table stayed in force
 - [postinst-with-existing-group](bugs/postinst-with-existing-group.md): The package did not install where its group existed
