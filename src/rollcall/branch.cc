@@ -73,6 +73,7 @@ bool Branch::hear(Port port, const RollAnswer& answer) {
 }
 
 Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report) {
+  waits_for_room_ = false;
   if (stage_ == Accept::kResting && called_ && now >= next_round_at_) {
     begin(now, own_report(*called_, seq_));
   }
@@ -81,7 +82,8 @@ Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& ow
     stage_ = Accept::kAnswering;
   }
   if (stage_ == Accept::kAnswering) {
-    if (parent_ && has_port(up, *parent_) && !answer()) return Time::max();  // until it drains
+    waits_for_room_ = parent_ && has_port(up, *parent_) && !answer();
+    if (waits_for_room_) return Time::max();
     stage_ = Accept::kResting;
   }
 
@@ -110,7 +112,11 @@ Time Branch::collect(Ports up) {
   for (Stretch& child : children_) {
     if (child.answered || !has_port(up, child.port)) continue;
     give_up_at = std::max(give_up_at, begun_ + patience_ * (child.height + 2));
-    if (child.called || !links_.has_room(child.port)) continue;
+    if (child.called) continue;
+    if (!links_.has_room(child.port)) {
+      waits_for_room_ = true;
+      continue;
+    }
     links_.send(
         child.port,
         RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms), {seq_}});

@@ -48,6 +48,10 @@ class Branch {
   Time step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report);
 
   bool is_busy() const { return called_ || stage_ != Accept::kResting; }
+  // Whether it has a frame for a link that had no room at the last step. Otherwise it needs the
+  // next step only after a call, an answer or a change of the links, or at the time that step()
+  // gave.
+  bool waits_for_room() const { return waits_for_room_; }
   // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
   ByteSpan reports() const { return reports_; }
   // The least time between two rounds.
@@ -81,6 +85,7 @@ class Branch {
   Seq seq_;  // that the latest call names
   Duration patience_ = kLeastPatience;
   Accept stage_ = Accept::kResting;
+  bool waits_for_room_ = false;
   Time begun_ = Time::min();
   Time paid_until_ = Time::min();     // The rounds so far have used up the rate until then.
   Time next_round_at_ = Time::min();  // for the call that waits

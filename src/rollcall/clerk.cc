@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
 #include "rollcall/position_tag.h"
 #include "torus/shortest_paths.h"
 
@@ -64,7 +65,7 @@ void Clerk::adopt() {
   const Controller* own = settings_.own_controller();
   if (own && !own->is_running()) own = nullptr;
   if (own_ && (own != own_ || own->restarted_at != own_since_)) {
-    std::erase_if(calls_, [this](const auto& each) { return each.first.first == own_->source; });
+    std::erase_if(calls_, [this](const auto& each) { return each.key.first == own_->source; });
     back_pressure_.reset();
     own_ = nullptr;
   }
@@ -175,9 +176,15 @@ void Clerk::note_value(Source source, Seq seq, uint64_t bytes) {
                          : back_pressure_->note_other_value(bytes);
 }
 
-void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
+void Clerk::link_up(Port port) { set_up(up_ | 1 << port.value); }
 
-void Clerk::link_down(Port port) { up_ &= ~(1 << port.value); }
+void Clerk::link_down(Port port) { set_up(up_ & ~(1 << port.value)); }
+
+void Clerk::set_up(Ports up) {
+  up_ = up;
+  stirred_ = true;
+  for (Place& place : calls_) place.wake_at = Time::min();
+}
 
 bool Clerk::receive(Port port, ByteSpan bytes) {
   stirred_ = true;
@@ -185,34 +192,41 @@ bool Clerk::receive(Port port, ByteSpan bytes) {
 }
 
 bool Clerk::take(Port port, const RollCall& call) {
-  const auto controller =
-      std::ranges::find(settings_.controllers, call.source, &Controller::source);
-  if (controller == settings_.controllers.end()) return true;  // it may be being added
+  const Controller* controller = settings_.controller(call.source);
+  if (!controller) return true;  // it may be being added
   if (controller->node == settings_.self) return false;
   if (call.question > kRetentionQuestion) return false;
-  Calls& calls = calls_of(*controller, call.question);
+  Place& place = place_of(*controller, call.question);
+  Calls& calls = *place.calls;
+  prefetch(calls);
   branch(calls, calls.routes.in[port.value])
       .call(call.round, call.patience_ms * 1ms, call.seq.value);
-  calls.wake_at = Time::min();
+  place.wake_at = Time::min();
   return true;
 }
 
 bool Clerk::take(Port port, const RollAnswer& answer) {
-  const auto calls = calls_.find({answer.source, answer.question});
-  if (calls == calls_.end()) return true;
-  auto& branch = calls->second.branches[calls->second.routes.out[port.value].value];
+  Place* place = find_place(answer.source, answer.question);
+  if (!place) return true;
+  place->wake_at = Time::min();
+  prefetch(*place->calls);
+  auto& branch = place->calls->branches[place->calls->routes.out[port.value].value];
   return !branch || branch->hear(port, answer);
 }
 
-Clerk::Calls& Clerk::calls_of(const Controller& controller, Question question) {
-  const auto [place, is_new] = calls_.try_emplace({controller.source, question});
-  Calls& calls = place->second;
-  if (is_new) {
-    calls.controller = &controller;
-    calls.question = question;
-    calls.routes = routes_at(settings_.shape, controller.node, settings_.self);
-  }
-  return calls;
+Clerk::Place* Clerk::find_place(Source source, Question question) {
+  const std::pair key(source, question);
+  const auto place = std::ranges::lower_bound(calls_, key, {}, &Place::key);
+  return place != calls_.end() && place->key == key ? &*place : nullptr;
+}
+
+Clerk::Place& Clerk::place_of(const Controller& controller, Question question) {
+  if (Place* known = find_place(controller.source, question)) return *known;
+  const std::pair key(controller.source, question);
+  const Routes routes = routes_at(settings_.shape, controller.node, settings_.self);
+  return *calls_.insert(
+      std::ranges::lower_bound(calls_, key, {}, &Place::key),
+      {.key = key, .calls = std::make_unique<Calls>(Calls{&controller, question, routes})});
 }
 
 Branch& Clerk::branch(Calls& calls, Tree tree) {
@@ -229,7 +243,7 @@ Time Clerk::step(Time now) {
   if (stirred_ || now >= wake_at_) {
     stirred_ = false;
     wake_at_ = Time::max();
-    for (auto& [key, calls] : calls_) step_calls(calls, now);
+    for (Place& place : calls_) step_calls(place, now);
   }
   if (!own_) return std::max(wake_at_, now);
 
@@ -295,8 +309,9 @@ Time Clerk::tell_given_up(Time now) {
   return Time::max();
 }
 
-void Clerk::step_calls(Calls& calls, Time now) {
-  if (calls.is_busy || now >= calls.wake_at) {
+void Clerk::step_calls(Place& place, Time now) {
+  if (place.waits_for_room || now >= place.wake_at) {
+    Calls& calls = *place.calls;
     const std::function<Bytes(Round, Seq)> own_report = [&](Round round, Seq seq) {
       Bytes encoded;
       if (calls.question != kHealthQuestion) {
@@ -313,16 +328,17 @@ void Clerk::step_calls(Calls& calls, Time now) {
       }
       return encoded;
     };
-    calls.wake_at = Time::max();
-    calls.is_busy = false;
+    place.wake_at = Time::max();
+    calls.is_busy = place.waits_for_room = false;
     for (std::optional<Branch>& branch : calls.branches) {
       if (!branch) continue;
-      calls.wake_at = std::min(calls.wake_at, branch->step(now, up_, own_report));
+      place.wake_at = std::min(place.wake_at, branch->step(now, up_, own_report));
       calls.is_busy |= branch->is_busy();
+      place.waits_for_room |= branch->waits_for_room();
     }
   }
-  stirred_ |= calls.is_busy;
-  wake_at_ = std::min(wake_at_, calls.wake_at);
+  stirred_ |= place.waits_for_room;
+  wake_at_ = std::min(wake_at_, place.wake_at);
 }
 
 // If it is too early, there will be a step when it no longer is.
@@ -332,15 +348,16 @@ bool Clerk::try_to_begin(Rounds& rounds, Question question, Time now) {
     wake_at_ = std::min(wake_at_, rounds.next_at);
     return false;
   }
-  rounds.calls = &calls_of(*own_, question);
+  Place& place = place_of(*own_, question);
+  rounds.calls = place.calls.get();
   ++rounds.begun;
   rounds.begun_at = now;
   for (Tree tree; tree.value < settings_.shape.links(); ++tree) {
     branch(*rounds.calls, tree).call(rounds.begun, rounds.patience, rounds.seq);
     rounds.next_at = now + branch(*rounds.calls, tree).interval() + kSlack;
   }
-  rounds.calls->wake_at = Time::min();
-  step_calls(*rounds.calls, now);
+  place.wake_at = Time::min();
+  step_calls(place, now);
   if (!rounds.calls->is_busy) wake_at_ = now;  // there was nobody to wait for
   return true;
 }

@@ -103,8 +103,14 @@ class Clerk final : public Service {
     Question question;
     Routes routes;
     std::array<std::optional<Branch>, kMaxLinks> branches;  // by tree
+    bool is_busy = false;
+  };
+  // It lets a step pass over the calls that are not due without touching them.
+  struct Place {
+    std::pair<Source, Question> key;
     Time wake_at = Time::min();
-    bool is_busy = false;  // it may be waiting for a link, so it is stepped every time
+    bool waits_for_room = false;  // on a link, and so it is stepped every time
+    std::unique_ptr<Calls> calls;
   };
 
   // The rounds of this node's own calls with one question. They do not overlap.
@@ -119,11 +125,13 @@ class Clerk final : public Service {
   };
 
   void begin_calling(double own_part);
-  Calls& calls_of(const Controller& controller, Question question);
+  Place* find_place(Source source, Question question);
+  Place& place_of(const Controller& controller, Question question);
+  void set_up(Ports up);
   Branch& branch(Calls& calls, Tree tree);
   bool take(Port port, const RollCall& call);
   bool take(Port port, const RollAnswer& answer);
-  void step_calls(Calls& calls, Time now);
+  void step_calls(Place& place, Time now);
   bool try_to_begin(Rounds& rounds, Question question, Time now);
   Question pressure_question() const;
   PositionReport own_position(Source caller, Question question, Round round, Seq position);
@@ -144,7 +152,7 @@ class Clerk final : public Service {
   Links& links_;
   Reporter& reporter_;
   Ports up_ = 0;
-  std::map<std::pair<Source, Question>, Calls> calls_;
+  std::vector<Place> calls_;  // by key
   Time wake_at_ = Time::max();
   bool stirred_ = false;
   LowWatermark watermark_;
