@@ -37,4 +37,5 @@ Twelve microseconds are 4% of a core at 3,000 messages a second. Messages withou
 ## What is left
 
 - Ids that were already too old for release 0.4.0 at the upgrade are not read from the log again.
+- A host that becomes the controller while it runs begins with the latest 65,536 ids. One that becomes so at a start, as by seeding, reads its whole log.
 - A controller that restarts once more while it fills the hole of a leap takes that hole for damage, and does not wait for it.

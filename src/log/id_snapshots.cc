@@ -147,6 +147,10 @@ std::vector<std::string> IdSnapshots::load(Disk& disk) {
         tracked.only_in_memory = true;
       }
     }
+    // The records may be those that this disk has kept as the controller's neighbour.
+    const auto is_saved = [](const auto& each) { return each.second.saved_size > 0; };
+    if (history.first() > 1 && std::ranges::none_of(history.fingerprints().tables(), is_saved))
+      tracked.ids_in_file = 0;
     for (const std::string& name :
          tracked.archive->load(disk, names.value_or(std::vector<std::string>()))) {
       findings.push_back(fmt::format("The file {} is damaged.", name));

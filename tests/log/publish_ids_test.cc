@@ -223,6 +223,16 @@ TEST_F(OlderPublishIdsTest, AreTakenFromTheRecordsOfAReleaseThatSavedNoFingerpri
   expect_all_recognised();
 }
 
+TEST_F(OlderPublishIdsTest, AreReadFromTheWholeLogOfANeighbourThatBecomesTheController) {
+  options.limits = {.segment_bytes = 256 * KiB, .retain_bytes = 0, .scanned_bytes = 256 * KiB};
+  options.own_source.reset();
+  reopen();
+  append(150, 1000);
+  options.own_source = kNear;
+  reopen();
+  expect_all_recognised();
+}
+
 TEST_F(OlderPublishIdsTest, ADamagedFileIsReportedAndHoldsUpNoPublish) {
   append(120, 1000);
   disk.flip_bit("publish-ids-1.older-0", 8 * 100);
