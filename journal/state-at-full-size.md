@@ -86,3 +86,8 @@ A further run of 15 s only sampled statuses, and has no verdict, since we ended 
 - **State still added 0.020 core,** where one machine with tmpfs had shown 0.010. Every machine read 22 to 34 MB/s back and wrote 30 to 45 more, to save values. The profiles also had the tables' search trees on top, since their caches are cold.
 - **That difference decides the tail.** As orders, machines that had lost 4.9 cores kept up on 0.063 core a node. As state, one that had lost 5 fell 3 s behind.
 - **A slow machine now costs time, and it cost too much.** In the last column one machine lost 5.9 cores and took about 1,000 messages a second, but all publishers were held to 220 to 370 for half a minute. In the column before it, the liar alone held the busiest controller's backlog to 1,200 a second.
+
+## The questions for the second hire
+
+4. With flatter tables and gentler waits for a slow machine, does the site's traffic hold for a minute, and what does state add now?
+5. Do packs and the new waits survive failing machines, and a power cut of all?
