@@ -260,6 +260,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [starved-machines](starved-machines.md) | 1,024 nodes on 32 machines | Record. |
 | [peak-on-4096-nodes](peak-on-4096-nodes.md) | The peak on 4,096 nodes | Record. |
 | [holding-the-peak](holding-the-peak.md) | Holding the peak on 4,096 nodes | Record. |
+| [runs-of-0.4](runs-of-0.4.md) | The runs of release 0.4.0 on 4,096 nodes, with plain orders | Record. |
 | [runs-of-616cdb1](runs-of-616cdb1.md) | The runs on 4,096 nodes before the data path was rebuilt | Record. |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes at full size, and what stands in the way | Record. |
 | [failing-machines](failing-machines.md) | Machines that fail at the peak | Stands. |

@@ -91,3 +91,48 @@ A further run of 15 s only sampled statuses, and has no verdict, since we ended 
 
 4. With flatter tables and gentler waits for a slow machine, does the site's traffic hold for a minute, and what does state add now?
 5. Do packs and the new waits survive failing machines, and a power cut of all?
+
+## Where the time goes at 5f818381
+
+Each column is one run on one further set of machines, of which 18 to 37 lost a core or more. The limit is still the floor's 40 ms to half of the machines, which was not measured again.
+
+| typical / slowest 1%, ms | [as orders](../bench/fleet/reports/site-peak-orders.json) | [as state](../bench/fleet/reports/site-peak-1.json) | [with failing machines](../bench/fleet/reports/site-failures.json) | [with a power cut of all](../bench/fleet/reports/site-blackout.json) |
+| --- | --: | --: | --: | --: |
+| acknowledged | 100.0% | 100.0% | 100.0% | 53.1% |
+| wrong; missing; nodes with gaps | 0; 0; 0 | 0; 0; 0 | 0; 0; 32 | 0; 0; 0 |
+| on the first node's disk | 64.4 / 242 | 70.4 / 877 | 76.7 / 16,904 | 82.6 / 1,240 |
+| half of the machines had finished | 184 / 406 | 203 / 1,068 | 211 / 17,074 | 217 / 1,410 |
+| 90% had | 228 / 504 | 274 / 1,134 | 272 / 17,244 | 291 / 1,526 |
+| the last had | 645 / 4,975 | 6,442 / 10,487 | 3,213 / 17,944 | 3,181 / 8,944 |
+| the publisher had its answer | 249 / 480 | 277 / 1,290 | 294 / 17,074 | 302 / 1,669 |
+| the median machine's p99 | 357 | 1,090 | 17,074 | 1,382 |
+| machines whose typical wait was over 1 s | 0 | 1 | 0 | 0 |
+| nodes that left `ready` | 131 | 421 | 458 | 493 |
+| cores a node; MiB | 0.0847; 40.4 | 0.0996; 56.7 | 0.0975; 63.3 | 0.102; 52.7 |
+| millions of statements checked; signatures; copies on spares | 4.7; 1.19; 8.06 | 10.7; 2.77; 11.9 | 9.86; 4.47; 18.2 | 5.15; 1.49; 17.1 |
+| a node and second: statements checked; files made | 16; 0 | 28.2; 1.9 | 27.4; 1.7 | 36.1; 2.2 |
+| `get` had its answer |  | 11.5 / 326 | 10.9 / 331 | 11.3 / 460 |
+| `get` answered; refused | 0; 0 | 34,592; 155 | 34,708; 122 | 15,536; 78 |
+| `apply` started an order | 186 / 7,534 | 426 / 25,235 | 462 / 18,277 | 717 / 15,680 |
+| `apply` started on a value | 186 / 8,397 | 575 / 19,948 | 621 / 17,804 | 890 / 14,269 |
+| the quickest 90% of the machines: cores for nodes; lab; kernel and the rest; stolen; idle | 2.71; 0.27; 1.12; 0.68; 3.22 | 3.19; 0.26; 1.06; 0.56; 2.92 | 3.08; 0.25; 1.04; 0.59; 3.04 | 3.23; 0.29; 1.03; 0.39; 3.06 |
+| the quickest 90% of the machines: a node runs; waits for a core, % | 8.47; 11.5 | 9.96; 15 | 9.62; 14.1 | 10.1; 20.7 |
+| the quickest 90% of the machines: MB/s received; written; read back | 12.1; 201; 0.09 | 11.8; 253; 41.2 | 11.1; 226; 40.6 | 13.8; 296; 44.8 |
+| the quickest 90% of the machines: writes a second; ms a write | 5,318; 0.73 | 4,092; 0.94 | 4,258; 0.9 | 2,683; 0.93 |
+| the slowest machine: cores for nodes; lab; kernel and the rest; stolen; idle | 2.69; 0.29; 0.12; 4.01; 0.89 | 3.06; 0.22; 0.92; 0.56; 3.23 | 3.5; 0.3; 0.5; 2.68; 1.02 | 3.31; 0.33; 0.11; 3.48; 0.77 |
+| the slowest machine: a node runs; waits for a core, % | 8.42; 46.7 | 9.55; 22.5 | 10.9; 51.7 | 10.3; 62.7 |
+| the slowest machine: MB/s received; written; read back | 12.5; 195; 0.45 | 16.8; 234; 32.4 | 11.6; 221; 39.4 | 20.2; 313; 32 |
+| the slowest machine: writes a second; ms a write | 1,152; 6.1 | 1,603; 9.58 | 1,360; 3.84 | 993; 5.91 |
+| why the last was last | It lost 4 cores. | Its disk stalled for 0.5 s at a time. | It was slower, and lost 2.7 cores. | It lost 3.5 cores, and started late. |
+
+The nodes with gaps are those whose disks were emptied. These machines' cores were slower than the trial's: the same orders took 0.085 core in place of 0.075, with nothing between the commits that should cost so much.
+
+## What stands in the way
+
+The typical message takes five times the limit to reach half of the machines.
+
+- **Up to the 90%, nodes mostly wait for one another's turns,** beside three idle cores of eight. Of the 203 ms, 70 pass before the first disk, and a hop takes 6 to 7. [Turns of 5 ms](spending-idle-cores.md) gained 44 ms for a sixth more CPU, and lengthened the tail.
+- **State adds 0.015 core, or 18%,** where the aim was 10%. The profile is flat, and has the allocator and the tables' search trees on top. [A build that is optimised by a profile](cold-caches.md) would take 11% off the whole.
+- **State adds 50 MB/s of writes and 40 of reads to a machine's disk,** which 32 nodes share. That made slow disks the tail, where starved cores had been.
+- **The median machine's p99 follows the slowest controller's machine, and any wait of the publishers.** Those waited for 20 s in all, summed over 40 controllers. We did not separate the two causes.
+- **A machine that returns empty held the publishers for up to 17 s,** although it took over twice the load.

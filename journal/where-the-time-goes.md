@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+This page has the runs with plain orders, up to release 0.4.0. [A later page](state-at-full-size.md) has those with state.
+
 ## The questions, written before the hires
 
 A run on 32 cores holds at most a few hundred nodes, and has neither a network nor machines that lose their cores. So these need 128 machines.
