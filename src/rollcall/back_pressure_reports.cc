@@ -280,6 +280,10 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
   const bool has_advanced =
       decided > node.decided || (report.retention && report.retention->is_fetching);
   const bool is_moving = has_advanced && earlier && !node.is_silent;
+  // A node is given up for a moment at each skip. That is no absence, or it would never be waited
+  // for.
+  const bool was_away =
+      node.is_gone && !(earlier && !node.is_silent && node.decided < round->trimmed);
   node.decided = decided;
   node.round = round_number;
   node.pace = report.retention ? std::max<uint8_t>(report.retention->pace, 1) : 0;
@@ -297,16 +301,16 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
 
   // A node that is back from an outage holds nothing back unless it loses yet more ground. Any kill
   // takes what was on its way to the disk. That earns no slack, which would add up.
-  const bool is_back = node.is_gone || (earlier && before - position > kLogBacklogBytes);
+  const bool is_back = was_away || (earlier && before - position > kLogBacklogBytes);
   // Its first report is often a round late, and it has not lost what has been logged since.
-  const Round& counts_from = node.is_gone ? rounds_.back() : *round;
+  const Round& counts_from = was_away ? rounds_.back() : *round;
   const float lag_by_then = lag + float(counts_from.fill - round->fill);
   const float with_slack = lag_by_then + float(usual_window(node)) / 2;
   node.allowed_lag = is_back ? with_slack : std::min(node.allowed_lag, with_slack);
   const auto retained = float(round->fill - std::min(round->fill, fills_.after(round->trimmed)));
   if (round->trimmed >= first_admitted_)
-    node.allowed_lag = clear_of_the_edge(node.allowed_lag, lag_by_then, node.is_gone ? 0 : taken,
-                                         retained, window);
+    node.allowed_lag =
+        clear_of_the_edge(node.allowed_lag, lag_by_then, was_away ? 0 : taken, retained, window);
   node.stated_backstop =
       report.retention ? stated_backstop(node, *report.retention, counts_from) : kNever;
   const bool lacks_any = node.lags || (report.retention && report.retention->used > 0);

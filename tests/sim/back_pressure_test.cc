@@ -447,6 +447,16 @@ TEST_F(Rack, NorOneThatReturnsPastRetention) {
   EXPECT_TRUE(world_.settle(5s));
 }
 
+TEST_F(Rack, ThatReturnsPastRetentionAndIsSlowSoonStopsSkipping) {
+  return_after(20s, kLoadBytesPerS * 3 / 4);
+  offer(15s);
+  const uint64_t at_first = skips();
+  const Seq before = world_.ledger().last_seq(kSource);
+  offer(20s);
+  EXPECT_EQ(skips(), at_first);
+  EXPECT_GT(world_.ledger().last_seq(kSource) - before, 20 * 20 / 5u);
+}
+
 // At this load the logs last half a minute.
 TEST_F(Rack, ThatIsOffDoesNotHoldUpAControllerThatStarts) {
   for (const NodeId node : kRack) world_.machine(node).lose_power();
