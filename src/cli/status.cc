@@ -42,6 +42,10 @@ void print_summary(const NodeStatus& node) {
              mebibytes(status, "tally_bytes"));
   fmt::print("  keeps at least {} of history, whatever the controllers send\n",
              roughly(log.at("least_retention_ms")));
+  if (log.value("protected_share_bytes", uint64_t{0}) > 0) {
+    fmt::print("  and ten minutes of each controller that has sent under {} in them\n",
+               mebibytes(log, "protected_share_bytes"));
+  }
   if (log.at("limited_by_disk") == true) fmt::print("  but {}\n", kLimitedByDisk);
   if (const std::string missing = node.missing_state(); !missing.empty())
     fmt::print("  {}\n", missing);

@@ -393,6 +393,7 @@ std::string status_json(const Core& core, Time now) {
                          {"disk_hangs", status.disk_hangs()},
                          {"committed_bytes", core.log().committed_bytes()},
                          {"least_retention_ms", core.log().least_retention().count()},
+                         {"protected_share_bytes", core.log().protected_share_bytes()},
                          {"has_holes", core.log().has_holes()},
                          {"damaged_entries", health.damaged_entries},
                          {"damaged_segments", health.damaged_segments},

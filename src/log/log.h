@@ -246,6 +246,8 @@ class Log : public Store {
   virtual void set_cap(uint64_t bytes) = 0;
   // For how long it is sure to keep an entry, given the sources' rates and the disk's room.
   virtual std::chrono::milliseconds least_retention() const = 0;
+  // How much of each source's last ten minutes it keeps, whatever the others send. It may be 0.
+  virtual uint64_t protected_share_bytes() const = 0;
   // How much history the limits on bytes and on entries are sure to leave, if each entry is counted
   // with kMostEntryPaddingBytes. The disk's room, which a chore measures, may lower it.
   virtual uint64_t least_history_bytes() const = 0;

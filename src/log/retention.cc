@@ -28,6 +28,9 @@ constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxSegmentEntries;
 // they may all be written again in each pass through it.
 constexpr double kUnsettledPart = 5.0 / 16;
 constexpr uint64_t kMaxUnsettledShareBytes = 64 * MiB;
+// In a flood, one part in this many of the log may be written again in each pass through it.
+constexpr uint64_t kProtectedPartOfLog = 4;
+constexpr uint64_t kLeastProtectedShareBytes = 16 * MiB;
 
 static_assert(kMostEntryPaddingBytes == 3 * kBlockBytes);
 
@@ -215,6 +218,11 @@ uint64_t Retention::lacked_share_bytes(size_t sources) const {
   if (sure_bytes() <= 0) return 0;
   return std::min(kMaxUnsettledShareBytes,
                   least_history_bytes() / 2 / std::max<size_t>(1, sources));
+}
+
+uint64_t Retention::protected_share_bytes(size_t sources) const {
+  const uint64_t share = target_bytes_ / kProtectedPartOfLog / std::max<size_t>(1, sources);
+  return share >= kLeastProtectedShareBytes ? share : 0;
 }
 
 Retention::Usage Retention::usage(const Segments& segments) const {

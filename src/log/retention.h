@@ -73,6 +73,8 @@ class Retention {
   uint64_t unsettled_share_bytes(size_t sources) const;
   // The same for entries that a neighbour lacks.
   uint64_t lacked_share_bytes(size_t sources) const;
+  // And for recent ones, or 0 if the log is too short for that to be worth its writes.
+  uint64_t protected_share_bytes(size_t sources) const;
   bool expired(const Segment& segment, WallTime now) const { return expired(segment.written, now); }
   bool expired(WallTime written, WallTime now) const;
 

@@ -3,8 +3,8 @@
 // hold entries that are younger than the least retention time. Those are written again before it
 // goes, and so are entries that are not settled, since one stream that is stuck must neither lose
 // them to the others' traffic nor hold up the trimming of all. For the same reason, so are entries
-// that a connected neighbour still lacks. See "Retention" in
-// docs/reference/log-format.md.
+// that a connected neighbour still lacks, and the recent ones of a source that sends little. See
+// "Retention" in docs/reference/log-format.md.
 #include <ranges>
 
 #include "log/segmented_log.h"
@@ -31,6 +31,10 @@ std::chrono::milliseconds SegmentedLog::least_retention() const {
   return retention_.least_time(total);
 }
 
+uint64_t SegmentedLog::protected_share_bytes() const {
+  return retention_.protected_share_bytes(options_.rates.size());
+}
+
 // Plans to rewrite the young and the unsettled entries of the segments that the next roll should
 // trim. Returns how many of the `surplus` ones can go now: one that still has such entries stays
 // until that roll.
@@ -41,6 +45,7 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
   has_urgent_rewrites_ = false;
   rewritten_bytes_ = appended_in_rewrite_ = 0;
   const std::chrono::milliseconds least_time = least_retention();
+  protected_.mark(now);
 
   size_t going = surplus;
   const size_t next_surplus = dispensable(retention_.next_surplus(segments_, now));
@@ -48,12 +53,15 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
     const Segment& segment = segments_[i];
     if (segment.number >= rewriting_since_ || retention_.expired(segment, now)) continue;
     const bool may_have_young = least_time > 0ms && now - segment.written < least_time;
+    const uint64_t share =
+        now - segment.written < ProtectedHistory::kTime ? protected_share_bytes() : 0;
     for (const auto& [source, rate] : options_.rates) {
       const EntryIndex& held = stream(source).held();
       const std::vector<RunOutline> runs = held.runs_in(segment.number);
       if (runs.empty()) continue;
       const Index young =
-          may_have_young ? first_young(source, rate, least_time, runs) : runs.back().end();
+          std::min(may_have_young ? first_young(source, rate, least_time, runs) : runs.back().end(),
+                   protected_.first(source, share).value_or(runs.back().end()));
       const Index promised = std::min(young, first_in_share(source, runs));
       const Index lacked = first_for_neighbours(source, runs);
       for (const RunOutline& run : runs) {

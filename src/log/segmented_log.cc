@@ -244,6 +244,8 @@ void SegmentedLog::append(EntryPtr entry) {
   INVARIANT(entry->index() == to.next());
   note_ids(*entry);
   appended_in_rewrite_ += entry->bytes().size();
+  protected_.note_entry(entry->source(), entry->index(),
+                        entry->bytes().size() + kRecordOverheadBytes);
   const Location location = write_decided(entry);
   to.hold(EntryLabel::of(*entry), location);
   newest_bytes_ += EntryCache::cost(*entry);

@@ -7,6 +7,7 @@
 #include "log/commit_caching.h"
 #include "log/entry_cache.h"
 #include "log/id_snapshots.h"
+#include "log/protected_history.h"
 #include "log/recovery.h"
 #include "log/retention.h"
 #include "log/scrubber.h"
@@ -114,6 +115,7 @@ class SegmentedLog final : public Log {
   void set_cap(uint64_t bytes) override;
   void set_sources(const LogOptions& options) override;
   std::chrono::milliseconds least_retention() const override;
+  uint64_t protected_share_bytes() const override;
   uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }
 
@@ -307,7 +309,8 @@ class SegmentedLog final : public Log {
   SourceMap<std::optional<Index>> lacked_by_neighbours_;
   SegmentNumber rewriting_since_;   // the segment in which that began
   bool has_deferred_trim_ = false;  // a surplus segment has stayed, and has the spare's room
-  SourceMap<Index> old_before_;     // those entries are known to be past the least retention time
+  ProtectedHistory protected_;
+  SourceMap<Index> old_before_;  // those entries are known to be past the least retention time
   SourceMap<Index> over_share_before_;  // and those to be outside their source's share
   FirstWritten first_written_;
 

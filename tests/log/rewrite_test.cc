@@ -50,6 +50,28 @@ class CatchingUpTest : public LogTest {
   uint64_t most_used_bytes = 0;
 };
 
+TEST_F(CatchingUpTest, AFloodAtTheDefaultRatesTakesNothingOfAModestSourcesLastTenMinutes) {
+  options.limits.retain_bytes = 128 * MiB;
+  options.limits.segment_bytes = 8 * MiB;
+  options.rates = {{kNear, {}}, {kFar, {}}};
+  reopen();
+  data_bytes = 2 * kLargeBytes;
+  constexpr uint64_t kPass = 5 * kEntriesInLog;
+  fetch(kNear, 5);
+  now += 9min;
+  fetch(kFar, kPass);
+  ASSERT_GT(log->floor(kFar), Index(1));
+  EXPECT_TRUE(holds_all(kNear, 1, 5));
+  fetch(kNear, 8);
+  now += 3min;
+  fetch(kFar, 2 * kPass);
+  EXPECT_TRUE(holds_all(kNear, 6, 8));
+  now += 9min;
+  fetch(kFar, 3 * kPass);
+  EXPECT_FALSE(holds(kNear, 1));
+  EXPECT_LE(most_used_bytes, options.limits.retain_bytes);
+}
+
 TEST_F(CatchingUpTest, AQuietSourcesEntriesStayForTheLeastTimeAndThenGo) {
   fetch(kNear, 5);
   data_bytes = kLargeBytes;
