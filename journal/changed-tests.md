@@ -563,3 +563,4 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `TwoSpeeds.TheSlowestKeepNoHoldIfTheOverloadHasEndedAtTheRestart` demanded that three slow nodes be left behind, which is the bug. One of them now recovers with the others, and the limits are the same.
 - `SixSlowNodes.LoseNothingWhileTheControllersRestartInTurn` allowed 12.5 MB of fetches, of which 5.5 came before the load. 0.4.0 gave 10.2 to 13.4 MB in six seeds, and passed in three. The same limit now counts from the start of the load, and a new one allows a fifth of that rate between the restarts. Without the rule that it guards, the run fetches about 60 MB.
 - `GivesWayToAnotherValueThatNeedsItsRoom` and `ARestartOnAFullDiskCostsNoOrder` were expected to fail. The first no longer demands that the lapsed value stay on the full disk.
+- `test_only_an_old_order_gives_way_to_the_log` waited until a record was not zero, and that record now also holds a young value's age. It waits for the mark of an old value itself.

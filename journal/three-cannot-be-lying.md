@@ -41,6 +41,7 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 
 - The site goes at the pace of its third slowest node, once that is 5/16 of the log behind. The busiest controller makes most of that cut.
 - Three nodes that die now count as an outage. On simulated logs of 10 s, four of 64 cost one wait of 1.2 s. Their return after 7 s cost none. It cost 0.3 s while their slack counted from the round of their first report, which was late. On logs of half a minute neither their death nor a controller's restart beside them cost anything.
+- A controller that starts beside three dead nodes sends only one window in its first 10 s, since they might be slow ones. That binds only on logs of under half a minute.
 - A report has 15 bytes in place of 8. A controller that sends nothing now calls the roll once in half a window of the others' traffic.
 - With `retain_age_s`, the first window is only what the guaranteed rates send in a quarter of that time.
 

@@ -157,6 +157,7 @@ class BackPressure final : public AdmissionControl {
     uint16_t earlier_message_bytes = 0;
     uint8_t pace = 0;            // as in its RetentionReport, or 0
     bool lags : 1 = false;       // by more than the time that entries take to travel
+    bool lacks_any : 1 = false;  // It lags, or says that it does on another stream.
     bool is_silent : 1 = false;  // the last round brought no news of it
     // A liar may be on the only path of its reports, and delay them. So it counts as more than the
     // few only while it has itself said that it lags.

@@ -207,7 +207,11 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     } else {
       const uint64_t in_time =
           options_.retain_age > 0s ? uint64_t(usual_window(node)) / controllers_ : UINT64_MAX;
-      values_.note_position(id, node.decided, was_gone || node.decided < had, in_time);
+      // A node that is off must not keep the first values after a start waiting.
+      const bool is_unheard = node.round == 0 && node.waited_s >= kFirstReportWaitS;
+      const Seq at_start = first_admitted_ > Seq() ? first_admitted_ - 1 : committed_;
+      values_.note_position(id, is_unheard ? at_start : node.decided,
+                            was_gone || node.decided < had, in_time);
     }
   }
   const bool was_at_backstop = double(fill_) >= backstops_.savable;
@@ -277,8 +281,8 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
     node.earlier_message_bytes = uint16_t(std::clamp<float>(window / count, 1, UINT16_MAX));
     if (node.round == 0) node.allowed_lag = float(node.earlier_message_bytes) * count;
   }
-  const bool has_advanced =
-      decided > node.decided || (report.retention && report.retention->is_fetching);
+  const bool has_advanced = decided > node.decided;
+  const bool gets_on = report.retention && report.retention->gets_on;
   const bool is_moving = has_advanced && earlier && !node.is_silent;
   // A node is given up for a moment at each skip. That is no absence, or it would never be waited
   // for.
@@ -313,8 +317,8 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
         clear_of_the_edge(node.allowed_lag, lag_by_then, was_away ? 0 : taken, retained, window);
   node.stated_backstop =
       report.retention ? stated_backstop(node, *report.retention, counts_from) : kNever;
-  const bool lacks_any = node.lags || (report.retention && report.retention->used > 0);
-  node.is_slow = lacks_any && node.allowed_lag <= window &&
+  node.lacks_any = node.lags || (report.retention && report.retention->used > 0);
+  node.is_slow = node.lacks_any && node.allowed_lag <= window &&
                  backstop_of(node) < double(round->fill) + usual_window(node) / 2;
   // One that has been left behind keeps its place among the few for as long as it goes on.
   const bool is_left_behind =
@@ -328,7 +332,7 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
     } else if (is_moving) {
       node.is_gone = false;
     }
-  } else if (has_advanced || is_left_behind || decided >= round->committed) {
+  } else if (has_advanced || gets_on || is_left_behind || decided >= round->committed) {
     node.waited_s = 0;
     node.is_gone = false;
   }
@@ -339,7 +343,7 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
 // than the site's rate. Nor does its position move while it fetches large values side by side.
 float BackPressure::patience_s(const Follower& node) const {
   // A controller that has restarted cannot know whether an unheard node was lagging.
-  const bool may_lag = node.lags || node.is_slow || (node.round == 0 && first_admitted_ > Seq(1));
+  const bool may_lag = node.lacks_any || (node.round == 0 && first_admitted_ > Seq(1));
   if (node.is_silent && !may_lag) return kSilentPatienceS;
   const Round* answered = find_round(node.round);
   if (!answered || seconds(rounds_.back().begun - answered->begun) >= kPatienceS) return kPatienceS;

@@ -274,7 +274,7 @@ PositionReport Clerk::own_position(Source caller, Question question, Round round
     report.retention = {.used = uint16_t(std::min(gauge_.used(), 1.5) * RetentionReport::kWhole),
                         .log_size = RetentionReport::size_of(history_bytes_),
                         .values_size = RetentionReport::size_of(kept_values().bytes),
-                        .is_fetching = gauge_.is_fetching(caller),
+                        .gets_on = gauge_.gets_on(caller),
                         .pace = RetentionReport::size_of(gauge_.bytes_per_s()),
                         .backlog = RetentionReport::size_of(gauge_.backlog_bytes())};
   }

@@ -149,7 +149,7 @@ std::optional<Position> believe(std::span<Position> versions, size_t enough) {
   believed.retention = {worst_borne_out(&RetentionReport::used, std::greater()),
                         worst_borne_out(&RetentionReport::log_size, std::less()),
                         worst_borne_out(&RetentionReport::values_size, std::less()),
-                        worst_borne_out(&RetentionReport::is_fetching, std::greater()),
+                        worst_borne_out(&RetentionReport::gets_on, std::greater()),
                         worst_borne_out(&RetentionReport::pace, std::less()),
                         worst_borne_out(&RetentionReport::backlog, std::greater())};
   return believed;

@@ -17,6 +17,7 @@ constexpr double kMostUsedAtReturn = 1.0 / 6;
 // among the slowest, or the next two would be left behind in its place.
 constexpr double kEdge = 0.9;
 constexpr Duration kStaysAtEdgeFor = 5s;
+constexpr Duration kJustNow = 2s;
 constexpr Duration kPaceSpan = 2s;
 constexpr double kEntriesInMeanSize = 16;
 constexpr size_t kMapNodeBytes = 48;
@@ -39,15 +40,15 @@ void RetentionGauge::step(Time now, std::span<const Lack> lacks, uint64_t fetche
   bytes_per_s_ += (lately - bytes_per_s_) * std::min<double>(1, 1.0 * passed / kPaceSpan);
 
   double used = 0;
-  backlog_bytes_ = 0;
+  backlog_bytes_ = used_in_work_ = 0;
   for (const Lack& lack : lacks) {
     Track& track = tracks_[lack.source];
     const bool lacks_any = lack.used > 0 || lack.entries > 0 || lack.value_bytes > 0;
-    if (std::exchange(track.progress, lack.progress) != lack.progress || !lacks_any)
-      track.moved_at = now;
-    const bool is_moving = now < track.moved_at + kStandsStillAfter;
-    track.is_fetching = lack.value_bytes > 0 && is_moving;
-    if (!is_moving) continue;
+    if (std::exchange(track.progress, lack.progress) != lack.progress) track.progressed_at = now;
+    track.moved_at = lacks_any ? std::max(track.moved_at, track.progressed_at) : now;
+    track.used = lack.used;
+    if (now < track.progressed_at + kJustNow) used_in_work_ = std::max(used_in_work_, lack.used);
+    if (now >= track.moved_at + kStandsStillAfter) continue;
     used = std::max(used, lack.used);
     backlog_bytes_ += double(lack.entries) * mean_entry_bytes_ + double(lack.value_bytes);
   }
@@ -62,9 +63,11 @@ double RetentionGauge::excused() const {
   return std::max(0.0, least_since_return_ - kMostUsedAtReturn);
 }
 
-bool RetentionGauge::is_fetching(Source source) const {
+// A stream that is stuck comes to be the oldest, and then no other's progress speaks for it.
+bool RetentionGauge::gets_on(Source source) const {
   const auto track = tracks_.find(source);
-  return track != tracks_.end() && track->second.is_fetching;
+  return track != tracks_.end() && (stepped_at_ < track->second.progressed_at + kJustNow ||
+                                    used_in_work_ > track->second.used);
 }
 
 }  // namespace toruscast::rollcall

@@ -30,8 +30,8 @@ class RetentionGauge {
   void step(Time now, std::span<const Lack> lacks, uint64_t fetched_bytes);
 
   double used() const { return used_ - excused(); }
-  // Whether a large value of the source is being fetched, and has lately got on.
-  bool is_fetching(Source source) const;
+  // Whether the node has just got on with what it lacks of the source, or with something older.
+  bool gets_on(Source source) const;
   // What this node has lately taken, and about how much it has yet to take.
   uint64_t bytes_per_s() const { return uint64_t(bytes_per_s_); }
   uint64_t backlog_bytes() const { return excused() > 0 ? 0 : uint64_t(backlog_bytes_); }
@@ -39,8 +39,9 @@ class RetentionGauge {
  private:
   struct Track {
     uint64_t progress = 0;
-    Time moved_at;
-    bool is_fetching = false;
+    Time progressed_at = Time::min();
+    Time moved_at;  // or when it last lacked nothing
+    double used = 0;
   };
 
   double excused() const;
@@ -48,6 +49,7 @@ class RetentionGauge {
   std::map<Source, Track> tracks_;
   Time stepped_at_;
   double used_ = 0;
+  double used_in_work_ = 0;  // the most of the streams that have just got on
   double least_since_return_ = 0;
   Time at_edge_until_ = Time::min();
   uint64_t entry_bytes_ = 0;  // of all so far

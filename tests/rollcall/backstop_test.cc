@@ -51,6 +51,18 @@ TEST_F(Backstop, ANodeIsPastRetentionThoughTheLogStillBeginsBeforeAJump) {
             std::vector{NodeId(kSlow)});
 }
 
+TEST_F(Backstop, NodesThatAreOffKeepTheFirstValueAfterAStartWaitingOnlyBriefly) {
+  offered_bytes_per_s_ = 0;
+  admitted_ = 10;
+  set(kSlow, 3, 0, /*is_silent=*/true);
+  pressure_->set_value_share({MiB, 100});
+  for (Seq seq(1); seq.value <= admitted_; ++seq) pressure_->note_value(seq, MiB);
+  int tenths = 0;
+  for (; !pressure_->may_send_value() && tenths < 200; ++tenths) run_for(100ms);
+  EXPECT_GT(tenths, 0);
+  EXPECT_LT(tenths, 20);
+}
+
 TEST_F(Backstop, HoldsHoweverOftenASlowNodeLosesTheEndOfItsLog) {
   set(kSlow, 1, kCapacity / 20);
   start_with_window(kShare);

@@ -40,6 +40,17 @@ TEST_F(Gauge, ShowsNothingOfAStreamThatStandsStill) {
   EXPECT_EQ(drift_to(0.7, 2s, /*advances=*/false), 0);
 }
 
+TEST_F(Gauge, AStreamThatWaitsGetsOnOnlyWhileAnOlderOneDoes) {
+  std::array<RetentionGauge::Lack, 2> lacks{{{Source(0), 0.3}, {Source(1), 0.2}}};
+  const auto gets_on_after = [&](Duration time) {
+    for (; time > 0s; time -= 200ms, ++lacks[0].progress) gauge_.step(now_ += 200ms, lacks, 0);
+    return gauge_.gets_on(Source(1));
+  };
+  EXPECT_TRUE(gets_on_after(30s));
+  lacks[1].used = 0.4;
+  EXPECT_FALSE(gets_on_after(1s));
+}
+
 TEST_F(Gauge, DoesNotTakeASkipForAReturn) {
   drift_to(1, 20s);
   EXPECT_GE(drift_to(0, 200ms), 0.9);

@@ -468,6 +468,23 @@ TEST_F(Rack, ThatIsOffDoesNotHoldUpAControllerThatStarts) {
   EXPECT_EQ(status().held_back_for, 0s);
 }
 
+// See journal/bugs/busy-nodes-seemed-to-stand-still.md.
+TEST(ThreeSlowNodes, ThatAreBusyWithOneControllersBacklogAreWaitedForByAnother) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0), NodeId(4)},
+               .machine = {.log = {.retain_bytes = 24 * MiB}}});
+  ASSERT_TRUE(world.settle(5s));
+  for (const uint32_t node : {20, 22, 24}) world.network().set_receive_rate(NodeId(node), 250'000);
+  for (auto [source, time] : {std::pair(Source(0), 4000ms), std::pair(Source(4), 35000ms)}) {
+    for (; time > 0s; time -= 10ms, world.run_for(10ms)) {
+      if (world.controller(source).publisher()->waiting() < 8)
+        world.publish(source, 50'000, false, Content::kPooled);
+    }
+  }
+  world.repair();
+  EXPECT_TRUE(world.settle(30s)) << world.unfinished(world.nodes(), world.sources());
+}
+
 // Two of its neighbours keep little, and would never answer.
 TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
