@@ -34,7 +34,8 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 - **A node that skips keeps its place.** In one seed, two nodes were left behind, counted as returning after each skip, and so let a third fall.
 - **Under `retain_age_s` a node states its pace.** The controller's estimate came from jumps of a position, and gave windows of 20 to 33 MB for nodes that took 0.5 to 1 MB a second.
 - **A node that returns at the edge gets an eighth of a window.** It used to get none, which cost nothing while a rack was a minority that nobody waited for.
-- **Being given up at a skip is no absence.** A slow rack at the edge got new slack each time, and never stopped skipping. Four simulated nodes now stop within 15 s, after 55 to 110 skips in four seeds.
+- **Being given up at a skip is no absence.** A slow rack at the edge got new slack each time, and never stopped skipping.
+- **A minority that returns past retention is not waited for in its first 45 s.** Without that, four slow simulated nodes stopped skipping within 15 s. But on 4,096 nodes a wiped machine made every controller's messages wait for up to 17 s, although it took twice the load once it had got going.
 - **A controller's own figure of retention is ignored.** It is the parent in all six trees, and could have made every node ask for a wait.
 
 ## What the waits cost

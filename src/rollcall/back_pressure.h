@@ -153,6 +153,7 @@ class BackPressure final : public AdmissionControl {
     float waited_s = 0;  // since the first round that showed it neither advancing nor up to date
     // Its window, if it came back from an outage with nearly the usual one used up, or more.
     float allowed_lag = 0;
+    float grace_s = 0;  // what is left of it, if it has returned past retention
     // What each message counts for that it lacks from before the controller's start.
     uint16_t earlier_message_bytes = 0;
     uint8_t pace = 0;            // as in its RetentionReport, or 0

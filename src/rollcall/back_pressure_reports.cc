@@ -43,6 +43,9 @@ constexpr float kSafePartOfRetention = 0.625;
 constexpr float kEdgeOfRetention = 0.875;
 // A node says that it has used this much only if it was not waited for.
 constexpr double kLeftBehindFrom = 0.8;
+// A minority that returns past retention has its gaps already, and takes a while to get going. For
+// this long it may show that it gains on the load.
+constexpr float kGraceS = 45;
 // A log that trims has about six eighths of its limit, and the window is half of five eighths.
 constexpr double kWindowsInRetention = 2.4;
 
@@ -143,8 +146,8 @@ void BackPressure::update_backstops() {
     // Some nodes are always off, so a minority gets more trust, and soon all of it.
     const double if_unheard = first_admitted_ > Seq(1) ? distrust : 0;
     const double binding = node.is_hidden && !node.lags ? kNever : backstop;
-    among_some.emplace_back(binding - (node.waited_s < kSilentPatienceS ? if_unheard / 2 : 0),
-                            window_of(node));
+    const double if_among_some = node.waited_s < kSilentPatienceS ? if_unheard / 2 : 0;
+    among_some.emplace_back(node.grace_s > 0 ? kNever : binding - if_among_some, window_of(node));
     const double lead = std::max<double>(kMostLeadBytes, node.allowed_lag);
     among_many.emplace_back(binding == kNever
                                 ? kNever
@@ -305,24 +308,30 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
 
   // A node that is back from an outage holds nothing back unless it loses yet more ground. Any kill
   // takes what was on its way to the disk. That earns no slack, which would add up.
-  const bool is_back = was_away || (earlier && before - position > kLogBacklogBytes);
-  // Its first report is often a round late, and it has not lost what has been logged since.
-  const Round& counts_from = was_away ? rounds_.back() : *round;
-  const float lag_by_then = lag + float(counts_from.fill - round->fill);
-  const float with_slack = lag_by_then + float(usual_window(node)) / 2;
-  node.allowed_lag = is_back ? with_slack : std::min(node.allowed_lag, with_slack);
+  const bool has_returned = was_away || (earlier && before - position > kLogBacklogBytes);
   const auto retained = float(round->fill - std::min(round->fill, fills_.after(round->trimmed)));
+  // One that has been left behind keeps its place among the few for as long as it goes on.
+  const bool is_left_behind =
+      report.retention && report.retention->used >= kLeftBehindFrom * RetentionReport::kWhole;
+  const bool is_at_edge =
+      decided < round->trimmed || (round->trimmed >= first_admitted_ && lag > retained);
+  const bool had_grace = node.grace_s > 0;
+  node.grace_s = lag > window / 4 ? std::max(0.0f, node.grace_s - took_s) : 0;
+  if ((has_returned || !earlier) && is_at_edge && !is_left_behind) node.grace_s = kGraceS;
+  const bool is_back = has_returned || (had_grace && node.grace_s == 0);
+  // Its reports are often late, and it has not lost what has been logged since.
+  const auto since = float(rounds_.back().fill - round->fill);
+  const float with_slack = lag + since + float(usual_window(node)) / 2;
+  const Round& counts_from = was_away ? rounds_.back() : *round;
+  node.allowed_lag = is_back ? with_slack : std::min(node.allowed_lag, with_slack);
   if (round->trimmed >= first_admitted_)
-    node.allowed_lag =
-        clear_of_the_edge(node.allowed_lag, lag_by_then, was_away ? 0 : taken, retained, window);
+    node.allowed_lag = clear_of_the_edge(node.allowed_lag, was_away ? lag + since : lag,
+                                         was_away ? 0 : taken, retained, window);
   node.stated_backstop =
       report.retention ? stated_backstop(node, *report.retention, counts_from) : kNever;
   node.lacks_any = node.lags || (report.retention && report.retention->used > 0);
   node.is_slow = node.lacks_any && node.allowed_lag <= window &&
                  backstop_of(node) < double(round->fill) + usual_window(node) / 2;
-  // One that has been left behind keeps its place among the few for as long as it goes on.
-  const bool is_left_behind =
-      report.retention && report.retention->used >= kLeftBehindFrom * RetentionReport::kWhole;
   if (decided < round->trimmed && !is_left_behind) {
     // Retention has passed it, so a wait would save nothing, unless it moves on just behind this
     // log's edge. Then it has skipped, or its neighbours keep more.

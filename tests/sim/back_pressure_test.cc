@@ -440,16 +440,19 @@ TEST_F(Rack, ThatReturnsWithinRetentionHoldsNothingBack) {
   EXPECT_EQ(skips(), 0u);
 }
 
+// It has much else to do at first.
 TEST_F(Rack, NorOneThatReturnsPastRetention) {
-  const Duration for_the_outage = return_after(20s, 3 * kLoadBytesPerS);
-  offer(20s);
-  EXPECT_LT(status().held_back_for - for_the_outage, 500ms);
+  const Duration for_the_outage = return_after(20s, kLoadBytesPerS / 2);
+  offer(8s);
+  set_rate(3 * kLoadBytesPerS);
+  offer(12s);
+  EXPECT_EQ(status().held_back_for, for_the_outage);
   EXPECT_TRUE(world_.settle(5s));
 }
 
-TEST_F(Rack, ThatReturnsPastRetentionAndIsSlowSoonStopsSkipping) {
+TEST_F(Rack, ThatReturnsPastRetentionAndIsSlowStopsSkippingInTheEnd) {
   return_after(20s, kLoadBytesPerS * 3 / 4);
-  offer(15s);
+  offer(65s);
   const uint64_t at_first = skips();
   const Seq before = world_.ledger().last_seq(kSource);
   offer(20s);
