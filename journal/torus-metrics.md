@@ -106,7 +106,7 @@ These hold in release 0.4.0, and are too detailed for [the guide](../docs/guide/
 | `round_trip_seconds`, `queueing_seconds` | | the [round trip](../docs/design/protocol.md) to the neighbours, and the part of it that is spent in queues; 0 while idle. Queueing that lasts means that cores or links are overloaded |
 | `log_damaged_entries_total`, `log_damaged_segments`, `log_scrubbed_bytes_total`, `log_scrub_passes_total` | | what reads and [the scrub](../docs/reference/log-format.md) have found, and how far the scrub has come |
 | `held_back`, `held_back_seconds_total`, `back_pressure_{window_bytes,left_out_nodes,falling_behind_nodes}` | | only on a controller: see [back-pressure](../docs/design/back-pressure.md) |
-| `back_pressure_slow_nodes`, `slow_node` | `rank`, for the latter | how many nodes are halfway to their backstops, and the ids of up to eight |
+| `back_pressure_slow_nodes`, `slow_node` | `rank`, for the latter | how many nodes are halfway to their backstops, and the ids of up to eight, or -1 |
 | `held_back_by_node` | `rank` | while it is held back, the ids of up to eight of the nodes that it waits for; rank 0 is the slowest |
 | `apply_skipped_total` | `topic` | the messages in gaps that they have passed over, of which any may have been an order. `check` names the count too, and stays OK |
 | `link_up`, `link_{connects,received_bytes,sent_bytes,spare_copies,bad_copies,bad_frames,damaged_records}_total` | `port`, `cable` | both ends give a cable the same name |

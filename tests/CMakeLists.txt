@@ -53,9 +53,6 @@ set_tests_properties(sim_failed_seeds sim_failed_seeds_early PROPERTIES LABELS s
 add_test(NAME sim_known_waits COMMAND toruscast-lab sim --unaided --jobs 1
                                       --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/aided_seeds.txt)
 set_tests_properties(sim_known_waits PROPERTIES LABELS sim PASS_REGULAR_EXPRESSION "it went on only after")
-# A known issue. See journal/bugs/large-values-escaped-back-pressure.md.
-add_test(NAME sim_known_lost_value COMMAND toruscast-lab sim --slow-nodes --seed 53)
-set_tests_properties(sim_known_lost_value PROPERTIES LABELS sim PASS_REGULAR_EXPRESSION "n10 lack messages")
 # A known issue. It passes only as long as its seed stalls in this way.
 add_test(NAME sim_known_issue COMMAND toruscast-lab sim --early-answers --seed 1000000400875)
 set_tests_properties(sim_known_issue PROPERTIES LABELS sim

@@ -17,8 +17,8 @@
 
 **Cost.** Beside a liar, orders above the guaranteed rate can wait until the declared rate has paid for a value, but only on logs that the value would outlast, or just after the controller's start. The first value after a start waits for a roll call, or about a second beside nodes that are off. Our first version waited 10 s for those. A node may keep two values of each source beyond `retain_value_bytes`. A link's first chunks take two more round trips.
 
-**Still open.** In seed 53, three controllers each send values of a fifth of the log, and one of them restarts every 4 s. A single node that takes twice the declared rate then loses a value. It lacks 10 MB of values when the entries have already used 0.7 of the log, and each start brings a fresh second of the declared rate. Treating what is owed at a start as overdue did not end that, nor did counting a value's use 1.5 times. `sim_known_lost_value` is expected to fail.
+**In doubt.** In seed 53, three controllers each send values of a fifth of the log, and one of them restarts every 4 s. A single node that takes twice the declared rate then lost a value. It lacked 10 MB of values when the entries had already used 0.7 of the log, and each start brings a fresh second of the declared rate. Treating what is owed at a start as overdue did not end that, nor did counting a value's use 1.5 times. The seed has passed since [a later fix](busy-nodes-seemed-to-stand-still.md), which may be chance.
 
-On a full disk, an offer that is then abandoned can evict an order that is over 20 s old. The room is needed before anybody knows whether the message will come, and a wait for the neighbours would let two liars stop all large values.
+**Still open.** On a full disk, an offer that is then abandoned can evict an order that is over 20 s old. The room is needed before anybody knows whether the message will come, and a wait for the neighbours would let two liars stop all large values.
 
 **Test.** `sim_slow_nodes`, `Eviction.SparesAValueThatANeighbourIsFetchingButNotForALiarsSake`, and `Values.ThatTheLogsMayOvertakeGetTheWholeDeclaredRateUntilTheyArePaidFor`. `KnownIssue.AnAbandonedPublishEvictsNoOrder` is expected to fail.

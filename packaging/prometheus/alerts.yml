@@ -275,9 +275,9 @@ groups:
           summary: "{{ $labels.instance }} has no room for as much history as it should keep"
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdisktoosmall'
 
-      # Each controller names the same nodes.
+      # Each controller names the same nodes, or -1 for none.
       - alert: ToruscastSlowNodes
-        expr: min by (job, cluster) (toruscast_slow_node{rank="0"})
+        expr: min by (job, cluster) (toruscast_slow_node{rank="0"} >= 0)
         for: 30s
         labels: {severity: warning}
         annotations:

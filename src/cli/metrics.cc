@@ -140,7 +140,7 @@ class NodeScrape : public Scrape {
     const Json slow = pressure.value("slow", Json());
     add("back_pressure_slow_nodes", "Nodes that are at least halfway to making publishers wait.",
         double(slow.size()));
-    add_slowest("slow_node", slow);
+    add_slowest("slow_node", slow.empty() ? Json::array({-1}) : slow);  // An alert needs the name.
     add_slowest("held_back_by_node", pressure.at("held_back_by"));
   }
 

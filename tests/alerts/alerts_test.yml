@@ -284,7 +284,7 @@ tests:
     input_series:
       - {series: 'toruscast_slow_node{instance="a", rank="0"}', values: '_ _ 1300x5'}
       - {series: 'toruscast_slow_node{instance="a", rank="1"}', values: '_ _ 7x5'}
-      - {series: 'toruscast_slow_node{instance="b", rank="0"}', values: '_ _ 1300x5'}
+      - {series: 'toruscast_slow_node{instance="b", rank="0"}', values: '-1 -1 1300x5'}
     alert_rule_test:
       - {alertname: ToruscastSlowNodes, eval_time: 1m}
       - alertname: ToruscastSlowNodes

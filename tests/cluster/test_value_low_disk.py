@@ -53,7 +53,8 @@ class OtherFilesBesideAnOrder(ValueCluster):
         mount.mkdir()
         holder = self.enterContext(subprocess.Popen(
             ["unshare", "--map-root-user", "--mount", "sh", "-ec",
-             f"mount -t tmpfs -o size=128m none {mount}; echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+             f"mount -t tmpfs -o size=128m none {mount}; echo; exec cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         if not holder.stdout.readline():
             self.skipTest("this user may not mount a tmpfs")
         disk = Path(f"/proc/{holder.pid}/root{mount}")

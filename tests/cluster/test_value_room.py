@@ -50,7 +50,7 @@ class AStartBesideALargeOrder(ValueCluster):
         early.stop(signal.SIGTERM)
         time.sleep(LEAST_RETENTION_S)
         [table] = late.data.glob("blob-*.table")
-        wait_until(lambda: (record := table.read_bytes())[-8:] == record[-16:-8], "the node has recorded that it is old")
+        wait_until(lambda: (record := table.read_bytes())[-8:] == record[-16:-8], "it is recorded as old")
         late.stop(signal.SIGTERM)
 
         self.assertIsNone(self.start_on_a_full_disk(late))
