@@ -29,7 +29,7 @@ The copies are saved when they are a second or two old, as before, or once they 
 
 **Removing a value from a pack** was the hard part. A start takes the newest value that it finds for each key, so a replaced one may stay. But when a key is deleted, every earlier value of it must be gone before the log trims the deletion. Rewriting the pack would cost a megabyte for a deletion, and a file of removals needs room on a full disk, and a checksum. So the pack's name has a bit for each value, and a removal is a rename. Names are brought up to date only when a key has gone, and at a start.
 
-**Compaction** begins when the removed values take more room than the others, and takes only packs that are over half empty. So it never writes more than it frees, and a key stays within the 68 KiB that the manual gives it. It is no feedback loop, and its failure stops nothing.
+**Compaction** takes only packs that are over half empty, so it never writes more than it frees, and its failure stops nothing. Our first version began it once the removed values took more room than the others. On 4,096 nodes it then read every pack back whole, 39 MB/s on a machine of 32 nodes, and the machines with stalling disks were the tail. Now removed values may take seven times the room of the others, within 128 MiB, a quarter of the free room, and the 68 KiB that the manual gives each key. A pack is then nearly empty when its turn comes, and only the values that are left are read. So that a start need not read the rest either, a name is also brought up to date once most of its values have gone.
 
 **Lookups** were then the largest part, to our surprise: 26 µs a value, nearly all of it cache misses in trees. The saved values are now in a hash table, and an unsaved value carries its own hash and index. A table remembers where its busy rows lie. A subscriber no longer decodes each entry's stamp.
 
@@ -42,7 +42,7 @@ Sixteen nodes ran on three cores of a busy machine, with 12 controllers, turns o
 | 0.4.0 | 207 | 2.8 | 7.5 | 0.138 |
 | with lazy checks and packs | 1.0 | 0 | 6.2 | 0.100 |
 
-Those are single runs of 20 s, which end before the first compaction. In longer ones on 4,096 nodes, compaction read about 1 MB/s on each node, in pieces of about a megabyte.
+Those are single runs of 20 s, which end before the first compaction.
 
 On nine nodes, one of which had a real disk, with values of 500 bytes, in one run each:
 
@@ -62,7 +62,7 @@ With [values of 32 KB on a slow disk](bugs/saving-state-stopped-a-node.md), on 2
 
 ## What it costs
 
-- Packs may take twice the room of their values. Small values still take far less than before, since each had a block.
+- While values are being replaced, packs may take twice the room of their values, and up to eight times as long as the excess is within 128 MiB.
 - A value may be written although it is replaced within the second. That is at most 8 MiB a second, and only while the copies of distinct keys pass 1 MiB.
 - Values on their way to the disk may take 6 MiB of memory in place of 2.
 - Damage to a pack's index loses up to 512 values at the next start, which the node then fetches from its neighbours.

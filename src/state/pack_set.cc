@@ -11,6 +11,38 @@ namespace {
 constexpr uint64_t kCompactedLiveBytes = 512 * KiB;
 constexpr uint64_t kCompactedBytes = 4 * MiB;
 constexpr size_t kCompactedPacks = 16;
+// Removed values may always take as much room as the others. They may take more within all of these
+// limits, since the longer a pack stays, the less of it has to be read and written again.
+constexpr int64_t kMostDeadPerLiveByte = 7;
+constexpr int64_t kMostBytesPerValue = 64 * KiB;
+constexpr uint64_t kMostSpareDeadBytes = 128 * MiB;
+constexpr uint64_t kFreeBytesPerDeadByte = 4;
+// A name is brought up to date once its unlisted removals outnumber both this and the values left.
+constexpr uint32_t kFewRemovals = 16;
+// Values that lie closer together are read from the disk in one piece.
+constexpr uint64_t kReadGapBytes = 32 * KiB;
+// With one more value, a piece stays within the 128 KiB that Linux may read ahead at a time.
+constexpr uint64_t kReadPieceBytes = 64 * KiB;
+
+// Returns the index, and asks the disk for the values that have not been removed.
+Result<PackIndex> prepare_to_read(File& file, const PackName& name) {
+  file.stop_reading_ahead();
+  file.prefetch(0, sizeof(uint32_t) + kMaxPackValues * kPackItemBytes);
+  Result<PackIndex> index = read_pack_index(file, name);
+  TRY(index);
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  for (const auto& [label, item] : *index) {
+    if (name.removed[item.number]) continue;
+    if (end == 0 || item.offset > end + kReadGapBytes || end - begin >= kReadPieceBytes) {
+      if (end > 0) file.prefetch(begin, end - begin);
+      begin = item.offset;
+    }
+    end = uint64_t{item.offset} + item.size;
+  }
+  if (end > 0) file.prefetch(begin, end - begin);
+  return index;
+}
 
 }  // namespace
 
@@ -52,8 +84,7 @@ Result<> PackSet::Job::write(Disk& disk, const std::string& draft) {
 Result<> PackSet::Job::read_victim(Disk& disk, const Victim& victim) {
   const Result<std::shared_ptr<File>> file = disk.open(victim.file);
   TRY(file);
-  (*file)->prefetch(0, (*file)->size().value_or(0));
-  const Result<PackIndex> index = read_pack_index(**file, victim.name);
+  const Result<PackIndex> index = prepare_to_read(**file, victim.name);
   TRY(index);
   if (index->empty()) return fail("its index is damaged");
   for (const auto& [label, item] : *index) {
@@ -81,9 +112,8 @@ void PackSet::Job::compact(Disk& disk, const std::string& draft) {
 Result<> PackSet::open(const PackName& name, const OnValue& on_value) {
   next_serial_ = std::max(next_serial_, name.serial + 1);
   const Result<std::shared_ptr<File>> file = disk_.open(name.to_string());
-  if (file) (*file)->prefetch(0, (*file)->size().value_or(0));
   const Result<PackIndex> index =
-      file.and_then([&](const auto& opened) { return read_pack_index(*opened, name); });
+      file.and_then([&](const auto& opened) { return prepare_to_read(*opened, name); });
   if (!index || index->empty()) {
     damaged_.push_back(name.to_string());
     TRY(index);
@@ -116,10 +146,11 @@ PackSet::PackId PackSet::add(const PackName& name, const PackIndex& index) {
   return last_id_;
 }
 
-void PackSet::count(const Pack& pack, int sign) {
+void PackSet::count(const Pack& pack, int64_t sign) {
   if (pack.is_unreadable || pack.live_values == 0) return;
-  surplus_bytes_ +=
-      sign * (static_cast<int64_t>(pack.dead_bytes) - static_cast<int64_t>(pack.live_bytes));
+  live_values_ += sign * pack.live_values;
+  live_bytes_ += sign * static_cast<int64_t>(pack.live_bytes);
+  dead_bytes_ += sign * static_cast<int64_t>(pack.dead_bytes);
 }
 
 // A job may rename the file at any moment, so the old name is tried first.
@@ -145,10 +176,17 @@ void PackSet::remove(Place place) {
   --pack.live_values;
   count(pack, 1);
   (pack.live_values == 0 ? empty_ : unrecorded_).insert(place.pack);
+  if (++pack.unrecorded_values > std::max(pack.live_values, kFewRemovals))
+    outdated_.insert(place.pack);
 }
 
 bool PackSet::needs_compaction() const {
-  return !has_compaction_failed_ && surplus_bytes_ > static_cast<int64_t>(kBlockBytes);
+  const auto to_spare =
+      static_cast<int64_t>(std::min(kMostSpareDeadBytes, free_bytes_ / kFreeBytesPerDeadByte));
+  const int64_t allowed = std::min({kMostDeadPerLiveByte * live_bytes_,
+                                    kMostBytesPerValue * live_values_ - live_bytes_, to_spare});
+  return !has_compaction_failed_ &&
+         dead_bytes_ > std::max(live_bytes_, allowed) + int64_t{kBlockBytes};
 }
 
 bool PackSet::has_work(bool may_compact) const {
@@ -187,15 +225,17 @@ PackSet::Job PackSet::begin_job(bool records_removals, bool may_compact) {
   for (const PackId id : std::exchange(empty_, {})) {
     job.unwanted_.push_back(std::move(packs_.extract(id).mapped().file));
     unrecorded_.erase(id);
+    outdated_.erase(id);
   }
-  if (records_removals) {
-    for (const PackId id : std::exchange(unrecorded_, {})) {
-      Pack& pack = packs_.at(id);
-      pack.next_file = pack.name.to_string();
-      job.renames_.emplace_back(pack.file, pack.next_file);
-      renaming_.push_back(id);
-    }
+  for (const PackId id : std::set(records_removals ? unrecorded_ : outdated_)) {
+    Pack& pack = packs_.at(id);
+    pack.next_file = pack.name.to_string();
+    pack.unrecorded_values = 0;
+    job.renames_.emplace_back(pack.file, pack.next_file);
+    renaming_.push_back(id);
+    unrecorded_.erase(id);
   }
+  outdated_.clear();
   if (may_compact && needs_compaction()) job.victims_ = choose_victims();
   return job;
 }

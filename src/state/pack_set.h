@@ -10,8 +10,8 @@
 namespace toruscast::state {
 
 // A value is at first removed only in memory, so a start may find it again. That does no harm if
-// its key has a newer one. A pack goes with its last value. While the removed values take more room
-// than the others, the emptiest packs are compacted: their values move to a new one.
+// its key has a newer one. A pack goes with its last value. Once the removed values take more room
+// than they are allowed, the emptiest packs are compacted: their values move to a new one.
 class PackSet {
  public:
   using PackId = uint32_t;  // It counts from 1, and is not stored.
@@ -78,6 +78,8 @@ class PackSet {
   // Nothing if the pack cannot be opened.
   std::shared_ptr<File> file_of(Place place) const;
   void remove(Place place);
+  // Removed values are allowed less room on a disk that has little.
+  void note_free_bytes(uint64_t bytes) { free_bytes_ = bytes; }
 
   // Whether a start could still find a value that has been removed, leaving aside a job under way.
   bool has_unrecorded_removals() const { return !unrecorded_.empty() || has_work(false); }
@@ -92,13 +94,14 @@ class PackSet {
     std::string file;       // as it is on the disk
     std::string next_file;  // which a job may have renamed it to
     uint32_t live_values = 0;
+    uint32_t unrecorded_values = 0;  // that are removed, which `file` does not say
     uint64_t live_bytes = 0;
     uint64_t dead_bytes = 0;
     bool is_unreadable = false;  // so it is not compacted
   };
 
   PackId add(const PackName& name, const PackIndex& index);
-  void count(const Pack& pack, int sign);
+  void count(const Pack& pack, int64_t sign);
   bool needs_compaction() const;
   std::vector<Job::Victim> choose_victims() const;
 
@@ -107,12 +110,16 @@ class PackSet {
   PackId last_id_ = 0;
   uint64_t next_serial_ = 0;
   std::set<PackId> unrecorded_;  // These have removals that their names do not list.
+  std::set<PackId> outdated_;    // Those of them in which a start would read too much in vain.
   std::set<PackId> empty_;
   std::vector<PackId> renaming_;
   std::vector<std::string> damaged_;
   std::vector<std::string> unwanted_;
-  // The bytes of removed values less those of the others, in the packs that can be compacted.
-  int64_t surplus_bytes_ = 0;
+  // Of the packs that can be compacted.
+  int64_t live_values_ = 0;
+  int64_t live_bytes_ = 0;
+  int64_t dead_bytes_ = 0;
+  uint64_t free_bytes_ = UINT64_MAX;
   bool has_compaction_failed_ = false;  // It is tried again after the next pack has been written.
 };
 

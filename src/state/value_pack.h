@@ -14,8 +14,8 @@ namespace toruscast::state {
 using ValueLabel = std::pair<Source, Digest>;
 
 constexpr size_t kMaxPackValues = 512;
-// A larger value has a file of its own. Packs may take twice the room of their values, and this
-// keeps that within the 68 KiB that each key is allowed.
+// A larger value has a file of its own. Packs may always take twice the room of their values, and
+// this keeps that within the 68 KiB that each key is allowed.
 constexpr size_t kMaxPackedValueBytes = 31 * KiB;
 constexpr size_t kPackItemBytes = 4 + sizeof(Digest) + 4;  // what the index has for each value
 

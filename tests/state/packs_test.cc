@@ -157,6 +157,35 @@ TEST(Packs, GiveEveryValueWhileTheyAreRenamedAndCompactedAndAfterEachStart) {
   }
 }
 
+TEST(Packs, APowerCutAtAnyPointOfACompactionBringsNoKeyBackThatWasDeletedDuringIt) {
+  for (uint64_t changes = 0, is_done = 0; is_done == 0; ++changes) {
+    SCOPED_TRACE(changes);
+    Site site(changes);
+    site.put_keys(0, 50, 2000);
+    site.outlast_retention();
+    const std::string pack = site.files().front();
+    site.put_keys(4, 50, 1);
+    site.node.keeper->step(site.node.now);
+    ASSERT_TRUE(site.advance_chore() && site.chore);
+    ASSERT_TRUE(site.change("1", ""));
+    site.node.keeper->step(site.node.now);
+
+    site.node.disk.fail_after(changes);
+    bool is_alive = site.advance_chore() && site.advance_chore();
+    for (int second = 0; is_alive && second < 5; ++second)
+      is_alive = site.node.pass_a_second().has_value();
+    for (int i = 0; is_alive && i < 20; ++i) {
+      site.sent.emplace_back();
+      is_alive = site.node.deliver(site.author.publish("launch", "", std::string(16 * KiB, 'x')))
+                     .has_value();
+    }
+    is_done = is_alive ? 1 : 0;
+    site.cut_power();
+    ASSERT_NO_FATAL_FAILURE(site.expect_delivered_state());
+    ASSERT_FALSE(is_alive && site.node.disk.open(pack));
+  }
+}
+
 // The pack has only an earlier value of the key, and its name does not yet say so.
 TEST(Packs, DoNotBringBackAKeyThatWasReplacedAndThenDeleted) {
   Site site;
@@ -172,19 +201,56 @@ TEST(Packs, DoNotBringBackAKeyThatWasReplacedAndThenDeleted) {
   site.expect_delivered_state();
 }
 
-TEST(Packs, TakeAtMostAboutTwiceTheRoomOfTheirValues) {
-  constexpr size_t kBytes = 4000;
-  Site site;
-  for (int first = 0; first < 300; first += 10) {
-    site.put_keys(first, first + 10, kBytes);  // These stay,
-    site.put_keys(1000, 1040, kBytes);         // and these are replaced in the next pack.
+// Each round adds a few keys that stay, and replaces many others.
+void expect_room_within(Site& site, size_t value_bytes, double times_live) {
+  for (int first = 0; first < 60; first += 2) {
+    site.put_keys(first, first + 2, value_bytes);
+    site.put_keys(1000, 1040, value_bytes);
     site.settle();
-    const size_t live_bytes = site.node.table().rows().size() * (kBytes + 100);
-    ASSERT_LE(site.bytes_of_files(), 2 * live_bytes + (site.files().size() + 1) * kBlockBytes);
+    const size_t keys = site.node.table().rows().size();
+    const auto live_bytes = static_cast<double>(keys * (value_bytes + 100));
+    ASSERT_LE(site.bytes_of_files(),
+              times_live * live_bytes + (site.files().size() + 1) * kBlockBytes);
+    ASSERT_LE(site.bytes_of_files(), keys * 68 * KiB);
   }
   site.outlast_retention();
   site.cut_power();
   site.expect_delivered_state();
+}
+
+TEST(Packs, TakeAtMostEightTimesTheRoomOfTheirValuesAndNoMoreThanEachKeyIsAllowed) {
+  for (const size_t value_bytes : {size_t{1000}, 30 * KiB}) {
+    Site site;
+    expect_room_within(site, value_bytes, 8);
+  }
+}
+
+TEST(Packs, TakeAtMostTwiceTheRoomOfTheirValuesOnASmallDisk) {
+  Site site;
+  site.node.disk.set_capacity(2 * MiB);
+  site.node.open();
+  expect_room_within(site, 8000, 2);
+}
+
+TEST(Packs, GiveAStartAndACompactionLittleToReadBesideTheirValues) {
+  constexpr size_t kBytes = 4000;
+  Site site;
+  site.put_keys(2000, 2150, kBytes);
+  uint64_t before = site.node.disk.bytes_read();
+  for (int round = 0; round < 30 || site.bytes_of_files() < 5 * MiB; ++round) {
+    ASSERT_LT(round, 60);
+    site.put_keys(round, round + 1, kBytes);
+    site.put_keys(1000, 1100, kBytes);
+    site.settle();
+  }
+  EXPECT_LT(site.node.disk.bytes_read() - before, site.sent.size() * kBytes / 20);
+  site.outlast_retention();
+  const size_t live_bytes = site.node.table().rows().size() * kBytes;
+  ASSERT_GT(site.bytes_of_files(), 4 * live_bytes);
+  Shelf shelf(site.node.disk);
+  before = site.node.disk.bytes_read();
+  ASSERT_TRUE(shelf.open([](const Shelf::Label&, const Value*) {}));
+  EXPECT_LT(site.node.disk.bytes_read() - before, 2 * live_bytes);
 }
 
 TEST(Packs, AreFilledWithoutReadingTheLog) {
@@ -247,16 +313,16 @@ TEST(Packs, OneWithADamagedIndexGivesNothingAndStaysUntilTheTablesAreWhole) {
 TEST(Packs, OneThatCannotBeReadStopsNoCompactionAndNoNode) {
   Site site;
   for (int first = 0; first < 120; first += 40) {
-    site.put_keys(first, first + 40, 1000);
+    site.put_keys(first, first + 40, 8000);
     site.settle();
   }
   const std::string spoilt = site.files().front();
   site.node.disk.spoil_block(spoilt, 0);
   for (int key = 0; key < 120; ++key) {
-    if (key % 10 != 0) site.put_keys(key, key + 1, 1);
+    if (key % 40 != 0) site.put_keys(key, key + 1, 1);
   }
   site.settle();
-  EXPECT_TRUE(site.node.disk.open(spoilt));
+  EXPECT_EQ(site.files(spoilt).size(), 1);
   EXPECT_EQ(site.files().size(), 3);
 }
 
