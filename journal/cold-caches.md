@@ -45,9 +45,12 @@ The last row changed nothing under load: +0.1 to +1.1% on the default pace, and 
 
 The old prefetch of a stream had stopped short of the bulk path's members, which are the ones that long turns use. The prefetches themselves now take about 4% of a relay.
 
+A profile of 4,096 nodes then showed about 2% in the roll call, which walked a map of all sources in each turn, and stepped every call that awaited an answer. It now keeps a flat list, and steps a call only when that has news or waits for room on a link.
+With 36 controllers on 3x3x7 and turns of 20 ms, its samples fell from 154 to 102 of about 13,100, in one run. The whole daemon's CPU did not move beyond the noise: +0.1, +3.7 and +0.4%.
+
 **GCC drops a loop that does nothing but prefetch.** Our first trial of the idea therefore measured nothing. `prefetch_line` has an empty `asm` statement for that reason.
 
-## What lost
+## What we did not keep
 
 | | change of a relay's CPU, % | |
 |---|--:|---|
@@ -59,6 +62,7 @@ The old prefetch of a stream had stopped short of the bulk path's members, which
 | the 1,500 busiest lines of code, prefetched after each rest | -1.9, +1.7 | So the code is in the caches, or its misses are cheap. |
 | [the links outside epoll](patches/links-outside-epoll.patch), under one `ppoll` | +2.6, +1.7, +1.1 | The gain goes to the sender. With all nodes changed, it was -1.6 and -1.9. |
 | the working set prefetched after an urgent event too | +1.0, +0.8 | This is on the default pace. |
+| [only a part of a stream prefetched](patches/narrow-prefetches.patch) for a window, an extent or a MAC | -0.8, -0.9, -1.0 | This is with 36 controllers. It is too little for three more lists of members to keep up. |
 | `-flto -fno-plt`, linked with `-z now` | -2.3, -2.0, -2.3 | Each link of the daemon then compiles all of it. |
 | the same with a profile, and a static libstdc++ | **-9.8, -12.0** | See below. |
 
