@@ -200,7 +200,6 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     if (node.is_silent && node.is_gone && (is_blocked_ || node.waited_s >= kPatienceS))
       tell(node, GivenUp::kSilent);
     if (!node.is_silent && !node.is_gone && !node.lags) node.told = 0;
-    note_left_behind(node);
 
     missing += node.is_silent || node.is_hidden;
     late += !node.is_silent && !node.is_hidden && position->rounds_ago > 0;
@@ -219,6 +218,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   }
   const bool was_at_backstop = double(fill_) >= backstops_.savable;
   update_backstops();
+  if (double(rounds_.back().fill) < backstops_.cluster) {
+    for (Follower& node : followers_) note_left_behind(node);
+  }
   measure_cluster(was_at_backstop);
   // When many are silent, the reports may be stuck in queues. But a plane that is off can hide half
   // of a small torus too, and then the nodes that answer are up to date.

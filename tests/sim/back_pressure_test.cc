@@ -488,6 +488,30 @@ TEST(ThreeSlowNodes, ThatAreBusyWithOneControllersBacklogAreWaitedForByAnother) 
   EXPECT_TRUE(world.settle(30s)) << world.unfinished(world.nodes(), world.sources());
 }
 
+// Each start may send a second of the declared rate, and an eighth of a window before it has heard
+// of the slowest two. See "What is left" in journal/three-cannot-be-lying.md.
+TEST(KnownIssueOfFrequentRestarts, ANodeThatTakesTheDeclaredRateLosesNothing) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 6 * MiB}},
+               .guaranteed_bytes_per_s = 10'000,
+               .site_bytes_per_s = 100'000});
+  ASSERT_TRUE(world.settle(5s));
+  world.network().set_receive_rate(NodeId(13), 200'000);
+  const auto has_gap = [&] {
+    return world.machine(NodeId(13)).status().state == State::kBehindRetention;
+  };
+  for (int start = 0; start < 60 && !has_gap(); ++start) {
+    for (int tick = 0; tick < 100; ++tick, world.run_for(10ms)) {
+      if (world.controller(kSource).publisher()->waiting() < 4)
+        world.publish(kSource, 3 * kMessageBytes, false, Content::kPooled);
+    }
+    world.controller(kSource).kill();
+    world.controller(kSource).start();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap()) << "a gap", "a gap");
+}
+
 // Two of its neighbours keep little, and would never answer.
 TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
