@@ -37,12 +37,15 @@ The copies are saved when they are a second or two old, as before, or once they 
 
 Sixteen nodes ran on three cores of a busy machine, with 12 controllers, turns of 10 ms, logs of 176 MiB on a real disk, and 3,000 messages a second. A quarter were state, on 9,600 keys, and half of those went to 96 busy keys. The figures are a relay's.
 
-| | files made a second | MB/s read back | MB/s written | cores |
+| three alternating runs of 13 s | files made a second | MB/s read back | MB/s written | cores |
 |---|--:|--:|--:|--:|
-| 0.4.0 | 207 | 2.8 | 7.5 | 0.138 |
-| with lazy checks and packs | 1.0 | 0 | 6.2 | 0.100 |
+| 0.4.0 | 178, 144, 211 | 1.5, 1.9, 3.2 | 7.4, 7.6, 7.6 | 0.141, 0.143, 0.142 |
+| now | 1.2, 1.2, 1.1 | 0 | 7.3, 7.2, 7.2 | 0.068, 0.070, 0.074 |
+| now, as orders | 0 | 0 | 6.3, 6.3, 6.3 | 0.062, 0.063, 0.057 |
 
-Those are single runs of 20 s, which end before the first compaction.
+The gain in cores includes the cheaper statements and turns. The lazy checks and the packs alone, without those, took one run from 0.138 to 0.100. The lookups then took it from 0.096 to 0.088. What the later, smaller steps gained was within the noise.
+
+Those runs end before the first compaction. With half as many keys, one longer run of each version reached it. The first version read 1.0 MB/s and wrote 7.7, from second 25 to 45. The present one read 0.3 and wrote 8.3, and made or renamed 7 files a second, from second 115 to 145. Its p99 over the whole run was 729 ms against 134. Other work shared that disk, and we have not found out whether that explains the writes and the p99.
 
 On nine nodes, one of which had a real disk, with values of 500 bytes, in one run each:
 
@@ -69,4 +72,4 @@ With [values of 32 KB on a slow disk](bugs/saving-state-stopped-a-node.md), on 2
 
 ## What stands in the way
 
-State still adds 0.014 to 0.019 core to a relay that takes 0.06 to 0.07 for the same messages as orders, in single profiles on a busy machine. That is five times the limit. Hashing is 0.002 of it. The rest is spread over cache misses, of which no one place has more than 0.002: finding a leaf's rows, the trees of rows, seqs and unsaved values, and the allocator. Each turn brings about eight values, for tables that have left the cache since the last one.
+State still adds 0.005 to 0.017 core in the runs above, and added up to 0.019 in single profiles while the machine was busier. That is two to six times the limit, and 0.9 MB/s is still written twice. Hashing is 0.002 of it. The rest is spread over cache misses, of which no one place has more than 0.002: finding a leaf's rows, the trees of rows, seqs and unsaved values, and the allocator. Each turn brings about eight values, for tables that have left the cache since the last one.
