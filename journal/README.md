@@ -367,6 +367,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 ### Fixed: the log and the disk
 
+- [a-flood-took-the-others-history](bugs/a-flood-took-the-others-history.md): One controller's flood took the others' history
 - [evicted-history](bugs/evicted-history.md): History that had left the page cache was served at one entry in many seconds
 - [files-past-retain-bytes](bugs/files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
 - [format-numbers](bugs/format-numbers.md): Logs and peers from before the countersignature were misread as damaged or lying
@@ -388,6 +389,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [backstop-ignores-small-disks](bugs/backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [backstop-small-entries](bugs/backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
 - [burst-passed-retain-age](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
+- [busy-nodes-seemed-to-stand-still](bugs/busy-nodes-seemed-to-stand-still.md): Slow nodes that were busy with one stream seemed to stand still on another
 - [clock-jump](bugs/clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [dead-plane-hides-slow-nodes](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
 - [each-kill-let-a-slow-node-fall-further](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind

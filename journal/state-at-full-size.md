@@ -125,7 +125,7 @@ Each column is one run on one further set of machines, of which 18 to 37 lost a 
 | the slowest machine: writes a second; ms a write | 1,152; 6.1 | 1,603; 9.58 | 1,360; 3.84 | 993; 5.91 |
 | why the last was last | It lost 4 cores. | Its disk stalled for 0.5 s at a time. | It was slower, and lost 2.7 cores. | It lost 3.5 cores, and started late. |
 
-The nodes with gaps are those whose disks were emptied. These machines' cores were slower than the trial's: the same orders took 0.085 core in place of 0.075, with nothing between the commits that should cost so much.
+The nodes with gaps are those whose disks were emptied. The same orders took 0.085 core here and 0.075 in the trial. We put that down to the machines, and did not run the two commits side by side.
 
 ## What stands in the way
 
@@ -136,3 +136,5 @@ The typical message takes five times the limit to reach half of the machines.
 - **State adds 50 MB/s of writes and 40 of reads to a machine's disk,** which 32 nodes share. That made slow disks the tail, where starved cores had been.
 - **The median machine's p99 follows the slowest controller's machine, and any wait of the publishers.** Those waited for 20 s in all, summed over 40 controllers. We did not separate the two causes.
 - **A machine that returns empty held the publishers for up to 17 s,** although it took over twice the load.
+
+The third and the last of these were worked on afterwards: packs are compacted later, and a machine that returns empty is at first not waited for. Neither change has run at full size.
