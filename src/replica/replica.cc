@@ -200,7 +200,8 @@ void Replica::start(Store& store, Links& links, Time now) {
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
   clerk_->describe_stream = [this](Source source) {
     return rollcall::LowWatermark::Stream{source, quorum_->held_by_quorum(source),
-                                          log_->next(source) - 1, reporter_->decided(source)};
+                                          log_->next(source) - 1, reporter_->decided(source),
+                                          quorum_->fresh_as_of(source).value_or(Time::min())};
   };
   clerk_->fetched_value_bytes = [this] {
     return large_values_ ? large_values_->service().fetched_bytes() : 0;

@@ -221,6 +221,8 @@ Time BackPressure::next_room() const {
 // reports left is gone before. Even a quiet controller calls then, so that its next burst need not
 // wait. However far nodes lag, that makes no more than eight calls for each window.
 Time BackPressure::next_round_at() const {
+  // One that has never sent must know of the nodes' lag before its first burst.
+  if (rounds_.empty() && last_admitted_ == Seq() && fill_ > options_.window_bytes / 4) return now_;
   const Round last = rounds_.empty() ? Round{.begun = Time::min()} : rounds_.back();
   const double room = std::min(backstops_.cluster, backstop_of_few()) - double(last.fill);
   const double least = std::min(cluster_window_ / 8, double(last.fill) / 2);  // less in a young run

@@ -181,6 +181,7 @@ class BackPressure final : public AdmissionControl {
   double window_of(const Follower& node) const;
   double backstop_of(const Follower& node) const;
   bool is_savable(const Follower& node) const;
+  bool has_joined_late() const;
   void update_backstops();
 
   const Round* find_round(uint32_t number) const;

@@ -131,6 +131,12 @@ bool BackPressure::is_savable(const Follower& node) const {
                                 double(rounds_.back().fill);
 }
 
+// If so, it cannot know whether an unheard node was lagging already.
+bool BackPressure::has_joined_late() const {
+  const uint64_t before_own = first_admitted_ == Seq() ? fill_ : fills_.after(first_admitted_);
+  return first_admitted_ > Seq(1) || before_own > options_.window_bytes / 4;
+}
+
 void BackPressure::update_backstops() {
   static const Follower kUnheard;
   backstops_ = {};
@@ -144,7 +150,7 @@ void BackPressure::update_backstops() {
     const double distrust = node.round == 0 ? (1 - kPartBeforeReport) * window_of(node) : 0;
     // After a restart under overload, many nodes are at their backstops and slow to report.
     // Some nodes are always off, so a minority gets more trust, and soon all of it.
-    const double if_unheard = first_admitted_ > Seq(1) ? distrust : 0;
+    const double if_unheard = has_joined_late() ? distrust : 0;
     const double binding = node.is_hidden && !node.lags ? kNever : backstop;
     const double if_among_some = node.waited_s < kSilentPatienceS ? if_unheard / 2 : 0;
     among_some.emplace_back(node.grace_s > 0 ? kNever : binding - if_among_some, window_of(node));
@@ -186,6 +192,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   size_t missing = 0;
   size_t late = 0;
   size_t lagging = 0;
+  size_t awaited = 0;
   for (NodeId id; id.value < followers_.size(); ++id) {
     Follower& node = followers_[id.value];
     node.waited_s += node.waited_s > 0 ? gap_s + round_s : round_s;
@@ -201,6 +208,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
       tell(node, GivenUp::kSilent);
     if (!node.is_silent && !node.is_gone && !node.lags) node.told = 0;
 
+    const double in_need_below = double(fill_) + 0.75 * double(options_.window_bytes);
+    awaited +=
+        node.is_silent && !node.is_gone && (node.round == 0 || backstop_of(node) < in_need_below);
     missing += node.is_silent || node.is_hidden;
     late += !node.is_silent && !node.is_hidden && position->rounds_ago > 0;
     lagging += !node.is_silent && !node.is_gone && node.lags;
@@ -216,6 +226,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
                             was_gone || node.decided < had, in_time);
     }
   }
+  // A late report climbs only with further rounds, and a quiet controller seldom calls.
+  const Round* earlier = find_round(last_round_ - 1);
+  if (awaited > few() && (!earlier || earlier->committed == committed_)) call_again_soon();
   const bool was_at_backstop = double(fill_) >= backstops_.savable;
   update_backstops();
   if (double(rounds_.back().fill) < backstops_.cluster) {
@@ -353,8 +366,7 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
 // than the site's rate. Nor does its position move while it fetches large values side by side.
 float BackPressure::patience_s(const Follower& node) const {
-  // A controller that has restarted cannot know whether an unheard node was lagging.
-  const bool may_lag = node.lacks_any || (node.round == 0 && first_admitted_ > Seq(1));
+  const bool may_lag = node.lacks_any || (node.round == 0 && has_joined_late());
   if (node.is_silent && !may_lag) return kSilentPatienceS;
   const Round* answered = find_round(node.round);
   if (!answered || seconds(rounds_.back().begun - answered->begun) >= kPatienceS) return kPatienceS;

@@ -292,6 +292,7 @@ void Clerk::look_at_streams(Time now) {
     const LowWatermark::Stream& stream = streams.emplace_back(describe_stream(each.source));
     RetentionGauge::Lack& lack = lacks.emplace_back(reporter_.lack(each.source));
     lack.entries = std::max(stream.held, stream.last) - stream.last;
+    lack.level_at = stream.level_at;
     lacking += lack.entries;
   }
   gauge_.step(now, lacks, fetched_value_bytes());

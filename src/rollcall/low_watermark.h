@@ -21,6 +21,7 @@ class LowWatermark {
     Index held;  // the last entry that a quorum has
     Index last;  // the last that this node has decided
     Seq decided;
+    Time level_at = Time::min();  // as of which this node is known to have had everything
   };
 
   static size_t most_bytes(size_t sources);

@@ -8,8 +8,7 @@ namespace {
 
 // No wait helps a stream that has stood still here for this long.
 constexpr Duration kStandsStillAfter = 10s;
-// A slow node loses ground bit by bit. The figure jumps by this much only when the node or one of
-// its streams is back.
+// The figure jumps by this much when the node or one of its streams is back, and in a burst.
 constexpr double kJumpAtReturn = 1.0 / 8;
 // What such a node has missed counts for this much at most, which is under half of a window.
 constexpr double kMostUsedAtReturn = 1.0 / 6;
@@ -17,6 +16,7 @@ constexpr double kMostUsedAtReturn = 1.0 / 6;
 // among the slowest, or the next two would be left behind in its place.
 constexpr double kEdge = 0.9;
 constexpr Duration kStaysAtEdgeFor = 5s;
+constexpr Duration kShortestAbsence = 5s;
 constexpr Duration kJustNow = 2s;
 constexpr Duration kPaceSpan = 2s;
 constexpr double kEntriesInMeanSize = 16;
@@ -55,8 +55,23 @@ void RetentionGauge::step(Time now, std::span<const Lack> lacks, uint64_t fetche
   if (used >= kEdge) at_edge_until_ = now + kStaysAtEdgeFor;
   if (now < at_edge_until_) used = std::max(used, kEdge);
   const double before_step = std::exchange(used_, used);
-  const bool is_back = before_step < kEdge && used > before_step + kJumpAtReturn;
+  track_presence(now, passed, lacks);
+  const bool is_back = !is_present_ && before_step < kEdge && used > before_step + kJumpAtReturn;
   least_since_return_ = is_back ? used : std::min(least_since_return_, used);
+}
+
+void RetentionGauge::track_presence(Time now, Duration passed, std::span<const Lack> lacks) {
+  bool was_level = true;
+  bool is_at_work = false;
+  bool is_any_stuck = false;
+  for (const Lack& lack : lacks) {
+    const Track& track = tracks_[lack.source];
+    was_level &= now < lack.level_at + kShortestAbsence;
+    is_at_work |= now < track.progressed_at + kShortestAbsence;
+    is_any_stuck |= now >= track.moved_at + kStandsStillAfter && lack.used >= used_;
+  }
+  is_present_ =
+      was_level || (is_present_ && passed < kShortestAbsence && is_at_work && !is_any_stuck);
 }
 
 double RetentionGauge::excused() const {

@@ -16,10 +16,11 @@ class RetentionGauge {
  public:
   struct Lack {
     Source source;
-    double used = 0;           // of the retention, or 0 if it lacks nothing
-    uint64_t progress = 0;     // it changes whenever the node gets on with that
-    uint64_t value_bytes = 0;  // of the large values that it is fetching
-    uint64_t entries = 0;      // that a quorum has, and this node lacks
+    double used = 0;              // of the retention, or 0 if it lacks nothing
+    uint64_t progress = 0;        // it changes whenever the node gets on with that
+    uint64_t value_bytes = 0;     // of the large values that it is fetching
+    uint64_t entries = 0;         // that a quorum has, and this node lacks
+    Time level_at = Time::min();  // as of which it is known to have had everything
   };
 
   static size_t most_bytes(size_t sources);
@@ -45,12 +46,14 @@ class RetentionGauge {
   };
 
   double excused() const;
+  void track_presence(Time now, Duration passed, std::span<const Lack> lacks);
 
   std::map<Source, Track> tracks_;
   Time stepped_at_;
   double used_ = 0;
   double used_in_work_ = 0;  // the most of the streams that have just got on
   double least_since_return_ = 0;
+  bool is_present_ = false;  // It has been at work ever since it last had everything.
   Time at_edge_until_ = Time::min();
   uint64_t entry_bytes_ = 0;  // of all so far
   uint64_t taken_bytes_ = 0;  // with the values, as of the last step

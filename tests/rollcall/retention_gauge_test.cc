@@ -51,6 +51,20 @@ TEST_F(Gauge, AStreamThatWaitsGetsOnOnlyWhileAnOlderOneDoes) {
   EXPECT_FALSE(gets_on_after(1s));
 }
 
+TEST_F(Gauge, DoesNotTakeABurstForAReturn) {
+  lack_.level_at = now_;
+  EXPECT_NEAR(drift_to(0.4, 200ms), 0.4, 0.001);
+  drift_to(0.4, 20s);
+  EXPECT_NEAR(drift_to(0.7, 200ms), 0.7, 0.001);
+}
+
+TEST_F(Gauge, ButAJumpAfterAPause) {
+  lack_.level_at = now_;
+  drift_to(0, 1s);
+  now_ += 20s;
+  EXPECT_LT(drift_to(0.7, 200ms), 0.2);
+}
+
 TEST_F(Gauge, DoesNotTakeASkipForAReturn) {
   drift_to(1, 20s);
   EXPECT_GE(drift_to(0, 200ms), 0.9);

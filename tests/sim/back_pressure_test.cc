@@ -512,6 +512,23 @@ TEST(KnownIssueOfFrequentRestarts, ANodeThatTakesTheDeclaredRateLosesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap()) << "a gap", "a gap");
 }
 
+TEST(ThreeSlowNodes, AreWaitedForByControllersThatFloodInTurns) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0), NodeId(4), NodeId(8), NodeId(10), NodeId(14)},
+               .machine = {.log = {.retain_bytes = 24 * MiB}},
+               .guaranteed_bytes_per_s = 20'000});
+  ASSERT_TRUE(world.settle(5s));
+  for (const uint32_t node : {20, 22, 24}) world.network().set_receive_rate(NodeId(node), 250'000);
+  for (const Source source : world.sources()) {
+    for (int tick = 0; tick < 500; ++tick, world.run_for(10ms)) {
+      while (world.controller(source).publisher()->waiting() < 8)
+        world.publish(source, 50'000, false, Content::kPooled);
+    }
+  }
+  world.repair();
+  EXPECT_TRUE(world.settle(30s)) << world.unfinished(world.nodes(), world.sources());
+}
+
 // Two of its neighbours keep little, and would never answer.
 TEST(ShortLogs, ASlowNodePullsOnlyFromNeighboursThatStillHaveTheEntry) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
