@@ -138,3 +138,8 @@ The typical message takes five times the limit to reach half of the machines.
 - **A machine that returns empty held the publishers for up to 17 s,** although it took over twice the load.
 
 The third and the last of these were worked on afterwards: packs are compacted later, and a machine that returns empty is at first not waited for. Neither change has run at full size.
+
+## The questions for the third hire
+
+6. Does a machine that returns empty still hold the publishers? The simulator says no, but it had also missed the wait.
+7. What do later compactions gain on the machines' shared disks, in a run that is long enough to reach them? One run on one machine had a worse p99 with them.
