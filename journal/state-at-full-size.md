@@ -137,9 +137,47 @@ The typical message takes five times the limit to reach half of the machines.
 - **The median machine's p99 follows the slowest controller's machine, and any wait of the publishers.** Those waited for 20 s in all, summed over 40 controllers. We did not separate the two causes.
 - **A machine that returns empty held the publishers for up to 17 s,** although it took over twice the load.
 
-The third and the last of these were worked on afterwards: packs are compacted later, and a machine that returns empty is at first not waited for. Neither change has run at full size.
+The third and the last of these were worked on afterwards: packs are compacted later, and a machine that returns empty is at first not waited for. The third hire tried both.
 
 ## The questions for the third hire
 
 6. Does a machine that returns empty still hold the publishers? The simulator says no, but it had also missed the wait.
 7. What do later compactions gain on the machines' shared disks, in a run that is long enough to reach them? One run on one machine had a worse p99 with them.
+
+## The runs of e63b880c
+
+Both failed, on a third set of machines, and neither lost a message.
+
+| typical / slowest 1%, ms | [100 s](../bench/fleet/reports/site-long.json) | [60 s with failing machines](../bench/fleet/reports/site-failures-2.json) |
+| --- | --: | --: |
+| acknowledged | 69.9% | 100.0% |
+| wrong; missing; nodes with gaps | 0; 0; 0 | 0; 0; 32 |
+| on the first node's disk | 12,668 / ∞ | 62.6 / 6,442 |
+| half of the machines had finished | 13,448 / ∞ | 193 / 6,507 |
+| 90% had | 15,152 / ∞ | 266 / 6,704 |
+| the last had | 41,800 / ∞ | 3,150 / 9,124 |
+| the publisher had its answer | 327 / 52,028 | 280 / 6,704 |
+| the median machine's p99 | ∞ | 6,442 |
+| machines whose typical wait was over 1 s | 128 | 1 |
+| nodes that left `ready` | 1,850 | 380 |
+| cores a node; MiB | 0.0819; 61.5 | 0.101; 56.7 |
+| millions of statements checked; signatures; copies on spares | 15.3; 2.82; 24.4 | 9.76; 4.92; 12.6 |
+| a node and second: statements checked; files made | 26.4; 1.3 | 28.1; 1.4 |
+| `get` had its answer | 8.9 / 344 | 11.3 / 347 |
+| `get` answered; refused | 57,764; 738 | 34,276; 168 |
+| `apply` started an order | 998 / 60,714 | 446 / 33,904 |
+| `apply` started on a value | 1,591 / 54,545 | 624 / 25,328 |
+| the quickest 90% of the machines: cores for nodes; lab; kernel and the rest; stolen; idle | 2.57; 0.2; 0.97; 0.51; 3.74 | 3.21; 0.27; 1.08; 0.47; 2.97 |
+| the quickest 90% of the machines: a node runs; waits for a core, % | 8.04; 14.4 | 10; 14.5 |
+| the quickest 90% of the machines: MB/s received; written; read back | 9.31; 161; 44.8 | 12; 242; 7.88 |
+| the quickest 90% of the machines: writes a second; ms a write | 3,380; 0.87 | 4,834; 0.8 |
+| the slowest machine: cores for nodes; lab; kernel and the rest; stolen; idle | 2.27; 0.19; 0; 5.01; 0.76 | 2.67; 0.26; 0; 4.93; 0.52 |
+| the slowest machine: a node runs; waits for a core, % | 7.1; 45.4 | 8.34; 71.6 |
+| the slowest machine: MB/s received; written; read back | 12.9; 141; 21 | 16; 218; 1.45 |
+| the slowest machine: writes a second; ms a write | 868; 11.6 | 545; 14.3 |
+
+- **The long run was held from second 24 on.** The slowest machines were one that had lost five cores, and two with idle cores whose disks stalled for 0.8 and 1.1 s. We kept no statuses, so we cannot say whether the site went at their pace or below it.
+  It was the first run on fresh machines, as were the other two runs whose tail was worst. A virtual disk may be slow for blocks that it has never written, so a later hire should write the disks once beforehand.
+- **Later compaction cut the reads from 40 to about 5 MB/s, but only until the packs had filled the shared disks,** which ended 97% full in place of 78%. So a run of 60 s flatters it. The trouble began long before that, so we kept it.
+- **The empty machine caught up in 17 s in place of 29, and the publishers waited a third as long.** A starved machine was up to 9 s behind meanwhile, so the remaining wait may be for either. The empty nodes still skipped 2,408 times.
+- **`apply` on the starved machine had not acted on its last 125 and 104 messages,** 20 s after the drain. We gave the machines back before we saw that, and have not its log. It waits for each value to settle, one at a time, and its slowest 1% took 18 to 60 s in every run with state. That points to slowness, but does not rule out a hang.
