@@ -386,6 +386,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 
 ### Fixed: overload
 
+- [a-burst-passed-for-a-return](bugs/a-burst-passed-for-a-return.md): Controllers that flooded in turns passed three slow nodes
 - [backstop-ignores-small-disks](bugs/backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [backstop-small-entries](bugs/backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
 - [burst-passed-retain-age](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`

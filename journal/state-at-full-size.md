@@ -178,6 +178,6 @@ Both failed, on a third set of machines, and neither lost a message.
 
 - **The long run was held from second 24 on.** The slowest machines were one that had lost five cores, and two with idle cores whose disks stalled for 0.8 and 1.1 s. We kept no statuses, so we cannot say whether the site went at their pace or below it.
   It was the first run on fresh machines, as were the other two runs whose tail was worst. A virtual disk may be slow for blocks that it has never written, so a later hire should write the disks once beforehand.
-- **Later compaction cut the reads from 40 to about 5 MB/s, but only until the packs had filled the shared disks,** which ended 97% full in place of 78%. So a run of 60 s flatters it. The trouble began long before that, so we kept it.
+- **Later compaction cut the reads from 41 to 8 MB/s, but only until the packs had filled the shared disks,** which ended 97% full in place of 78%. So a run of 60 s flatters it. The trouble began long before that, so we kept it.
 - **The empty machine caught up in 17 s in place of 29, and the publishers waited a third as long.** A starved machine was up to 9 s behind meanwhile, so the remaining wait may be for either. The empty nodes still skipped 2,408 times.
 - **`apply` on the starved machine had not acted on its last 125 and 104 messages,** 20 s after the drain. We gave the machines back before we saw that, and have not its log. It waits for each value to settle, one at a time, and its slowest 1% took 18 to 60 s in every run with state. That points to slowness, but does not rule out a hang.
