@@ -106,6 +106,7 @@ endforeach()
 
 add_test(NAME alerts_lint COMMAND promtool check rules --lint-fatal ${PROJECT_SOURCE_DIR}/packaging/prometheus/alerts.yml)
 add_test(NAME alerts COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts/alerts_test.yml)
+add_test(NAME alerts_of_outages COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/alerts/outages_test.py)
 
 add_test(NAME model COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/model/run --jobs 2)
 set_tests_properties(model PROPERTIES LABELS model PROCESSORS 2)

@@ -2,54 +2,97 @@
 # what to do about each. One faulty node is a warning, since the cluster outvotes it; what stalls
 # other nodes, or shows that the promises are at stake, is critical.
 #
-# One outage fires one alert. So a trouble that many nodes can share is first recorded for each of them, and its
-# alert counts and names them. An `offset` asks that the same node has had it for a while.
-# The alerts of an outage come gravest first, and each is silent while a graver one fires.
+# One outage fires one alert. What many nodes can share is first recorded for each of them as a *symptom*.
+# A symptom that has lasted is a *trouble*, and its alert counts and names the nodes.
+# The alerts of an outage come gravest first. Each is silent while a graver one fires, unless one of its nodes
+# got the symptom over two minutes after the graver one began, since that is another outage.
+# The rules need a scrape and an evaluation at least once a minute, and must stay in one group, in this order.
 groups:
   - name: toruscast
     rules:
-      - record: toruscast:trouble
+      # The jobs that scrape toruscast. One is remembered while all its hosts are down, and Prometheus too.
+      - record: toruscast:job
+        expr: >-
+          group by (job) (toruscast_up or up{job=~".*toruscast.*"})
+          or last_over_time(toruscast:job[1w]) and on (job) up
+
+      - record: toruscast:symptom
         labels: {trouble: down}
-        expr: max_over_time(toruscast_up[1m]) == 0 or max_over_time(up{job="toruscast"}[1m]) == 0
-      - record: toruscast:trouble
+        expr: toruscast_up == 0 or up == 0 and on (job) toruscast:job
+      # The cluster has lost its quorum if half of the nodes say so. Fewer nodes are cut off from it.
+      - record: toruscast:symptom
         labels: {trouble: no-quorum}
-        expr: toruscast_sentinels_working < toruscast_sentinels_needed
-      - record: toruscast:trouble
+        expr: >-
+          toruscast_sentinels_working < toruscast_sentinels_needed
+          and on (job) avg by (job) (toruscast_sentinels_working < bool toruscast_sentinels_needed) >= 0.5
+      - record: toruscast:symptom
+        labels: {trouble: cut-off}
+        expr: >-
+          toruscast_sentinels_working < toruscast_sentinels_needed
+          unless on (job) toruscast:symptom{trouble="no-quorum"}
+      # A node that is cut off is no witness, either of its own topics or of others'.
+      - record: toruscast:symptom
         labels: {trouble: owner-down}
         expr: >-
-          min by (job, topic) (toruscast_torus_owner_down) == 1 or max by (job, topic) (toruscast_owner_up) == 0
-      - record: toruscast:trouble
+          min by (job, topic)
+          (toruscast_torus_owner_down unless on (job, instance) toruscast:symptom{trouble="cut-off"}) == 1
+          or max by (job, topic)
+          (toruscast_owner_up unless on (job, instance) toruscast:symptom{trouble="cut-off"}) == 0
+      - record: toruscast:symptom
         labels: {trouble: stuck}
         expr: toruscast_stuck_seconds > 10
-      - record: toruscast:trouble
+      - record: toruscast:symptom
         labels: {trouble: budget-spent}
-        expr: max_over_time(toruscast_budget_left[45s]) <= 0 and toruscast_budget_left < toruscast_fault_budget
-      - record: toruscast:trouble
+        expr: toruscast_budget_left <= 0 < toruscast_fault_budget
+      - record: toruscast:symptom
         labels: {trouble: few-sentinels}
         expr: toruscast_sentinels_working < toruscast_sentinels_needed + toruscast_fault_budget
-      - record: toruscast:trouble
+      - record: toruscast:symptom
         labels: {trouble: catching-up}
-        expr: min_over_time(toruscast_state{state="catching-up"}[4m]) == 1 and toruscast_state offset 4m
-      - record: toruscast:trouble
+        expr: toruscast_state{state="catching-up"} == 1
+      - record: toruscast:symptom
         labels: {trouble: state-missing}
-        expr: min_over_time(toruscast_state_missing[4m]) > 0 and toruscast_state_missing offset 4m
-      - record: toruscast:trouble
+        expr: toruscast_state_missing > 0
+      - record: toruscast:symptom
         labels: {trouble: apply-unwell}
-        expr: min_over_time(toruscast_appliers_unwell[90s]) > 0 and toruscast_appliers_unwell offset 90s > 0
-      - record: toruscast:trouble
+        expr: toruscast_appliers_unwell > 0
+      - record: toruscast:symptom
         labels: {trouble: corrupting}
         expr: sum by (job, cable) (increase(toruscast_link_damaged_records_total[10m])) > 0
-      # Both ends must say so, or it is a node that is down.
-      - record: toruscast:trouble
+      # Both ends must say so, or it is a node that is down or cut off.
+      - record: toruscast:symptom
         labels: {trouble: link-down}
         expr: >-
-          count by (job, cable) (toruscast_link_up + toruscast_link_up offset 90s == 0) == 2
-          unless on (job, cable) toruscast:trouble{trouble="corrupting"}
-      - record: toruscast:trouble
+          count by (job, cable) (toruscast_link_up == 0 unless on (job, instance) toruscast:symptom{trouble="cut-off"}) == 2
+          unless on (job, cable) toruscast:symptom{trouble="corrupting"}
+      - record: toruscast:symptom
         labels: {trouble: flapping}
         expr: >-
           max by (job, cable) (increase(toruscast_link_connects_total[10m])) > 5
-          unless on (job, cable) toruscast:trouble{trouble="corrupting"}
+          unless on (job, cable) toruscast:symptom{trouble="corrupting"}
+
+      # When each symptom began. A window of samples would not do, since it may hold no scrape.
+      - record: toruscast:since
+        expr: toruscast:since and toruscast:symptom or timestamp(toruscast:symptom)
+      # The value is still the time at which the symptom began. Being cut off explains much else of that node.
+      - record: toruscast:trouble
+        expr: >-
+          toruscast:since{trouble=~"no-quorum|owner-down|corrupting|flapping"}
+          or toruscast:since{trouble="cut-off"} <= time() - 60
+          or toruscast:since{trouble=~"down|apply-unwell|link-down"} <= time() - 90
+          or toruscast:since{trouble="state-missing"} <= time() - 240
+          or (
+            (toruscast:since{trouble=~"stuck|few-sentinels"} or toruscast:since{trouble="budget-spent"} <= time() - 45)
+            unless on (job, instance) toruscast:since{trouble="cut-off"} <= time() - 60
+          ) or (
+            toruscast:since{trouble="catching-up"} <= time() - 240
+            unless on (job, instance) toruscast:since{trouble=~"no-quorum|cut-off|stuck"} <= time() - 60
+          )
+      # When the first and the last of each trouble's nodes got it.
+      - record: toruscast:first
+        expr: min by (job, trouble) (toruscast:trouble)
+      - record: toruscast:last
+        expr: max by (job, trouble) (toruscast:trouble)
 
       - alert: ToruscastNoQuorum
         expr: count by (job, trouble) (toruscast:trouble{trouble="no-quorum"})
@@ -62,7 +105,7 @@ groups:
             | query | sortByLabel "topic" | sortByLabel "cable" | sortByLabel "instance" }}{{ if $i }}, {{ end
             }}{{ .Labels.instance }}{{ .Labels.cable }}{{ .Labels.topic }}{{ end }}
           down: &down >-
-            {{ range $i, $each := printf "topk(32, toruscast:trouble{job=%q, trouble=%q})" $labels.job "down"
+            {{ range $i, $each := printf "topk(32, toruscast:symptom{job=%q, trouble=%q})" $labels.job "down"
             | query | sortByLabel "topic" | sortByLabel "cable" | sortByLabel "instance" }}{{ if $i }}, {{ end
             }}{{ .Labels.instance }}{{ .Labels.cable }}{{ .Labels.topic }}{{ end }}
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastnoquorum'
@@ -70,7 +113,8 @@ groups:
       - alert: ToruscastOwnerDown
         expr: >-
           count by (job, trouble) (toruscast:trouble{trouble="owner-down"})
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum)", alertstate="firing"}
+          unless on (job) toruscast:last{trouble="owner-down"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum"} and on (job, trouble) ALERTS{alertstate="firing"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -79,10 +123,23 @@ groups:
           down: *down
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastownerdown'
 
+      - alert: ToruscastCutOff
+        expr: >-
+          count by (job, trouble) (toruscast:trouble{trouble="cut-off"})
+          unless on (job) toruscast:last{trouble="cut-off"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum|owner-down"} and on (job, trouble) ALERTS{alertstate="firing"})
+        labels: {severity: critical}
+        annotations:
+          summary: "nodes that are cut off from the quorum: {{ $value }}"
+          which: *which
+          down: *down
+          runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastcutoff'
+
       - alert: ToruscastStuck
         expr: >-
           count by (job, trouble) (toruscast:trouble{trouble="stuck"})
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown)", alertstate="firing"}
+          unless on (job) toruscast:last{trouble="stuck"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum|owner-down|cut-off"} and on (job, trouble) ALERTS{alertstate="firing"})
         labels: {severity: critical}
         annotations:
           summary: "nodes that cannot decide a message: {{ $value }}"
@@ -93,7 +150,8 @@ groups:
       - alert: ToruscastBudgetSpent
         expr: >-
           count by (job, trouble) (toruscast:trouble{trouble="budget-spent"})
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck)", alertstate="firing"}
+          unless on (job) toruscast:last{trouble="budget-spent"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum|owner-down|cut-off|stuck"} and on (job, trouble) ALERTS{alertstate="firing"})
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -105,7 +163,8 @@ groups:
       - alert: ToruscastFewSentinels
         expr: >-
           count by (job, trouble) (toruscast:trouble{trouble="few-sentinels"})
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck|BudgetSpent)", alertstate="firing"}
+          unless on (job) toruscast:last{trouble="few-sentinels"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum|owner-down|cut-off|stuck|budget-spent"} and on (job, trouble) ALERTS{alertstate="firing"})
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -115,11 +174,12 @@ groups:
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastfewsentinels'
 
       # The count is a label, so that a node which has long been down hides no new outage.
+      # Each change of it would begin a `for` again, so there is none.
       - alert: ToruscastDown
         expr: >-
           count_values by (job, trouble) ("nodes", count by (job, trouble) (toruscast:trouble{trouble="down"}))
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|OwnerDown|Stuck|BudgetSpent|FewSentinels)", alertstate="firing"}
-        for: 30s
+          unless on (job) toruscast:last{trouble="down"} - 120 <= on (job) max by (job)
+          (toruscast:first{trouble=~"no-quorum|owner-down|cut-off|stuck|budget-spent|few-sentinels"} and on (job, trouble) ALERTS{alertstate="firing"})
         labels: {severity: warning}
         annotations:
           summary: "nodes that do not answer: {{ $labels.nodes }}"
@@ -127,9 +187,7 @@ groups:
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastdown'
 
       - alert: ToruscastCatchingUp
-        expr: >-
-          count by (job, trouble) (toruscast:trouble{trouble="catching-up"})
-          unless on (job) ALERTS{alertname=~"Toruscast(NoQuorum|Stuck)", alertstate="firing"}
+        expr: count by (job, trouble) (toruscast:trouble{trouble="catching-up"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -212,7 +270,7 @@ groups:
       - alert: ToruscastControllerRecovering
         expr: >-
           toruscast_state{state="recovering"} == 1
-          unless on (job) ALERTS{alertname="ToruscastNoQuorum", alertstate="firing"}
+          unless on (job, instance) toruscast:since{trouble=~"no-quorum|cut-off"} <= time() - 60
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -228,8 +286,11 @@ groups:
           runbook_url: '{{ or $externalLabels.runbook "file:///usr/share/doc/toruscast/docs/guide/runbook.md" }}#toruscastfallingbehind'
 
       # The controllers trace forgeries to their origin, and each may find the same liar.
+      # If the site gives its targets a label `node`, Prometheus renames ours.
       - alert: ToruscastLiar
-        expr: max by (job, cluster, node) (toruscast_torus_node_unwell{condition="lying"}) == 1
+        expr: >-
+          max by (job, cluster, node)
+          (label_replace(toruscast_torus_node_unwell{condition="lying"}, "node", "$1", "exported_node", "(.+)")) == 1
         labels: {severity: warning}
         annotations:
           summary: "node {{ $labels.node }} of {{ $labels.cluster }} forges messages"

@@ -431,3 +431,12 @@ tests:
             exp_annotations:
               summary: "the cable from a to b damages records"
               runbook_url: file:///usr/share/doc/toruscast/docs/guide/runbook.md#toruscastcablecorrupts
+
+  # The site's own label `node` has displaced the exporter's.
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_torus_node_unwell{cluster="h", node="cn0", exported_node="cn7", condition="lying"}', values: '1 1'}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="ToruscastLiar"})
+        eval_time: 1m
+        exp_samples: [{labels: '{node="cn7"}', value: 1}]

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import urllib.parse
 import urllib.request
@@ -9,17 +10,19 @@ from pathlib import Path
 
 from harness import wait_until
 
-RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
+ROOT = Path(__file__).resolve().parents[2]
+RULES = ROOT / "packaging/prometheus/alerts.yml"
 
 
 def start_prometheus(test, exporters):
-    """It scrapes these `metrics --listen` processes. Returns a function that answers a query."""
+    """It scrapes these `metrics --listen` processes every second, by the guide's config with a job name of the site's
+    own. Returns a function that answers a query."""
     config, log = test.dir / "prometheus.yml", test.dir / "prometheus.log"
     targets = [f"127.0.0.1:{int(exporter.stdout.readline().split()[-1])}" for exporter in exporters]
-    config.write_text(json.dumps({
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-        "rule_files": [str(RULES)],
-        "scrape_configs": [{"job_name": "toruscast", "static_configs": [{"targets": targets}]}]}))
+    (guides,) = re.findall(r"```yaml\n(.*?)```", (ROOT / "docs/guide/monitoring.md").read_text(), re.DOTALL)
+    own = re.sub(r"targets: \[.*\]\}", f"targets: {json.dumps(targets)}}}", re.sub(r"job_name: \w+", "job_name: halvard", guides))
+    config.write_text("global: {scrape_interval: 1s, evaluation_interval: 1s}\n" + own)
+    shutil.copy(RULES, test.dir)
     command = ["prometheus", f"--config.file={config}", "--web.listen-address=127.0.0.1:0",
                f"--storage.tsdb.path={test.dir / 'tsdb'}"]
     server = test.enterContext(subprocess.Popen(command, stderr=test.enterContext(log.open("w"))))

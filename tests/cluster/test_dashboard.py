@@ -38,7 +38,7 @@ class Torus(FaultTest):
         shown = {}
         for panel in DASHBOARD["panels"]:
             for target in panel["targets"]:
-                expression = target["expr"].replace("$job", "toruscast").replace("$__rate_interval", "1m")
+                expression = target["expr"].replace("$job", "halvard").replace("$__rate_interval", "1m")
                 shown[panel["title"]] = wait_until(lambda: query(expression), f"{expression} has data")
         self.assertIn({"nodes": "13"}, [each["metric"] for each in shown["Who forges"]])
         self.assertEqual(shown["Liars"][0]["value"][1], "1")

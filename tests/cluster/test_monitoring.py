@@ -279,6 +279,8 @@ class Metrics(ClusterTest):
         wait_until(lambda: query("toruscast_up == 0"), "it is seen to be down")
         exporter.terminate()
         self.assertEqual(exporter.wait(), 0)
+        wait_until(lambda: query('toruscast:symptom{trouble="down"} and on (instance) max_over_time(up[5s]) == 0'),
+                   "a host that is off counts as down")
 
 
 if __name__ == "__main__":
