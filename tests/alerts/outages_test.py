@@ -56,7 +56,8 @@ class Outages(unittest.TestCase):
     def play(self, changes, firing):
         """`changes` has what the nodes say from each time on, and `firing` all alerts that fire at each time."""
         checks = [{"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": f"{now}s",
-                   "exp_samples": [{"labels": f'{{alertname="Toruscast{name}"}}', "value": 1} for name in names.split()]}
+                   "exp_samples": [{"labels": f'{{alertname="Toruscast{name}"}}', "value": 1}
+                                   for name in names.split()]}
                   for now, names in firing.items()]
         other_job = {"series": 'up{job="printers",instance="a"}', "values": "0x999"}
         for interval_s, phases in (60, ((0, 0), (5, 0), (5, 25), (55, 10))), (15, ((5, 5),)):
@@ -64,7 +65,8 @@ class Outages(unittest.TestCase):
                       "promql_expr_test": checks,
                       "input_series": [other_job] + [
                           each for place, node in enumerate(NODES)
-                          for each in series(changes, node, (first_s + place * apart_s) % interval_s, interval_s, max(firing))]}
+                          for each in series(changes, node, (first_s + place * apart_s) % interval_s, interval_s,
+                                             max(firing))]}
                      for first_s, apart_s in phases]
             with tempfile.NamedTemporaryFile("w", suffix=".yml") as file:
                 json.dump({"rule_files": [str(RULES)], "evaluation_interval": f"{interval_s}s", "tests": tests}, file)
@@ -73,9 +75,9 @@ class Outages(unittest.TestCase):
             self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
 
     def test_each_outage_fires_one_alert(self):
-        for name, outage in (("Down", dead("e")), ("Down", dead(NODES)), ("OwnerDown", DEAD_OWNER), ("NoQuorum", NO_QUORUM),
-                             ("BudgetSpent", SPENT), ("Stuck", STUCK), ("CutOff", cut_off("g", h={LINK_UP: 0})),
-                             ("OwnerDown", cut_off("a", b={OWNER_UP: 0}))):
+        for name, outage in (("Down", dead("e")), ("Down", dead(NODES)), ("OwnerDown", DEAD_OWNER),
+                             ("NoQuorum", NO_QUORUM), ("BudgetSpent", SPENT), ("Stuck", STUCK),
+                             ("CutOff", cut_off("g", h={LINK_UP: 0})), ("OwnerDown", cut_off("a", b={OWNER_UP: 0}))):
             with self.subTest(name):
                 self.play({FIRST: outage}, {FIRST - 60: "", FIRST + DUE_S: name, LATER: name})
 
@@ -83,8 +85,8 @@ class Outages(unittest.TestCase):
         self.play({FIRST: SPENT, FIRST + 40: WELL}, dict.fromkeys(range(FIRST, FIRST + DUE_S, 15), ""))
 
     def test_no_lasting_outage_hides_a_later_one(self):
-        for first, outage in (("CutOff", cut_off("d")), ("BudgetSpent", SPENT), ("Stuck", STUCK), ("OwnerDown", DEAD_OWNER),
-                              ("NoQuorum", NO_QUORUM)):
+        for first, outage in (("CutOff", cut_off("d")), ("BudgetSpent", SPENT), ("Stuck", STUCK),
+                              ("OwnerDown", DEAD_OWNER), ("NoQuorum", NO_QUORUM)):
             for second, later in (("Down", dead("h")), ("ControllerRecovering", {"h": {RECOVERING: 1}})):
                 with self.subTest(first=first, second=second):
                     self.play({FIRST: outage, LATER: later}, {LATER - 60: first, LATER + DUE_S: f"{first} {second}"})

@@ -20,7 +20,8 @@ def start_prometheus(test, exporters):
     config, log = test.dir / "prometheus.yml", test.dir / "prometheus.log"
     targets = [f"127.0.0.1:{int(exporter.stdout.readline().split()[-1])}" for exporter in exporters]
     (guides,) = re.findall(r"```yaml\n(.*?)```", (ROOT / "docs/guide/monitoring.md").read_text(), re.DOTALL)
-    own = re.sub(r"targets: \[.*\]\}", f"targets: {json.dumps(targets)}}}", re.sub(r"job_name: \w+", "job_name: halvard", guides))
+    own = re.sub(r"job_name: \w+", "job_name: halvard", guides)
+    own = re.sub(r"targets: \[.*?\]", f"targets: {json.dumps(targets)}", own)
     config.write_text("global: {scrape_interval: 1s, evaluation_interval: 1s}\n" + own)
     shutil.copy(RULES, test.dir)
     command = ["prometheus", f"--config.file={config}", "--web.listen-address=127.0.0.1:0",
