@@ -55,7 +55,7 @@ soak: package sanitize-build fuzz-build configure-tests
 	  ctest --test-dir build --output-on-failure --no-tests=error -j $(JOBS) -L cluster --repeat until-fail:$(REPEATS)
 
 # A rolling upgrade from the last release's own programs, which it builds from Git's history.
-LAST_RELEASE = 7f65d954
+LAST_RELEASE = a633326b
 upgrade-test: programs build-$(LAST_RELEASE)/Makefile
 	$(MAKE) -C build-$(LAST_RELEASE) programs
 	TORUSCAST_BIN=build-$(LAST_RELEASE)/build/bin python3 -B tests/cluster/last_release_test.py -v

@@ -178,6 +178,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [revoked-state](revoked-state.md) | Withholding an attacker's values, and what the clean controller inherits | Stands. |
 | [rolling-upgrades](rolling-upgrades.md) | Rolling upgrades | Stands, but level 1 was [dropped](dropping-level-1.md). |
 | [dropping-level-1](dropping-level-1.md) | Dropping level 1 | Stands. |
+| [dropping-level-2](dropping-level-2.md) | Dropping level 2 | Stands. |
 
 ### Clients (`src/client`, `python`)
 

@@ -564,3 +564,11 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `SixSlowNodes.LoseNothingWhileTheControllersRestartInTurn` allowed 12.5 MB of fetches, of which 5.5 came before the load. 0.4.0 gave 10.2 to 13.4 MB in six seeds, and passed in three. The same limit now counts from the start of the load, and a new one allows a fifth of that rate between the restarts. Without the rule that it guards, the run fetches about 60 MB.
 - `GivesWayToAnotherValueThatNeedsItsRoom` and `ARestartOnAFullDiskCostsNoOrder` were expected to fail. The first no longer demands that the lapsed value stay on the full disk.
 - `test_only_an_old_order_gives_way_to_the_log` waited until a record was not zero, and that record now also holds a young value's age. It waits for the mark of an old value itself.
+
+## When level 2 was dropped
+
+| test | change | why |
+|---|---|---|
+| `trimmed_unsettled/*AtLevel2`, `sim_seeds_level_2` | They run at level 3, and those that ran at level 3 run at level 4. | No cluster runs at level 2. |
+| `StateAtLevel2`, `BulkAtLevelTwo`, `Runs.AreNotStatedAtLevelTwo`, `SkippedCopy` at level 2, the subscriber beside a daemon of 0.3.0 | They are gone. | So is their code. |
+| The cases at level 2 of `test_origins`, `test_waiting_orders`, `test_consensus` and `test_followed_results` | `test_samples` checks that `--after` is refused under an older manifest, and that old values have no origin. Nothing checks any longer that a forced start there leaves out no seqs. | No cluster can begin at level 2. |

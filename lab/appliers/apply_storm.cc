@@ -178,7 +178,7 @@ class ApplyStorm {
     turn_log_over(sources[1]);
     const bool is_away = random_.one_in(2);
     if (is_away) host.process().kill();
-    if (random_.one_in(2) && world_.options().level >= kThirdLevel) {
+    if (random_.one_in(2)) {
       force_start(sources[0]);
     } else {
       for (ApplyingHost& each : hosts_) each.audit().note_revoking(sources[0]);

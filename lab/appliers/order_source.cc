@@ -85,7 +85,7 @@ Bytes OrderSource::pick_prerequisites() {
     if (back < last && !is_change_of_manifest(source, Seq(last - back)))
       names.emplace_back(source, Seq(last - back));
   }
-  return world_.options().level >= kThirdLevel ? encode_prerequisites(names) : Bytes();
+  return encode_prerequisites(names);
 }
 
 // No `apply` takes those, so an order would wait for one for ever.

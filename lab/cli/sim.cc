@@ -260,7 +260,7 @@ Action define_sim(CLI::App& command) {
   command.add_flag("--early-answers", options->early_answers,
                    "Have orders acknowledged before they are settled");
   command.add_option("--level", options->level, "The level at which the seeds' clusters run")
-      ->check(CLI::Range(kSecondLevel.value, kFourthLevel.value))
+      ->check(CLI::Range(kThirdLevel.value, kFourthLevel.value))
       ->excludes(pairs);
   command.add_flag("--unaided", options->unaided,
                    "Fail a run in which a node had to be forced or seeded");

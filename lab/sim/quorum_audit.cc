@@ -44,13 +44,12 @@ void QuorumAudit::note_state(const Settings& settings, const Store& store,
   }
 }
 
-// At level 2 no sentinel says whether it has all the state, so only the message itself is promised.
 std::string QuorumAudit::check_acknowledged(const Settings& settings, Source source, Seq seq,
                                             bool is_state, const std::set<NodeId>& rogues) {
   const auto has_had_it = [&](NodeId node) {
     if (rogues.contains(node)) return true;
     const Had& had = streams_[source].had[node];
-    if (is_state && settings.level >= kThirdLevel) return had.state >= seq;
+    if (is_state) return had.state >= seq;
     return std::any_of(std::make_reverse_iterator(had.messages.upper_bound(seq)),
                        had.messages.rend(), [&](const auto& range) { return seq <= range.second; });
   };

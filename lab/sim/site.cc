@@ -26,10 +26,8 @@ ManifestPtr SimSite::found(std::string_view cluster, Settings& settings) {
                  .topology = {settings.epoch, settings.shape, settings.fault_budget},
                  .site = {.site_keys = {node_public_key(kSecretSiteKey)}},
                  .node_keys = NodeKeys(settings.shape.nodes())};
-  if (settings.level < kSecondLevel) settings.level = kFourthLevel;
   draft.site.level = settings.level;
-  settings.notes_since = kFirstManifest;
-  if (settings.level >= kThirdLevel) settings.third_level_since = kFirstManifest;
+  settings.notes_since = settings.third_level_since = kFirstManifest;
   draft.site.site_bytes_per_s = settings.site_bytes_per_s;
   for (NodeId node; node.value < settings.shape.nodes(); ++node) {
     draft.node_keys.set(node, enrol(sentinel_key(node).verifier));

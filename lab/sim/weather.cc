@@ -36,9 +36,9 @@ Weather::Weather(World& world, Budget& budget, Traffic traffic, uint64_t seed)
 
 void Weather::publish(Source source) {
   // No two of these fit in one entry by their full size. So they make a stretch, unless they
-  // compress and the level is 3: then they make one dense entry.
+  // compress: then they make one dense entry.
   const size_t burst = random_.one_in(12) ? random_.spread(2, 6) : 0;
-  const bool compresses = burst % 2 == 0 || world_.options().level < kThirdLevel;
+  const bool compresses = burst % 2 == 0;
   for (size_t left = burst; left > 0; --left) {
     world_.publish(source, kMaxEntryBytes / 2, !random_.one_in(4),
                    compresses ? Content::kCompressible : Content::kRandom);

@@ -123,7 +123,7 @@ Witness::Carriers Witness::carriers_of_proof(const Entry& entry) const {
     return digest == entry.digest();
   };
   Carriers found = carriers(source, entry.index(), entry.digest());
-  if (settings_.level < kThirdLevel || std::ranges::any_of(found, is_majority)) return found;
+  if (std::ranges::any_of(found, is_majority)) return found;
   for (auto later = votes_.lower_bound({source, entry.index() + 1, {}});
        later != votes_.end() && std::get<Source>(later->first) == source; ++later) {
     const auto& [key, families] = *later;

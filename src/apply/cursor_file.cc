@@ -239,7 +239,7 @@ Result<> CursorFile::save() {
             {"restored", origin_ == Origin::kRestored},
             {"witnessed_as", is_witnessed ? witnessed_as() : ""},
             {"version", version},
-            {"names", name_.encode(file_)},
+            {"names", name_.encode()},
             {"keeps_its_name", true},
             {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = json["in_doubt"] =

@@ -1,7 +1,6 @@
 #include "apply/cursor_name.h"
 
-#include <sys/stat.h>
-
+#include <array>
 #include <utility>
 
 #include "command/json.h"
@@ -15,14 +14,11 @@ namespace {
 struct StoredName {
   std::string text;
   Digest digest{};
-  // Only release 0.3.0 reads these two. They are the device and the inode of the file's folder, and
-  // a version that is 0 only in the present name.
-  std::pair<uint64_t, uint64_t> folder;
-  uint64_t left_at = 0;
+  std::array<uint8_t, 24> unused{};  // Release 0.3.0 has stored a folder and a version here.
   // False in a former name that an original may still be using.
   bool has_moved = false;
 
-  auto fields() { return std::tie(text, digest, folder, left_at, has_moved); }
+  auto fields() { return std::tie(text, digest, unused, has_moved); }
 };
 
 void add_former_digest(std::vector<Digest>& former, const Digest& digest) {
@@ -50,14 +46,12 @@ CursorName CursorName::decode(std::string_view encoded) {
   return name;
 }
 
-std::string CursorName::encode(const std::filesystem::path& file) const {
+std::string CursorName::encode() const {
   std::vector<StoredName> stored;
   stored.reserve(former_digests.size() + 1);
   for (const Digest& former : former_digests)
-    stored.push_back({.digest = former, .left_at = 1, .has_moved = true});
-  struct stat folder {};
-  ::stat(file.parent_path().c_str(), &folder);
-  stored.push_back({text, digest, {folder.st_dev, folder.st_ino}});
+    stored.push_back({.digest = former, .has_moved = true});
+  stored.push_back({.text = text, .digest = digest});
   Bytes bytes;
   Writer{bytes}(stored);
   return to_base64(as_text(bytes));

@@ -1,7 +1,6 @@
 // The name of a cursor, which its file keeps wherever it is moved. See docs/design/cursors.md.
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -12,8 +11,7 @@ namespace toruscast::cli {
 struct CursorName {
   // Takes what encode() has given, in this release or in 0.3.0. Anything else gives an empty name.
   static CursorName decode(std::string_view encoded);
-  // Release 0.3.0 can read it, and takes a name that is not the file's path for a move.
-  std::string encode(const std::filesystem::path& file) const;
+  std::string encode() const;
 
   // Takes the node's word on what the witnesses call the cursor. Returns whether they have called
   // it something else so far, because it had another name or another user.

@@ -195,7 +195,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   settings.fault_budget = manifest.topology.fault_budget;
   settings.level = std::max(manifest.site.level, supported_levels().oldest);
   if (manifest.site.level > kFirstLevel && !settings.notes_since) settings.notes_since = version;
-  if (settings.level >= kThirdLevel && !settings.third_level_since)
+  if (manifest.site.level >= kThirdLevel && !settings.third_level_since)
     settings.third_level_since = version;
   settings.site_bytes_per_s = manifest.site.site_bytes_per_s;
   const bool has_new_limits = settings.max_state_keys != manifest.site.max_state_keys ||

@@ -168,7 +168,7 @@ void BulkReceiver::restart_timers() {
 // Where the links are what is full, the Puller does better, since it uses all of them at once.
 bool BulkReceiver::is_wanted() {
   const Time now = context_.now;
-  if (context_.settings.level < kThirdLevel || now < given_up_until_) return false;
+  if (now < given_up_until_) return false;
   const Index far_ahead = next() + kBulkLagEntries;
   const auto is_far_ahead = [&](Port port) { return own_.relay().child(port).next() >= far_ahead; };
   // Inside a block that is behind, the neighbours are no further, and pass on only votes.

@@ -84,12 +84,13 @@ struct Settings {
   // Nothing may be sent or written in the format of a higher level. By the time that it rises, the
   // data folder is marked with it, and no link leads to a release that lacks it. Under a manifest
   // whose level this release has dropped, it is the oldest level that the release supports.
-  Level level = kSecondLevel;
+  Level level = kThirdLevel;
   // The first version above level 1, if there is one. An entry of an earlier version may be by a
   // release that wrote no SettleNote, so its lack of one says nothing.
   std::optional<ManifestVersion> notes_since{};
 
-  // The first version at level 3, if there is one.
+  // The first version at level 3, if there is one. An entry has the formats of the version that it
+  // names, whatever `level` is, since every release must judge it alike.
   std::optional<ManifestVersion> third_level_since{};
 
   // Where controller() looks first, by a hash of the source. Any contents give the right answer.

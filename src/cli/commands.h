@@ -147,8 +147,8 @@ constexpr const char* kForceRecoveryRisk =
     "If its status speaks of the sentinels, the risk is another: it is safe unless the\n"
     "controller and its neighbours have come back from a backup. If they have, they\n"
     "fork from the rest of the torus.\n"
-    "From level 3 on, a forced controller leaves out over a trillion seqs, so that it\n"
-    "uses none twice. Readers are told of that gap.\n"
+    "A forced controller leaves out over a trillion seqs, so that it uses none twice.\n"
+    "Readers are told of that gap.\n"
     "If its status speaks of a receipt, it is safe only on the condition that the\n"
     "status names. See renumbering.md.";
 Result<> force_recovery(const ForceRecoveryOptions& options);

@@ -17,11 +17,11 @@ std::vector<std::string> read_approvals(const std::vector<std::string>& paths) {
   return texts;
 }
 
-// A daemon of release 0.3.0 names none.
 bool needs_approvals(const std::string& socket, const std::string& topic) {
   const auto topics = nlohmann::json::parse(status(socket))
                           .at("manifest")
-                          .value("approved_topics", std::vector<std::string>());
+                          .at("approved_topics")
+                          .get<std::vector<std::string>>();
   return std::ranges::count(topics, topic) > 0;
 }
 

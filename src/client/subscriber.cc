@@ -41,8 +41,6 @@ SlotAnswer ask_for_value(const std::string& socket, auto get, std::chrono::milli
   return {std::move(value)};
 }
 
-constexpr std::string_view kUnknownRequest = "not version 1 of the toruscast client protocol";
-
 std::string data_of(const reply::Delivery& frame) {
   if (!frame.decoded_size.is_set()) return std::string(as_text(frame.message.data));
   if (frame.decoded_size.value > kMaxDataBytes)
@@ -114,7 +112,7 @@ reply::Following follow(Connection& connection, const Subscription& subscription
                           (subscription.with_deletions ? kDeletions : 0) |
                           (subscription.all_targets ? kAllTargets : 0);
   request.wants_withheld = {subscription.with_withheld};
-  request.takes_zstd = {!is_plain};
+  request.takes_zstd = {true};
   request.takes_shared_buffer = {!is_plain};
   for (const auto& [source, seq] : after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
@@ -136,21 +134,19 @@ struct Subscriber::Parts {
   SoleCaller caller{};
   std::optional<ReadinessFd> readiness{};  // once the program has asked for it
 
-  // Release 0.3.0, which still runs while its package is being replaced, hangs up on an extension
-  // that it does not know. And a sandbox may forbid this program to map the shared buffer.
-  reply::Following follow_any_release() {
+  // A sandbox may forbid this program to map the shared buffer.
+  reply::Following follow_in_any_sandbox() {
     try {
       return follow(connection, resumption, passed);
     } catch (const Error& error) {
-      const std::string_view reason = error.what();
-      if (reason.find(kUnknownRequest) == reason.npos && reason != kCannotShareMemory) throw;
+      if (error.what() != kCannotShareMemory) throw;
     }
     connection = Connection(socket);
     return follow(connection, resumption, passed, /*is_plain=*/true);
   }
 
   void subscribe() {
-    const reply::Following following = follow_any_release();
+    const reply::Following following = follow_in_any_sandbox();
     for (const auto& [source, seq] : following.after) pass(source.value, seq.value);
     resumption.from_start = true;  // for a source that the node comes to know only later
   }

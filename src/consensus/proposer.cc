@@ -83,7 +83,7 @@ tl::expected<Seq, Refusal> Proposer::publish(MessageView message, PublishedBy by
   }
   const Result<std::optional<Transaction>> transaction = transaction_of(message);
   if (!transaction) return refuse(Refusal::kInvalid, transaction.error());
-  if (needs_third_level(uncompressed(message)) && context_.settings.level < kThirdLevel) {
+  if (needs_third_level(uncompressed(message)) && !context_.settings.third_level_since) {
     return refuse(Refusal::kInvalid,
                   "this message needs level 3, and the cluster is at a lower one; raise `level`");
   }

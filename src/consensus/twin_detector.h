@@ -17,9 +17,9 @@ class TwinDetector {
     if (links_up() + 1 >= context_.settings.shape.majority()) had_majority_at_ = context_.now;
   }
 
-  // It takes the word of more neighbours than may lie. A copy at the wrong address may reach fewer,
-  // and those that run 0.2.0 do not refuse it. So one will do if it has long had too few links to
-  // commit anything, and a lie could therefore stop nothing.
+  // It takes the word of more neighbours than may lie. A copy at the wrong address may reach fewer.
+  // So one will do if it has long had too few links to commit anything, and a lie could therefore
+  // stop nothing.
   bool has_twin() const {
     const size_t refusals = std::ranges::count_if(context_.ports, [this](Port port) {
       return !context_.port_status[port.value].up && context_.now < refused_until_[port.value];

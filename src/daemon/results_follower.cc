@@ -18,8 +18,6 @@ constexpr size_t kMaxFollowedTopics = 256;
 
 Result<> ResultsFollower::begin(const request::FollowResults& request, Core& core) {
   TRY(check_results_can_be_had(core));
-  if (core.settings().level < kThirdLevel)
-    return fail("results can be followed only from level 3 on; raise the site's level");
   if (request.topics.size() > kMaxFollowedTopics)
     return fail("name at most {} topics, or none for all of them", kMaxFollowedTopics);
   cursor_.source = *core.node().own_source();

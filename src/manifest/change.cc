@@ -322,15 +322,14 @@ Result<ManifestPtr> apply_change(const Manifest& parent, const ManifestChange& c
   return next;
 }
 
-// The rise must pass level 2, whose older release cannot read what this one has written at level 1.
 Result<> check_leaves_dropped_level(const Manifest& parent, const ManifestChange& change) {
   if (parent.site.level >= supported_levels().oldest || change.changes_nothing()) return {};
-  if (change.site && change.site->level >= kThirdLevel) return {};
+  if (change.site && change.site->level >= supported_levels().oldest) return {};
   return fail(
       "the cluster is at level {0}, from which release {1} makes no change but the rise to level "
       "{2}. Put `level = {2}` at the top of the inventory, and change nothing else until that is "
       "in force; see upgrades.md",
-      parent.site.level, release(), kThirdLevel);
+      parent.site.level, release(), supported_levels().newest);
 }
 
 Result<> check_pushable(const ManifestChange& change) {

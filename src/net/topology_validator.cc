@@ -95,7 +95,7 @@ Result<> TopologyValidator::check_level(Level level, const Hello& theirs) const 
   if (theirs.levels.newest < mine_.levels.oldest) {
     return fail(
         "a release that is too old: node {} runs {}, whose highest level is {}, and node {} "
-        "supports none below {}; roll 0.3.0 over both, or upgrade every node in one stop",
+        "supports none below {}; roll 0.4.0 over both, or upgrade every node in one stop",
         theirs.from, its_release, theirs.levels.newest, mine_.from, mine_.levels.oldest);
   }
   if (theirs.levels.newest < level) {

@@ -64,10 +64,6 @@ tl::expected<void, Refusal> PublishGate::check_prerequisites(ByteSpan encoded) c
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
-  if (settings_.level < kThirdLevel) {
-    return refuse(Refusal::kInvalid,
-                  "an order can wait for a message only from level 3 on; raise the site's level");
-  }
   const auto names = decode_prerequisites(encoded);
   if (!names) return refuse(Refusal::kInvalid, std::string(kMalformedPrerequisites));
   for (const auto& [source, seq] : *names) {

@@ -29,7 +29,7 @@ PublishTracker::PublishTracker(const Parts& parts, standby::StandbyService& stan
 
 void PublishTracker::step(Time now) {
   watch_.step(now);
-  record_.step(now);
+  record_.step();
 }
 
 Pending PublishTracker::pending(Seq seq, std::string_view topic, bool wants_early_answer) const {

@@ -59,7 +59,7 @@ class PublishTracker {
   const Parts parts_;
   standby::StandbyService& standby_;
   SettleWatch watch_{parts_};
-  QuorumRecord record_{parts_, watch_};
+  QuorumRecord record_{parts_};
 };
 
 }  // namespace toruscast::publish

@@ -22,10 +22,6 @@ class SettleWatch {
   // is so once no quorum has been heard for `patience`, or the stream has stopped settling, or
   // settles far behind. Sentinels that are back from an outage first get `patience` to catch up.
   std::optional<std::string_view> obstacle(Duration patience, Time now) const;
-  // The same conditions, but the outage lasts until the sentinels have caught up.
-  bool is_in_outage(Time now) const {
-    return parts_.quorum.is_forced() || diagnose(kFreshFor, now);
-  }
   // When this node last went by a forced quorum, or Time::min().
   Time forced_at() const { return forced_at_; }
   // When that last began or ended.

@@ -14,19 +14,11 @@ namespace toruscast::publish {
 
 class UnsettledTrims final : public results::RecordStore {
  public:
-  // At level 2, while the stream is in an outage, the seq that had settled before. This is saved at
-  // the start of the outage, long before any trim, because a restart forgets what has settled.
-  std::optional<Seq> outage_after(Source source) const {
+  // Whether a release that ran at level 2 has left the file during an outage. It had then yet to
+  // look through the stream after accounted(), whatever the notes say.
+  bool was_left_in_outage(Source source) const {
     const auto found = streams_.find(source);
-    if (found == streams_.end() || !found->second.is_in_outage) return std::nullopt;
-    return found->second.settled;
-  }
-
-  void set_outage_after(Source source, std::optional<Seq> settled) {
-    Stream& stream = streams_[source];
-    stream.is_in_outage = settled.has_value();
-    stream.settled = settled.value_or(stream.settled);
-    ++version_;
+    return found != streams_.end() && found->second.is_in_outage;
   }
 
   // Each message up to this seq has been on a quorum, or is among the ranges. An old file gives
@@ -36,10 +28,10 @@ class UnsettledTrims final : public results::RecordStore {
     return found == streams_.end() ? std::nullopt : std::optional(found->second.settled);
   }
 
-  // It does nothing during an outage, whose start must be kept.
   void set_accounted(Source source, Seq seq) {
-    if (outage_after(source) || seq == accounted(source)) return;
+    if (seq == accounted(source) && !was_left_in_outage(source)) return;
     streams_[source].settled = seq;
+    streams_[source].is_in_outage = false;
     ++version_;
   }
 
@@ -86,14 +78,6 @@ class UnsettledTrims final : public results::RecordStore {
     const auto found = streams_.find(source);
     if (found == streams_.end()) return {};
     return found->second.ranges;
-  }
-
-  // Whether a quorum has had all from `first` to `last`. Nothing while that is not yet known.
-  std::optional<bool> were_whole(Source source, Seq first, Seq last) const {
-    if (accounted(source).value_or(Seq()) < last) return std::nullopt;
-    return std::ranges::none_of(ranges(source), [&](const auto& range) {
-      return range.first <= last && first <= range.second;
-    });
   }
 
   uint64_t version() const override { return version_; }

@@ -12,7 +12,7 @@ struct Ack {
   SentinelId sentinel = 0;
   Index index;
   Seq run_start;           // as in a Position, but at every level
-  bool has_state = false;  // From level 3 on: it has all of the source's state on disk.
+  bool has_state = false;  // It has all of the source's state on disk.
   SealMac mac{};
 };
 

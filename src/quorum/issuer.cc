@@ -122,7 +122,7 @@ void Issuer::refresh(Position& position, Time now) {
   }
   const Index gone = store_.floor(source) - 1;
   if (gone > quorum_.settled(source) || gone < position.trimmed) position.trimmed = gone;
-  if (settings_.level >= kThirdLevel && position.last.index > Index()) {
+  if (position.last.index > Index()) {
     position.run_start = run_start(source);
     // planted: a-sentinel-vouches-for-state-that-it-lacks
     position.lacks_state = lacks_state_ && lacks_state_(source);

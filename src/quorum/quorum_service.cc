@@ -481,7 +481,7 @@ Time QuorumService::spread(Time now) {
   }
   Gossip::Needs needs{
       .overdue = overdue, .is_lagging = is_lagging_, .is_resting = !has_come(rests_until_)};
-  // A liar may have taken the statement out of a response, and a relay of release 0.3.0 does so.
+  // A liar may have taken the statement out of a response.
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel)
     needs.interim[sentinel] = is_subscribed || remotes_[sentinel].dating.awaits_interim();
   // A step follows anyway when a full link drains.

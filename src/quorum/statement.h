@@ -18,7 +18,7 @@ struct Position {
   Source source;
   // It has lost its disk, or the end of this stream, and may once have stated more than `last`.
   bool in_doubt = false;
-  // From level 3 on: it has missed entries, and lacks on disk some of the state that they leave.
+  // It has missed entries, and lacks on disk some of the state that they leave.
   bool lacks_state = false;
   EntryId last;  // index 0 if it has none
   // It holds the entries up to this one, but for those that are settled or given up. This is less
@@ -26,7 +26,7 @@ struct Position {
   Index held;
   // The last entry that it stopped keeping before it knew that entry to be settled, or 0.
   Index trimmed{};
-  // From level 3 on: it has logged every message from `run_start` up to
+  // It has logged every message from `run_start` up to
   // `held`, though it may have trimmed some since. Zero promises nothing, not even of its state.
   Seq run_start{};
   bool operator==(const Position&) const = default;

@@ -108,18 +108,9 @@ bool ManifestService::take_over(ByteSpan frame) {
   return certified && (certified->version <= newest_version() || store_.add(*certified));
 }
 
-// Under a manifest of level 1 this release writes the formats of level 2, which release 0.3.0 would
-// refuse there. That begins once a quorum has no newer manifest, and so does the mark that shuts
-// 0.3.0 out. A node that is upgraded alone, or has only lost the rise, never hears such a quorum.
-bool ManifestService::owes_level_mark() const {
-  return store_.history().newest()->site.level == kFirstLevel && !has_marked_level_ &&
-         quorum_ != nullptr && quorum_->has_manifest_as_of();
-}
-
 bool ManifestService::has_unsaved_files() const {
-  return owes_level_mark() || store_.saved_version() < store_.history().version() ||
-         queued_.has_unsaved_file() || (voter_ && voter_->has_unsaved_file()) ||
-         (fences_ && fences_->unsaved_file());
+  return store_.saved_version() < store_.history().version() || queued_.has_unsaved_file() ||
+         (voter_ && voter_->has_unsaved_file()) || (fences_ && fences_->unsaved_file());
 }
 
 std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
@@ -133,7 +124,6 @@ std::unique_ptr<Commit> ManifestService::begin_chore(Time now) {
   }
   const Level level = store_.history().at(chore->version)->site.level;
   if (level > settings_.level) chore->new_level = level;
-  if (owes_level_mark()) chore->new_level = kThirdLevel;
   if (voter_ && voter_->has_unsaved_file()) {
     std::ranges::move(voter_->unsaved_files(), std::back_inserter(chore->files));
     chore->has_ballot = true;
@@ -157,7 +147,6 @@ void ManifestService::finish_chore(std::unique_ptr<Commit> chore, Time now) {
     return;
   }
   store_.note_saved(finished.version);
-  has_marked_level_ = has_marked_level_ || finished.new_level;
   if (finished.has_ballot) voter_->note_saved();
   if (finished.has_fence_ballot) fences_->note_saved();
   if (finished.has_queue) queued_.note_saved();

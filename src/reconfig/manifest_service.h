@@ -53,7 +53,6 @@ class ManifestService final : public Service, public ManifestExchange {
  private:
   struct Chore;
 
-  bool owes_level_mark() const;
   bool has_unsaved_files() const;
 
   const Settings& settings_;
@@ -65,7 +64,6 @@ class ManifestService final : public Service, public ManifestExchange {
   std::optional<FenceAgreement> fences_;
   std::optional<Pusher> pusher_;
   std::optional<Voter> voter_;  // on a sentinel
-  bool has_marked_level_ = false;
   Time retry_at_;
   std::string write_error_;
 };

@@ -257,7 +257,6 @@ void Replica::equip_controller() {
       *quorum_,
       *owners_,
       std::bind_front(&VersionMarks::last_seq_before, &version_marks_, *own)};
-  parts.were_whole = std::bind_front(&publish::UnsettledTrims::were_whole, &unsettled_trims_, *own);
   if (large_values_) {
     parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
     large_values_->outbox()->gates().may_send = [this] {

@@ -40,7 +40,7 @@ struct ResultAnswers {
   auto fields() { return std::tie(source, number, answers); }
 };
 
-// From a controller to all nodes, from level 3 on: for a while, send me each result of my orders as
+// From a controller to all nodes: for a while, send me each result of my orders as
 // it comes. Those of you that are wanted, also send the results that you have of these open orders.
 struct ResultSweep {
   static constexpr uint8_t kType = 114;

@@ -32,7 +32,6 @@ bool SweepResponder::receive(Port port, const Controller& controller, const Resu
       !sweep.route.allows_parent(shape, controller.node, settings_.self, port)) {
     return false;
   }
-  if (settings_.level < kThirdLevel) return true;  // A neighbour may not know the frame.
   Caller& caller = callers_[controller.source];
   RateLimit& bad_signatures = caller.bad_signatures[port.value];
   const std::pair name(sweep.incarnation, sweep.number);

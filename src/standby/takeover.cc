@@ -333,23 +333,9 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   if (*progress != TableCopy::Progress::kDone) return *progress == TableCopy::Progress::kMoving;
   // The next record makes this table the one that later owners copy, so it must outlast this node.
   // planted: a-term-begins-before-a-quorum-has-its-keys
-  if (parts_.settings.level >= kThirdLevel &&
-      parts_.quorum.holds(parts_.own).state < copy_->last_seq()) {
+  if (parts_.quorum.holds(parts_.own).state < copy_->last_seq()) {
     parts_.node.mark_awaited();
     return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
-  }
-  if (parts_.settings.level < kThirdLevel && copy_->last_seq() > Seq()) {
-    const std::optional<bool> is_whole = parts_.were_whole(written_, copy_->last_seq());
-    if (!is_whole) {
-      parts_.node.mark_awaited();
-      return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
-    }
-    // Some may have skipped the copy, and nothing tells when they have fetched it. So it is made
-    // again.
-    if (!*is_whole) {
-      donor_.reset();
-      return true;
-    }
   }
 
   const bool is_fenced =

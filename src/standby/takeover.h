@@ -19,9 +19,6 @@ struct ControllerParts {
   // No later message of its own is of an earlier version. Nothing if one may yet come.
   std::function<std::optional<Seq>(ManifestVersion)> last_seq_before;
   BlobParts blobs;
-  // Whether a quorum has had its messages from the one seq to the other, or nothing until that is
-  // known. At level 2 the sentinels do not say what state they lack, so this stands in for it.
-  std::function<std::optional<bool>(Seq, Seq)> were_whole{};
 };
 
 // A takeover is three records in the controller's own table:

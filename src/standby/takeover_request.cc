@@ -37,9 +37,7 @@ Result<std::optional<LoggedRecord>> TakeoverRequest::poll(StandbyService& servic
                : fail("source {} has claimed the topic since", ownership->newest.source);
   }
   if (!owner || owner->held < term_) return wait_for(takeover->obstacle());
-  const bool is_whole = parts.settings.level >= kThirdLevel
-                            ? parts.quorum.holds(parts.own).state >= owner->seq
-                            : was_owner_ || parts.were_whole(owner->seq, owner->seq) == true;
+  const bool is_whole = parts.quorum.holds(parts.own).state >= owner->seq;
   if (is_whole && parts.owners.is_final(topic_, *owner, Index(), now)) return *owner;
   return wait_for("too few sentinels have confirmed the keys; see `toruscast torus`");
 }

@@ -42,7 +42,7 @@ struct Window {
   Index overdue;
   bool votes_only = false;  // leave the shards out
   bool pulling = false;     // I pull entries, so tell me at once of each that you decide
-  // If not 0, I am on the bulk path, which takes level 3. Vote only for the entries whose indexes
+  // If not 0, I am on the bulk path. Vote only for the entries whose indexes
   // are multiples of this, and count no room for a shard that you leave out.
   Extension<1, uint8_t> vote_stride{};
   auto fields() {
@@ -161,7 +161,7 @@ struct Adopted {
 // them.
 constexpr size_t bulk_cost(size_t entry_bytes) { return entry_bytes + 640; }
 
-// To any neighbour, at level 3: send me your entries in order, as you get them, until they come
+// To any neighbour: send me your entries in order, as you get them, until they come
 // to `credit`. A new session begins at `from`, and ends the last. The same one only adds credit.
 struct BulkRequest {
   static constexpr uint8_t kType = 14;

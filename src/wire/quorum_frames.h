@@ -89,7 +89,6 @@ struct Acks {
   auto fields() { return std::tie(acks); }
 };
 
-// A node of release 0.3.0 drops these, and the statements then do their work.
 constexpr FrameRange kAcksRange{kIgnorableRange.first, 195};
 using AckFrames = FrameSet<kAcksRange, Acks>;
 

@@ -4,6 +4,6 @@ namespace toruscast {
 
 std::string_view release() { return TORUSCAST_VERSION; }
 
-LevelRange supported_levels() { return {kSecondLevel, kFourthLevel}; }
+LevelRange supported_levels() { return {kThirdLevel, kFourthLevel}; }
 
 }  // namespace toruscast

@@ -130,7 +130,7 @@ TEST_F(Validator, TakesANoteAtAnyLevelAndARiseFromTheFirstBeginsNewTerms) {
   settings = {};
   signers.clear();
   adopt();
-  EXPECT_EQ(settings.level, kSecondLevel);
+  EXPECT_EQ(settings.level, kThirdLevel);
   EXPECT_EQ(check(with_note(1)), kValid);
   change([](Manifest& wanted, ControllerPolicy&) { wanted.site.level = kThirdLevel; });
   EXPECT_EQ(check(with_note(1)), kValid);

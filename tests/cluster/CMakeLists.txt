@@ -135,13 +135,11 @@ endforeach()
 
 foreach(group TrimmedUnsettled Settled WithoutItsFile AbsentController ShortOutage)
   toruscast_python_test(trimmed_unsettled/${group} ${group})
-  toruscast_python_test(trimmed_unsettled/${group}AtLevel2 ${group}AtLevel2)
+  toruscast_python_test(trimmed_unsettled/${group}AtLevel3 ${group}AtLevel3)
 endforeach()
-foreach(group StateAtLevel2 Renumbered)
-  toruscast_python_test(trimmed_unsettled/${group} ${group})
-endforeach()
+toruscast_python_test(trimmed_unsettled/Renumbered Renumbered)
 
-foreach(group AtLevelOne RiseInAStop AtLevelTwo)
+foreach(group AtADroppedLevel RiseInAStop AtLevelThree)
   toruscast_python_test(samples/${group} ${group})
 endforeach()
 

@@ -11,9 +11,9 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from faults import configure, read_config, stop, wait_status, wipe
+from faults import configure, stop, wait_status, wipe
 from harness import BIN, PATIENCE_S, json_lines, message_line, run, succeed, wait_until
-from manifests import edit_inventory, setting, sign
+from manifests import controller_setting, edit_inventory, setting, sign
 from rekeying import KeysTest
 from test_apply_reports import ReportsTest
 from test_orders import order
@@ -26,9 +26,9 @@ RETAIN_BYTES = 24 << 20
 
 class Roll(WithApply, KeysTest):
     NODES = 27
-    # The logs are short, so that they can turn over. The hosts keep a manifest file of level 1.
+    # The logs are short, so that they can turn over. The hosts keep a manifest file of level 2.
     INVENTORY = f"""
-        level = 1
+        level = 2
         cluster = "halvard"
         shape = "3x3x3"
         hosts = "cn[0-26]"
@@ -66,6 +66,22 @@ class Roll(WithApply, KeysTest):
             self.jobs[number] = self.owner.publish(b"%d\n" % number, "--id", f"job-{number}", topic="jobs")["seq"]
             self.assertIn(seq, (None, self.jobs[number]))
 
+    def change_policy(self, folder):
+        """Approves a new value with that release's command, and publishes it."""
+        value, approval = self.dir / "policy", self.dir / "approval"
+        self.policy = os.urandom(100)
+        value.write_bytes(self.policy)
+        approval.unlink(missing_ok=True)
+        succeed(folder / "toruscast", "approve", "policy", "rules", value, "--cluster", "halvard",
+                "--key", self.dir / "approver", "--out", approval)
+        succeed(folder / "toruscast", "publish", "--socket", self.owner.socket, "--topic", "policy", "--key", "rules",
+                value, "--approval", approval)
+
+    def fill(self, megabytes):
+        for _ in range(megabytes):
+            self.owner.publish_lines(message_line(os.urandom(50_000), topic="fill") for _ in range(20))
+            self.owner.publish(b"", "--wait", "all", topic="fill")
+
     def restart_appliers(self, folder, *of_jobs):
         for applier in self.appliers:
             applier.terminate()
@@ -74,6 +90,7 @@ class Roll(WithApply, KeysTest):
         self.appliers = [self.enterContext(subprocess.Popen([*apply, *options])) for options in (
             [TOPIC, "--deletions", "--cursor", self.dir / "cursor", "--", "sh", "-c", PROGRAM, self.folder],
             ["jobs", *of_jobs, "--cursor", self.dir / "jobs", "--", "sh", "-c", 'cat >>"$0"', self.runs],
+            ["launch", *of_jobs, "--cursor", self.dir / "launch", "--", "sh", "-c", 'sha256sum >>"$0"', self.launches],
         )]
         for applier in self.appliers:
             self.addCleanup(applier.kill)
@@ -85,7 +102,9 @@ class Roll(WithApply, KeysTest):
         for node in self.nodes:
             node.wait_ready()
         self.raise_the_level(BIN)
+        self.launches = self.dir / "launches"
         self.runs.touch()
+        self.launches.touch()
         self.folder, self.appliers = self.dir / "applied", []
         self.folder.mkdir()
         self.restart_appliers(BIN, "--from-start")
@@ -104,9 +123,12 @@ class Roll(WithApply, KeysTest):
         first.wait_ready()
         self.owner.command("take-over", TOPIC)
         self.delete("deleted")
-        for _ in range(2 * RETAIN_BYTES // 1_000_000):
-            self.owner.publish_lines(message_line(os.urandom(50_000), topic="fill") for _ in range(30))
-            self.owner.publish(b"", "--wait", "all", topic="fill")
+        approver = succeed("toruscast", "key", "make", "approver", self.dir / "approver").decode().strip()
+        edit_inventory(self.dir / "site", setting(approval=[{"topic": "policy", "approvers": [approver], "needed": 1}]),
+                       controller_setting("cn13", topics=["launch", "fill", "jobs", "policy"], state_topics=["policy"]))
+        self.sign_and_push(self.owner)
+        self.change_policy(BIN)
+        self.fill(2 * RETAIN_BYTES // 1_000_000)
         self.assertGreater(min(row["seq"] for row in self.reader.dump() if row["topic"] == "fill"), 100)
 
     def assert_all_is_there(self):
@@ -122,6 +144,7 @@ class Roll(WithApply, KeysTest):
                 self.assertEqual(node.command("get", TOPIC, key), value.encode())
             keys = [row["key"] for row in json_lines(node.command("list", TOPIC, "--jsonl"))]
             self.assertCountEqual(keys, self.state)
+            self.assertEqual(node.command("get", "policy", "rules"), self.policy)
 
     def roll(self, folder):
         def find_batches():
@@ -141,6 +164,8 @@ class Roll(WithApply, KeysTest):
                 self.restart_appliers(folder)
             self.order()
             self.put(f"batch-{number}", os.urandom(8).hex())
+            self.change_policy(folder)
+            self.fill(2)
             self.traffic.flows()
         self.delete("batch-0")
         self.assert_all_is_there()
@@ -152,7 +177,7 @@ class Roll(WithApply, KeysTest):
         configure(node, skip_gaps=True)
         node.start([folder / "toruscastd"])
         node.wait_ready()
-        self.assertEqual(node.status()["manifest"]["level"], 2)
+        self.assertEqual(node.status()["manifest"]["level"], 3)
         self.assertEqual(node.command("get", TOPIC, "kept"), b"good")
 
     def raise_the_level(self, folder):
@@ -166,8 +191,6 @@ class Roll(WithApply, KeysTest):
     def test_forward_back_and_forward_and_then_the_level_rises(self):
         self.assertNotEqual(BIN, NEW)
         self.make_a_past()
-        for node in self.nodes:  # From its first restart on, each log has room for all the traffic.
-            configure(node, log=read_config(node)["log"] | {"retain_bytes": 8 * RETAIN_BYTES})
         self.traffic = Traffic(self.owner)
         self.addCleanup(self.traffic.finish)
         self.roll(NEW)
@@ -176,27 +199,33 @@ class Roll(WithApply, KeysTest):
         for folder in (BIN, NEW):
             self.roll(folder)
         self.raise_the_level(NEW)
+        self.put("last", "at the new level")
+        self.change_policy(NEW)
         self.traffic.flows()
         self.traffic.finish()
         self.assert_all_is_there()
         sent = {seq: hashlib.sha256(data).hexdigest() for (_, seq), data in self.traffic.acknowledged.items()}
         for node in self.nodes:
             rows = json_lines(succeed(NEW / "toruscast", "log", "dump", "--data", node.data, "--jsonl"))
-            self.assertEqual({row["seq"]: row["sha256"] for row in rows if row["topic"] == "launch"}, sent)
+            kept = {row["seq"]: row["sha256"] for row in rows if row["topic"] == "launch"}
+            self.assertGreater(min(kept), min(sent), "the logs have trimmed during the rolls")
+            self.assertEqual(kept, {seq: digest for seq, digest in sent.items() if seq >= min(kept)})
+        wait_until(lambda: self.launches.read_text().count("\n") >= len(sent), "every order has run")
+        self.assertEqual(self.launches.read_text().split()[::2], [sent[seq] for seq in sorted(sent)])
 
         self.reader.stop(signal.SIGTERM)
         self.assert_fails(run("toruscastd", "--config", self.reader.config), "this release is too old")
 
 
-class AtLevelOne(KeysTest):
-    INVENTORY = "level = 1" + INVENTORY
+class AtLevelTwo(KeysTest):
+    INVENTORY = "level = 2" + INVENTORY
 
     def restart(self, nodes, folder):
         stop(nodes, signal.SIGTERM)
         for node in nodes:
             node.start([folder / "toruscastd"])
 
-    def test_a_roll_is_refused_and_can_be_undone_and_a_stop_cannot(self):
+    def test_a_roll_is_refused_and_can_be_undone_and_a_stop_works(self):
         self.boot()
         controller, node = self.nodes[0], self.nodes[8]
         controller.wait_ready()
@@ -211,10 +240,11 @@ class AtLevelOne(KeysTest):
             each.wait_ready()
         self.assertEqual(controller.publish(b"new", "--wait", "all")["seq"], 2)
         change = sign(self, setting(max_state_keys=5000))
-        self.assert_fails(run("toruscast", "config", "push", change, "--socket", controller.socket), "`level = 3`")
-        wait_until((node.data / "level-3").exists, "its data is marked")
-        node.stop(signal.SIGTERM)
-        self.assert_fails(run("toruscastd", "--config", node.config), "this release is too old")
+        self.assert_fails(run("toruscast", "config", "push", change, "--socket", controller.socket), "`level = 4`")
+        self.restart(self.nodes, BIN)
+        for each in self.nodes:
+            each.wait_ready()
+        self.assertEqual(controller.publish(b"back", "--wait", "all")["seq"], 3)
 
 
 class NewApply(ReportsTest):

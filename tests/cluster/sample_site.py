@@ -50,6 +50,11 @@ class Site:
             payload(message), "--id", message["id"], topic=message["topic"], key=message["key"]
         )
 
+    def approved(self, key, message):
+        """The command that publishes a value of the topic `policy`, with the approval that the sample has for it."""
+        file = self.folder / message["id"]
+        return "publish", "--topic", "policy", "--key", key, f"{file}.value", "--approval", f"{file}.approval"
+
     def apply(self, topic, count, *options):
         """Goes on with that topic's cursor, and returns each run's kind, key and hash."""
         command = [*AT_ONE_PLACE, self.folder, BIN / "toruscast", "apply", "--socket", self.nodes[APPLIER].socket,

@@ -5,13 +5,11 @@ import hashlib
 import os
 import random
 import shutil
-import socket
 import struct
 import unittest
 
 import raw_client as raw
 from harness import ClusterTest, json_lines, message_line, succeed, wait_until
-from relay import FOLLOW, UP_TO_THE_TYPE, Relay
 
 LARGEST = 65536
 
@@ -21,23 +19,6 @@ def routing_table(seed, size):
     lines = (f"10.{i // 256}.{i % 256}.0/24 via 10.0.0.{draw(8)} dev ib{draw(2)} proto static\n"
              for i in range(size // 32))
     return "".join(lines).encode()[:size]
-
-
-class RelayOfAnOldDaemon(Relay):
-    """Hangs up as release 0.3.0 does on a subscription with extension 3."""
-    has_refused = False
-
-    def carry(self, client, node):
-        def peek(size):
-            wait_until(lambda: len(client.recv(size, socket.MSG_PEEK)) == size, "the request has come")
-            return client.recv(size, socket.MSG_PEEK)
-
-        length, kind = struct.unpack("<4xIB", peek(UP_TO_THE_TYPE))
-        if kind != FOLLOW or b"\x03" + raw.string(b"\x01") not in peek(UP_TO_THE_TYPE - 1 + length):
-            return super().carry(client, node)
-        self.has_refused = True
-        client.recv(1 << 16)
-        client.sendall(raw.frame(raw.GOODBYE, raw.string(b"that is not version 1 of the toruscast client protocol")))
 
 
 class Compression(ClusterTest):
@@ -81,14 +62,6 @@ class Compression(ClusterTest):
         self.assertEqual(asked[0][-15:],
                          bytes([13]) + raw.string(struct.pack("<I", len(table))) + bytes([14]) + raw.string(b"\x01"))
         self.assertEqual(asked[1], plain[1])
-
-    def test_a_subscriber_asks_for_less_if_the_daemon_is_of_release_0_3_0(self):
-        table = routing_table(1, LARGEST)
-        self.nodes[0].publish(table)
-        relay = RelayOfAnOldDaemon(self, self.nodes[8])
-        line, = json_lines(succeed("toruscast", "subscribe", "--socket", relay.socket, "--from-start", "--jsonl",
-                                   "--count", 1))
-        self.assertTrue(relay.has_refused and base64.b64decode(line["data"]) == table)
 
     def test_apply_hands_over_the_exact_bytes(self):
         tables = [routing_table(size, size) for size in (3000, LARGEST)]

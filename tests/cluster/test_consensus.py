@@ -10,10 +10,10 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import raw_client as raw
-from faults import (FaultTest, begin_again, configure, copy_folder, links_up, read_config, send_signal, start, stop,
+from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop,
                     stream, wait_status, wipe)
 from harness import BIN, PATIENCE_S, Node, json_lines, message_line, succeed, wait_until
-from manifests import change_manifest, give_manifest, setting
+from manifests import give_manifest
 
 
 class Rack(FaultTest):
@@ -66,19 +66,13 @@ class Restart(Rack):
         self.publish(5)
         self.assert_delivered()
 
-    def test_a_forced_start_leaves_out_seqs_only_once_the_level_has_risen_to_3(self):
-        def force_beside_two_dead():
-            stop([self.controller, *self.acceptors[:2]])
-            self.restart_beside(4)
-            wait_status(self.controller, lambda _: self.force("--accept-risk").returncode == 0, "it is forced")
-            start(self.acceptors[:2])
-            self.controller.wait_ready()
-
-        begin_again(self, setting(level=2))
-        force_beside_two_dead()
+    def test_a_forced_start_leaves_out_seqs(self):
         self.publish(1)
-        change_manifest(self, setting(level=3))
-        force_beside_two_dead()
+        stop([self.controller, *self.acceptors[:2]])
+        self.restart_beside(4)
+        wait_status(self.controller, lambda _: self.force("--accept-risk").returncode == 0, "it is forced")
+        start(self.acceptors[:2])
+        self.controller.wait_ready()
         self.assertGreater(self.controller.publish(b"forced", "--wait", "all")["seq"], 1 << 40)
 
     def test_beside_one_dead_and_one_reimaged_neighbour_it_needs_no_command(self):

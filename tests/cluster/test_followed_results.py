@@ -6,9 +6,8 @@ import os
 import subprocess
 import unittest
 
-from faults import begin_again, start, stop
+from faults import start, stop
 from harness import PATIENCE_S, message_line
-from manifests import setting
 from test_orders import OrdersTest, job, toruscast, until_there_is
 
 from toruscast import aio  # isort: skip
@@ -49,8 +48,6 @@ class Following(OrdersTest):
         followers = [self.enterContext(toruscast.ResultFollower(self.nodes[0].socket)) for _ in range(3)]
         self.assertEqual(followers[0].after, 0)
         self.assert_fails(self.nodes[0].try_command("applied", "--follow"), "which is the most")
-        begin_again(self, setting(level=2))
-        self.assert_fails(self.nodes[0].try_command("applied", "--follow"), "level 3")
 
 
 class Asyncio(OrdersTest):

@@ -9,9 +9,9 @@ from datetime import datetime, timezone
 from pathlib import Path
 from unittest import mock
 
-from faults import begin_again, start, stop, wipe
+from faults import start, stop, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, succeed, wait_until
-from manifests import change_manifest, controller_setting, setting
+from manifests import change_manifest, controller_setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -79,16 +79,11 @@ class Origins(ClusterTest):
         self.assertEqual((again["seq"], again["uid"]), (answer["seq"], os.getuid()))
         self.assertGreaterEqual(again["published_unix_ms"], ended)
 
-    def test_a_value_keeps_them_through_a_takeover_and_one_from_level_2_has_none(self) -> None:
-        begin_again(self, setting(level=2))
+    def test_a_value_keeps_them_through_a_takeover(self) -> None:
         self.share_the_topic()
-        old = self.owner.publish(b"old", topic=TOPIC, key="old")["seq"]
-        change_manifest(self, setting(level=3))
         self.owner.publish(b"new", topic=TOPIC, key="new")
         self.owner.publish(os.urandom(200_000), topic=TOPIC, key="large")
         before = {key: origin(self.current(self.owner, key)) for key in ("new", "large")}
-        self.assertEqual([origin(line) for line in self.owner.dump() if line["seq"] == old and line["source"] == 0],
-                         [(None, None)])
 
         stop([self.standby])
         self.standby.start()
@@ -100,8 +95,7 @@ class Origins(ClusterTest):
         wipe(self.reader)
         start([self.reader])
         self.reader.wait_ready()
-        self.assertEqual({key: origin(self.current(self.reader, key)) for key in ("old", "new", "large")},
-                         {"old": (None, None), **before})
+        self.assertEqual({key: origin(self.current(self.reader, key)) for key in before}, before)
         self.assertEqual({uid for uid, _ in before.values()}, {os.getuid()})
         term_records = [line for line in self.standby.dump() if line["source"] == 4 and line["key"].endswith("@")]
         self.assertEqual({line["uid"] for line in term_records}, {os.getuid()})

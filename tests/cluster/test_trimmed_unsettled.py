@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults import begin_again, configure, copy_folder, start, stop, wipe
 from harness import ClusterTest, Node, json_lines, message_line, run, wait_until
-from manifests import controller_setting, setting
+from manifests import setting
 from test_retired_sources import RetiredSourceTest
 
 SHORT_LOG = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
@@ -27,7 +27,7 @@ def logged_seqs(node: Node) -> set[int]:
 class ShortLogsTest(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
-    LEVEL = 3
+    LEVEL = 4
 
     def setUp(self):
         super().setUp()
@@ -98,8 +98,8 @@ class TrimmedUnsettled(ShortLogsTest):
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
 
-class TrimmedUnsettledAtLevel2(TrimmedUnsettled):
-    LEVEL = 2
+class TrimmedUnsettledAtLevel3(TrimmedUnsettled):
+    LEVEL = 3
 
 
 class Settled(ShortLogsTest):
@@ -124,8 +124,8 @@ class Settled(ShortLogsTest):
         self.assertEqual(self.controller.publish(b"", "--id", "later"), later)
 
 
-class SettledAtLevel2(Settled):
-    LEVEL = 2
+class SettledAtLevel3(Settled):
+    LEVEL = 3
 
 
 class WithoutItsFile(ShortLogsTest):
@@ -162,26 +162,8 @@ class WithoutItsFile(ShortLogsTest):
         self.assert_retry_is_unknown_after_a_start()
 
 
-class WithoutItsFileAtLevel2(WithoutItsFile):
-    LEVEL = 2
-
-
-class StateAtLevel2(ShortLogsTest):
-    """No sentinel says at that level whether it has fetched the state that it has skipped."""
-
-    LEVEL = 2
-
-    def test_a_value_that_the_sentinels_have_skipped_is_not_acknowledged(self) -> None:
-        begin_again(self, controller_setting(0, topics=["launch", "routes"], state_topics=["routes"]))
-        value = ("publish", "--topic", "routes", "--key", "k", "--id", "first")
-        stop(self.nodes[9:])
-        self.assert_fails(self.controller.try_command(*value), "is not settled")
-        while may_hold(self.nodes[1:9], 1):
-            lines = b"".join(message_line(os.urandom(60_000)) for _ in range(50))
-            self.controller.command("publish", "--jsonl", "--wait", "early", input=lines)
-        start(self.nodes[9:])
-        self.await_settling()
-        self.assert_fails(self.controller.try_command(*value), "trimmed it before a quorum")
+class WithoutItsFileAtLevel3(WithoutItsFile):
+    LEVEL = 3
 
 
 class AbsentController(ClusterTest):
@@ -189,7 +171,7 @@ class AbsentController(ClusterTest):
     CONTROLLERS = (0,)
     # The limit on age trims the logs without the controller.
     LOG = {"segment_bytes": 1 << 20, "retain_bytes": 64 << 20, "retain_age_s": 4}
-    LEVEL = 3
+    LEVEL = 4
 
     def assert_retry_is_unknown_after(self, leave: Callable[[], None], come_back: Callable[[], None]) -> None:
         """The controller leaves before it can notice the outage, and is back only once that is over."""
@@ -227,14 +209,14 @@ class AbsentController(ClusterTest):
         self.assert_retry_is_unknown_after(self.nodes[0].stop, restart)
 
 
-class AbsentControllerAtLevel2(AbsentController):
-    LEVEL = 2
+class AbsentControllerAtLevel3(AbsentController):
+    LEVEL = 3
 
 
 class ShortOutage(ClusterTest):
     SHAPE = "3x3x3"
     CONTROLLERS = (0,)
-    LEVEL = 3
+    LEVEL = 4
 
     def assert_retry_after_the_outage_is_true(self, controllers_log_bytes):
         """The quorum is away only for as long as the short logs take to turn over."""
@@ -275,8 +257,8 @@ class ShortOutage(ClusterTest):
         self.assert_retry_after_the_outage_is_true(24 << 20)
 
 
-class ShortOutageAtLevel2(ShortOutage):
-    LEVEL = 2
+class ShortOutageAtLevel3(ShortOutage):
+    LEVEL = 3
 
 
 class Renumbered(RetiredSourceTest):

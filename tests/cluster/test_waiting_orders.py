@@ -7,7 +7,7 @@ import unittest
 
 from faults import begin_again, start, stop
 from harness import PATIENCE_S, json_lines, message_line, wait_until
-from manifests import change_manifest, controller_setting, push, setting, sign
+from manifests import change_manifest, controller_setting, push, sign
 from test_orders import HANDLER, OrdersTest, job, order, toruscast, until_there_is
 
 
@@ -180,10 +180,6 @@ class Changes(WaitingTest):
         stop([self.nodes[0]])
         push(self.nodes[4], sign(self, options=["--revoke", 0]))
         self.assert_unmet(seq, "job", "it is void")
-
-    def test_level_2_refuses_it(self):
-        begin_again(self, setting(level=2))
-        self.assert_fails(self.nodes[4].try_command("publish", "--topic", "launch", "--after", self.table()), "level 3")
 
 
 if __name__ == "__main__":

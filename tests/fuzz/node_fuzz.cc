@@ -53,7 +53,7 @@ Settings choose_settings(Choices& choose) {
           .prefer_pull = choose.flag(),
           .skip_gaps = choose.flag(),
           .signer = self == kController ? key : nullptr,
-          .level = choose.flag() ? kThirdLevel : kSecondLevel};
+          .level = choose.flag() ? kFourthLevel : kThirdLevel};
 }
 
 class Siege final : public Links {

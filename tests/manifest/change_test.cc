@@ -129,10 +129,10 @@ TEST_F(ChangeTest, ARemovedControllerStaysListedAndItsSourceRetiresWithTheEpoch)
   EXPECT_TRUE(change().changes_nothing());
 }
 
-TEST_F(ChangeTest, TheOnlyNewChangeAtLevelOneIsTheRiseToLevelThree) {
+TEST_F(ChangeTest, TheOnlyNewChangeAtLevelOneIsTheRiseToASupportedLevel) {
   EXPECT_TRUE(check_leaves_dropped_level(newest(), change()));
   wanted.site.level = kSecondLevel;
-  EXPECT_THAT(check_leaves_dropped_level(newest(), change()).error(), HasSubstr("`level = 3`"));
+  EXPECT_THAT(check_leaves_dropped_level(newest(), change()).error(), HasSubstr("`level = 4`"));
   wanted.site.level = kThirdLevel;
   EXPECT_TRUE(check_leaves_dropped_level(newest(), change()));
   wanted.site.level = kFirstLevel;

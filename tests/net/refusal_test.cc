@@ -73,17 +73,17 @@ TEST_F(Refusal, AReleaseThatLacksTheLevel) {
 TEST_F(Refusal, AReleaseThatHasDroppedTheLevel) {
   expect_named(
       [](Hello& hello) {
-        hello.levels = {Level(3), Level(4)};
+        hello.levels = {Level(4), Level(5)};
       },
-      "too new: .*whose lowest level is 3");
+      "too new: .*whose lowest level is 4");
 }
 
 TEST_F(Refusal, AReleaseThatHasOnlyALevelWhichThisOneHasDropped) {
   expect_named(
       [](Hello& hello) {
-        hello.levels = {kFirstLevel, kFirstLevel};
+        hello.levels = {kFirstLevel, kSecondLevel};
       },
-      "too old: .*roll 0.3.0 over both, or upgrade every node in one stop");
+      "too old: .*roll 0.4.0 over both, or upgrade every node in one stop");
 }
 
 TEST_F(Refusal, ARiseEndsTheLinkBeforeAnotherFrameIsWritten) {

@@ -185,7 +185,7 @@ BUGS = {
     "a-sentinel-states-what-is-not-on-disk": [
         ("store_.durable_next(source)", "store_.next(source)"),
     ],
-    "a-term-begins-before-a-quorum-has-its-keys": [(">= kThirdLevel", "< kSecondLevel")],
+    "a-term-begins-before-a-quorum-has-its-keys": [("< copy_->last_seq()", "< Seq()")],
     "acks-are-not-checked": [("!is_same_mac(*mac, ack.mac)", "false")],
     "old-acks-settle": [("> now - kFreshFor", "> now - 1000 * kFreshFor")],
     "ten-acks-settle": [("quorum", "quorum - 1")],

@@ -51,7 +51,7 @@ def compare_history(world, node, topic, key):
     current = [each["seq"] for each in versions if each["current"]]
     assert current == ([row.seq] if row else []), f"{what} marks {current} as current, and the model has {row}"
     for each in (each for each in versions if each["current"]):
-        compare_origin(world, row, each["uid"], each["published_unix_ms"], f"{what} has {row}")
+        compare_origin(row, each["uid"], each["published_unix_ms"], f"{what} has {row}")
     restorable = topic.restorable(key)
     for seq in (each["seq"] for each in versions):
         shown = node.try_command("history", topic.name, key, "--show", seq)
@@ -76,16 +76,12 @@ def compare_state(world, host):
         for key in KEYS:
             eventually(compare_get, node, topic, key)
         for key in world.random.sample(KEYS, 2):
-            if world.compares_history:
-                eventually(compare_history, world, node, topic, key)
+            eventually(compare_history, world, node, topic, key)
 
 
-def compare_origin(world, message, uid, unix_ms, what):
-    if world.cluster.settings.get("level") == 2:
-        assert (uid, unix_ms) == (None, None), f"{what}, which has an origin at level 2"
-    else:
-        assert uid == os.getuid() and BEGAN_UNIX_MS <= unix_ms <= message.acknowledged_unix_ms, \
-            f"{what} from uid {uid} at {unix_ms}, and it was acknowledged at {message.acknowledged_unix_ms}"
+def compare_origin(message, uid, unix_ms, what):
+    assert uid == os.getuid() and BEGAN_UNIX_MS <= unix_ms <= message.acknowledged_unix_ms, \
+        f"{what} from uid {uid} at {unix_ms}, and it was acknowledged at {message.acknowledged_unix_ms}"
 
 
 def compare_delivery(world, controller, delivery, what):
@@ -94,7 +90,7 @@ def compare_delivery(world, controller, delivery, what):
     what = f"{what} gets {delivery.source}:{delivery.seq} ({delivery.topic} {key} {label(data)})"
     if message := controller.stream.get(delivery.seq):
         assert (delivery.topic, key, data) == (message.topic, message.key, message.data), f"{what}, not {message}"
-        compare_origin(world, message, delivery.uid, delivery.published_unix_ms, what)
+        compare_origin(message, delivery.uid, delivery.published_unix_ms, what)
     else:
         assert any(delivery.seq in seqs for seqs in controller.takeovers), f"{what}, which nobody has sent"
 

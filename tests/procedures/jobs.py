@@ -38,7 +38,7 @@ def launch(world, seed):
     """This follows every step. It has a generator of its own, so that a seed's steps do not depend on it."""
     generator = random.Random(f"{seed} job {world.model.step}")
     rows = [(topic, row) for topic in world.model.topics.values() for row in topic.in_force().values()]
-    if not rows or world.cluster.settings.get("level") == 2:
+    if not rows:
         return
     topic, row = max(rows, key=lambda each: (each[1].step, generator.random()))
     name, data = f"key of job {world.model.step}", generator.randbytes(generator.choice([100, 100_000]))

@@ -88,8 +88,6 @@ def main():
     parser.add_argument("--steps", type=int, default=12, help="how many steps to take")
     parser.add_argument("--only", nargs="+", choices=STEPS, metavar="STEP", help="take these steps, in this order")
     parser.add_argument("--level", type=int, help="the level at which the cluster begins; by default the highest")
-    parser.add_argument("--without-history", action="store_true",
-                        help="do not compare `history`, whose bugs in release 0.2.0 hide others")
     parser.add_argument("--approvals", action="store_true", help="let two of the topics need approvals")
     parser.add_argument("--keep", action="store_true", help="leave the hosts' folders behind, even if it passes")
     options = parser.parse_args()
@@ -98,8 +96,7 @@ def main():
     weights = WEIGHTS | APPROVAL_WEIGHTS if options.approvals else WEIGHTS
     steps = [STEPS[name] for name in options.only or ()] or choose_steps(options.seed, options.steps, weights)
     folder = Path(tempfile.mkdtemp(prefix="toruscast-"))
-    world = World(folder, options.seed, options.level, compares_history=not options.without_history,
-                  has_approvers=options.approvals)
+    world = World(folder, options.seed, options.level, has_approvers=options.approvals)
     passed = False
     try:
         play(world, options.seed, steps)

@@ -13,8 +13,7 @@ from model import KEYS, PROBES, Model
 
 
 class World:
-    def __init__(self, folder, seed, level, compares_history, has_approvers):
-        self.compares_history = compares_history
+    def __init__(self, folder, seed, level, has_approvers):
         self.cluster = Cluster(folder, level, has_approvers)
         self.model = Model()
         # The runner gives each step a generator of its own.

@@ -1,4 +1,4 @@
-// From level 3 on, a sentinel states where its unbroken run begins, and whether it lacks state.
+// A sentinel states where its unbroken run begins, and whether it lacks state.
 #include "tests/quorum/rig.h"
 
 namespace toruscast::quorum::run_start_test {
@@ -6,8 +6,7 @@ namespace {
 
 class Runs : public testing::Test {
  protected:
-  void begin_at(Level level) {
-    for (Rig::Node& node : rig.nodes) node.settings.level = level;
+  void begin() {
     for (int i = 0; i < 3; ++i) entries.push_back(entry_after(i == 0 ? nullptr : entries.back()));
   }
   // The first `skippers` of the sentinels get only the last of the three entries.
@@ -28,7 +27,7 @@ class Runs : public testing::Test {
 };
 
 TEST_F(Runs, OfElevenSentinelsContainWhatFiveHaveSkipped) {
-  begin_at(kThirdLevel);
+  begin();
   log_with_skips(5);
   EXPECT_EQ(holds().first, Seq(1));
   EXPECT_EQ(holds().last, Seq(3));
@@ -36,7 +35,7 @@ TEST_F(Runs, OfElevenSentinelsContainWhatFiveHaveSkipped) {
 }
 
 TEST_F(Runs, LeaveOutWhatSixHaveSkippedThoughTheStreamSettlesPastIt) {
-  begin_at(kThirdLevel);
+  begin();
   log_with_skips(6);
   EXPECT_EQ(holds().first, Seq(3));
   EXPECT_EQ(holds().last, Seq(3));
@@ -44,7 +43,7 @@ TEST_F(Runs, LeaveOutWhatSixHaveSkippedThoughTheStreamSettlesPastIt) {
 }
 
 TEST_F(Runs, BeginAnewAfterASkip) {
-  begin_at(kThirdLevel);
+  begin();
   rig.log_everywhere(entries.front());
   for (Rig::Node& node : rig.nodes) node.log->skip_to(kSource, Index(3));
   rig.log_everywhere(entries.back());
@@ -53,16 +52,8 @@ TEST_F(Runs, BeginAnewAfterASkip) {
   EXPECT_EQ(holds().last, Seq(3));
 }
 
-TEST_F(Runs, AreNotStatedAtLevelTwo) {
-  begin_at(kSecondLevel);
-  log_with_skips(0);
-  EXPECT_EQ(rig.others.front()->service->settled_seq(kSource), Seq(3));
-  EXPECT_GT(holds().first, holds().last);
-  EXPECT_EQ(holds().state, Seq());
-}
-
 TEST_F(Runs, CountForStateOnlyOnceItIsWhole) {
-  begin_at(kThirdLevel);
+  begin();
   bool lacks_state = true;
   for (Rig::Node* node : std::span(rig.sentinels).first(6))
     rig.start(*node, {.era = 1, .lacks_state = [&](Source) { return lacks_state; }});

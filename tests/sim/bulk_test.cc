@@ -369,17 +369,5 @@ TEST_F(BulkWhileBehind, EndsOnceTheNodeHasCaughtUp) {
   EXPECT_GE(received[victim].shards, 4 * 40u);
 }
 
-// A neighbour of the last release knows neither the frames nor how such a lane is counted.
-class BulkAtLevelTwo : public BulkWorld {
- protected:
-  BulkAtLevelTwo() : BulkWorld(4, kSecondLevel) {}
-};
-
-TEST_F(BulkAtLevelTwo, IsNeverTaken) {
-  leave_behind({victim}, 600);
-  EXPECT_TRUE(is_everywhere_within(1s));
-  EXPECT_EQ(world.network().sent<BulkRequest>(), 0u);
-}
-
 }  // namespace
 }  // namespace toruscast::lab

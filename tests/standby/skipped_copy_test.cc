@@ -17,12 +17,8 @@ size_t sentinels_with_the_keys(StandbyWorld& world, Source source) {
   return std::ranges::count_if(world.controller(source).settings().sentinels, has_them);
 }
 
-class SkippedCopy : public testing::TestWithParam<Level> {};
-INSTANTIATE_TEST_SUITE_P(Levels, SkippedCopy, testing::Values(kSecondLevel, kThirdLevel));
-
-TEST_P(SkippedCopy, BeginsNoTermUntilAQuorumHaveFetchedIt) {
+TEST(SkippedCopy, BeginsNoTermUntilAQuorumHaveFetchedIt) {
   WorldOptions options = StandbyWorld::on("3x3x3");
-  options.level = GetParam();
   options.machine.log = {.segment_bytes = 32 * KiB, .retain_bytes = 256 * KiB};
   options.skip_gaps = true;
   StandbyWorld world(options);
