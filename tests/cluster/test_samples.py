@@ -150,7 +150,7 @@ class RiseInAStop(SampleTest):
 
 class AtLevelThree(SampleTest):
     def retry(self, order):
-        """Once all have restarted, nobody knows that a quorum had a trimmed large value. Release 0.4.0 says the same."""
+        """Once all have restarted, nobody knows that a quorum had a trimmed large value. 0.4.0 says the same."""
         is_trimmed = all(row["seq"] > order["seq"] for row in self.record["logs"][STANDBY] if row["source"] == STANDBY)
         if order["kind"] != "large" or not is_trimmed:
             return super().retry(order)
