@@ -329,7 +329,7 @@ class Applier {
       has_unsaved_results_ = true;
       return finish(run, Exit{EX_UNAVAILABLE, run.unmet});
     }
-    if (run.print) ran_.records().put(*run.print, {run.name()});
+    ran_.put_start(run, cursor_.epoch());
     run.is_order() ? orders_to_launch_.push_back(&run) : launch(run);
   }
 
@@ -344,7 +344,7 @@ class Applier {
   // this one is to run.
   bool take_as_copy(Run& run) {
     if (!run.print) return false;
-    const Result<std::optional<RanOrders::Record>> found = ran_.find(run);
+    const Result<std::optional<RanOrders::Record>> found = ran_.find(run, cursor_.epoch());
     if (!found) {
       obstacle_ = tl::unexpected(found.error());
       queue_.remove(run);
@@ -367,7 +367,7 @@ class Applier {
     warn(fmt::format("the order {}:{} is a copy of {}:{}, and is not run again",
                      run.delivery.source, run.delivery.seq, source, seq));
     const char* doubt = record->is_passed_over
-                            ? "a copy from before this apply's cursor began may have run here"
+                            ? "a copy may have run here before the cursor or the epoch began"
                             : "apply was interrupted";
     pass_copy(run.delivery, record->exit.value_or(Exit{client::kInterrupted, doubt}));
     queue_.remove(run);
@@ -412,7 +412,7 @@ class Applier {
 
   // The order has expired after it was recorded as begun.
   void pass_unstarted(const Run& run) {
-    if (run.print) ran_.records().put(*run.print, {run.name(), Exit{RanOrders::kNeverStarted}});
+    ran_.put_start(run, cursor_.epoch(), Exit{RanOrders::kNeverStarted});
     for (const Delivery& copy : run.copies) {
       reporter_.expired(copy);
       pass(copy, std::nullopt);

@@ -29,6 +29,17 @@ std::optional<OrderPrint> print_of(const client::Delivery& order,
   return print;
 }
 
+std::optional<OrderPrint> print_in_epoch(const client::Delivery& order, uint64_t epoch) {
+  const client::Message& message = order.message;
+  if (message.id.empty() || !message.to) return std::nullopt;
+  Bytes fields;
+  Writer{fields}(std::string_view(message.topic), std::string_view(message.id),
+                 std::string_view(message.key), epoch);
+  OrderPrint print;
+  Reader{sha256(fields)}(print);
+  return print;
+}
+
 const RanOrders::Record* RanOrders::find(const OrderPrint& print) const {
   for (const auto* generation : {&newer_, &older_}) {
     if (const auto found = generation->find(print); found != generation->end())

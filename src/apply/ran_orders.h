@@ -16,6 +16,9 @@ std::optional<OrderPrint> print_of(const client::Delivery& order,
 inline std::optional<OrderPrint> print_without_data(const client::Delivery& order) {
   return print_of(order, Digest());
 }
+// Targets are node ids, so a copy that comes after a renumbering can have another print. An order
+// with targets is therefore also recorded under this one, which covers only its names.
+std::optional<OrderPrint> print_in_epoch(const client::Delivery& order, uint64_t epoch);
 
 // The records are in two generations, each of which is a file. So none is ever rewritten, and
 // between one and two windows of them are known.
@@ -28,7 +31,7 @@ class RanOrders {
   struct Record {
     MessageName first;         // the order that has run
     std::optional<Exit> exit;  // once it has ended for good
-    // It is from before the cursor began, and nobody knows whether it has run.
+    // It is from before the cursor began, or may have had other content in an earlier epoch.
     bool is_passed_over = false;
   };
 

@@ -12,6 +12,8 @@ namespace {
 
 // A window of failures with the longest errors takes 25 MiB.
 constexpr size_t kMaxGenerationBytes = 256 * MiB;
+// Each renumbering is a stop of the whole cluster, so no retry outlasts more of them.
+constexpr uint64_t kEpochsSearched = 3;
 
 }  // namespace
 
@@ -44,11 +46,26 @@ Result<RanOrdersFile> RanOrdersFile::open(const CursorFile& cursor, size_t windo
   return ran;
 }
 
-Result<std::optional<RanOrders::Record>> RanOrdersFile::find(const Run& run) const {
-  if (const RanOrders::Record* record = records_.find(*run.print)) return *record;
-  if (archive_.is_empty()) return std::nullopt;
-  auto archived = archive_.find(*run.print);
-  return archived && !*archived ? archive_.find(*print_without_data(run.delivery)) : archived;
+void RanOrdersFile::put_start(const Run& run, uint64_t epoch, const std::optional<Exit>& exit) {
+  for (const auto& print : {run.print, print_in_epoch(run.delivery, epoch)}) {
+    if (print) records_.put(*print, {run.name(), exit});
+  }
+}
+
+Result<std::optional<RanOrders::Record>> RanOrdersFile::find(const OrderPrint& print) const {
+  if (const RanOrders::Record* record = records_.find(print)) return *record;
+  return archive_.is_empty() ? std::nullopt : archive_.find(print);
+}
+
+Result<std::optional<RanOrders::Record>> RanOrdersFile::find(const Run& run, uint64_t epoch) const {
+  auto found = find(*run.print);
+  if (found && !*found && !archive_.is_empty()) found = find(*print_without_data(run.delivery));
+  for (uint64_t back = 1; found && !*found && back < epoch && back <= kEpochsSearched; ++back) {
+    const std::optional<OrderPrint> print = print_in_epoch(run.delivery, epoch - back);
+    if (print) found = find(*print);
+    if (found && *found) (*found)->is_passed_over = true;
+  }
+  return found;
 }
 
 Result<> RanOrdersFile::save() {

@@ -13,13 +13,16 @@ class RanOrdersFile {
 
   RanOrders& records() { return records_; }
   OrderArchive& archive() { return archive_; }
+  // Records that an order has begun, or with kNeverStarted that it has not after all.
+  void put_start(const Run& run, uint64_t epoch, const std::optional<Exit>& exit = {});
   // The record of that order or of a copy, wherever it is. `run` has a print.
-  Result<std::optional<RanOrders::Record>> find(const Run& run) const;
+  Result<std::optional<RanOrders::Record>> find(const Run& run, uint64_t epoch) const;
   // Call it before each save of the cursor, so that no order has begun without its record. It costs
   // nothing if there is no new one. After a failure it goes on failing.
   Result<> save();
 
  private:
+  Result<std::optional<RanOrders::Record>> find(const OrderPrint& print) const;
   Result<> append(const std::string& lines);
 
   std::string newer_path_;

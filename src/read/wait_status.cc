@@ -19,6 +19,7 @@ struct KnownMessage {
   enum Kind {
     kOrder,
     kOrderForOthers,
+    kOrderOfEarlierEpoch,
     kValue,
     kReserved,
     kLost,
@@ -59,9 +60,15 @@ KnownMessage known_from_entry(const Entry& entry, Seq seq, const Parts& parts) {
       state::decode_stamp(entry.stamp()).topics.contains(message.topic) ||
       is_disguised_state(entry, seq, message.topic, parts))
     return known_value(message.topic, message.key, entry.index(), message.change, message.origin);
+  KnownMessage order{KnownMessage::kOrder, std::string(message.topic),
+                     results::hash_key(message.key), std::string(message.key)};
   const Addressee whom = addressee(message.targets, parts.settings.epoch, parts.settings.self);
-  return {whom == Addressee::kThisNode ? KnownMessage::kOrder : KnownMessage::kOrderForOthers,
-          std::string(message.topic), results::hash_key(message.key), std::string(message.key)};
+  if (whom == Addressee::kOtherNodes) order.kind = KnownMessage::kOrderForOthers;
+  // No order of an earlier epoch is handed over again, so only a result shows that it was for here.
+  if (whom == Addressee::kUnknown && !parts.results.find_message(entry.source(), seq) &&
+      !parts.results.may_be_in_hand(entry.source(), seq))
+    order.kind = KnownMessage::kOrderOfEarlierEpoch;
+  return order;
 }
 
 // The state keeps a message past retention for as long as it is its key's newest.
@@ -357,6 +364,9 @@ WaitStatus wait_status_of(MessageName name, const KnownMessage& message, const P
     }
     case KnownMessage::kOrderForOthers:
       return {WaitStatus::kFailed, "it is an order for other nodes"};
+    case KnownMessage::kOrderOfEarlierEpoch:
+      return {WaitStatus::kFailed,
+              "it names nodes from before a renumbering, and this node has no result for it"};
     case KnownMessage::kReserved:
       return {WaitStatus::kFailed, "it is the record of a rollout or a take-over, and no value"};
     case KnownMessage::kLost:

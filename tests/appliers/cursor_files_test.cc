@@ -53,28 +53,28 @@ class CursorFiles : public testing::Test {
 TEST_F(CursorFiles, KnowAnOrderAndItsResultAfterManyWindows) {
   const RanOrdersFile ran = after_jobs(40);
   for (uint64_t seq = 1; seq <= 40; ++seq) {
-    const std::optional<RanOrders::Record> record = ran.find(job(seq)).value();
+    const std::optional<RanOrders::Record> record = ran.find(job(seq), 1).value();
     ASSERT_TRUE(record) << seq;
     EXPECT_EQ(record->first, job(seq).name());
     EXPECT_EQ(record->exit.value().code, seq);
   }
-  EXPECT_FALSE(ran.find(job(41)).value());
+  EXPECT_FALSE(ran.find(job(41), 1).value());
 }
 
 TEST_F(CursorFiles, ForgetAnOldOrderOnlyOnceTheLogHas) {
   RanOrdersFile ran = after_jobs(40);
   ASSERT_TRUE(ran.archive().add({{*job(50).print, {job(50).name()}}}));
   ran.archive().trim([](Source /*source*/) { return Seq(12); });
-  EXPECT_FALSE(ran.find(job(8)).value());
-  for (uint64_t seq = 12; seq <= 40; ++seq) EXPECT_TRUE(ran.find(job(seq)).value()) << seq;
+  EXPECT_FALSE(ran.find(job(8), 1).value());
+  for (uint64_t seq = 12; seq <= 40; ++seq) EXPECT_TRUE(ran.find(job(seq), 1).value()) << seq;
 }
 
 TEST_F(CursorFiles, LoseOnlyTheOrdersOfADamagedFile) {
   after_jobs(40);
   ASSERT_TRUE(write_small_file(folder.cursor() + ".ids.archive/1", std::string(160, 'x'), 0600));
   const RanOrdersFile ran = RanOrdersFile::open(open_cursor(), kSmallWindow).value();
-  EXPECT_FALSE(ran.find(job(4)).value());
-  EXPECT_TRUE(ran.find(job(5)).value());
+  EXPECT_FALSE(ran.find(job(4), 1).value());
+  EXPECT_TRUE(ran.find(job(5), 1).value());
 }
 
 TEST_F(CursorFiles, ThePresentComesAfterEveryOrderOfAControllerOfAnEarlierEpoch) {

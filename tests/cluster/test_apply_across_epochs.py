@@ -63,6 +63,31 @@ class AcrossEpochs(RenumberingTest):
         wait_until(lambda: json.loads((self.dir / "cursor").read_text())["epoch"] == 2, "it saves the new epoch")
         self.assertEqual(self.notes.read_text().split(), ["before", "after"])
 
+    def send_job(self, source, key, *options):
+        """Its host is one that the renumbering gives another id."""
+        return self.nodes[source].try_command("publish", "--topic", "launch", "--key", key, "--to", "cn13",
+                                              "--wait", "applied", "--timeout", PATIENCE_S, *options)
+
+    def test_a_job_does_not_run_again_through_another_controller(self):
+        self.start_apply()
+        self.run_order("before")
+        self.assertEqual(self.send_job(0, "job", "--id", "7").returncode, 0)
+        self.renumber_and_start(self.nodes)
+        copy = self.send_job(26, "job", "--id", "7")
+        self.assertIn(b"may have run here", copy.stdout + copy.stderr)
+        self.assertEqual(self.send_job(26, "job", "--id", "8").returncode, 0)
+        self.assertEqual(self.notes.read_text().split(), ["before", "job", "job"])
+
+    def test_a_job_can_wait_for_one_of_the_earlier_epoch(self):
+        self.start_apply()
+        self.run_order("before")
+        here = json.loads(self.send_job(0, "here", "--json").stdout)["seq"]
+        elsewhere = self.nodes[0].publish(b"", "--to", "cn3", key="elsewhere")["seq"]
+        self.renumber_and_start(self.nodes)
+        self.assertEqual(self.send_job(0, "second", "--after", f"0:{here}").returncode, 0)
+        self.assertEqual(self.send_job(0, "never", "--after", f"0:{elsewhere}").returncode, 1)
+        self.assertEqual(self.notes.read_text().split(), ["before", "here", "second"])
+
     def test_one_that_is_dead_stays_so(self):
         def states(status):
             return [each["state"] for each in status["appliers"]]

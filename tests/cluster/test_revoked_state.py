@@ -9,7 +9,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import configure, copy_folder, send_signal, start_rogue, wipe
+from faults import configure, copy_folder, send_signal, start_rogue, stop, wipe
 from harness import message_line, run, succeed, wait_until
 from manifests import sign
 from rekeying import KeysTest
@@ -220,6 +220,17 @@ class RevokedState(KeysTest):
         self.assertEqual(self.receipt(self.node, 2), receipt)
         self.fence = later
         self.assert_fails(self.ask(self.node, 2), "this node's last entry of source 0 is")
+
+    def test_a_controller_without_state_can_be_given_a_good_seq_for_its_orders(self):
+        good = self.carrier.publish(b"good", topic="other")["seq"]
+        self.carrier.publish(b"evil", "--wait", "all", topic="other")
+        fence = self.node.command("last-entry", "--source", 5).decode().strip()
+        ask = ("good-state", "--source", 5, "--until", good)
+        self.assert_fails(self.node.try_command(*ask, "9" + fence), "this node's last entry of source 5 is")
+        receipt = self.node.command(*ask, fence).decode().strip()
+        stop(self.nodes, signal.SIGTERM)
+        succeed("toruscast", "init", self.inventory, "--stopped", "--revoke", "cn5", "--fence", fence,
+                "--good-state-until", receipt)
 
     def test_nor_can_a_node_vouch_that_has_neither_a_checkpoint_nor_its_whole_log(self):
         unsure = self.nodes[4]
