@@ -572,3 +572,9 @@ Each old form was made to fail by the delay that is named, and the new form pass
 | `trimmed_unsettled/*AtLevel2`, `sim_seeds_level_2` | They run at level 3, and those that ran at level 3 run at level 4. | No cluster runs at level 2. |
 | `StateAtLevel2`, `BulkAtLevelTwo`, `Runs.AreNotStatedAtLevelTwo`, `SkippedCopy` at level 2, the subscriber beside a daemon of 0.3.0 | They are gone. | So is their code. |
 | The cases at level 2 of `test_origins`, `test_waiting_orders`, `test_consensus` and `test_followed_results` | `test_samples` checks that `--after` is refused under an older manifest, and that old values have no origin. Nothing checks any longer that a forced start there leaves out no seqs. | No cluster can begin at level 2. |
+## A false stamp and readiness
+
+- In the flood `rows-wanted`, the rogue's own stream is no longer muted.
+- `test_false_stamp.py` waited until every node was unready. It now demands that every node is ready, blames the source, and answers for another controller's key. Its case after a restart was expected to fail.
+- `FalseStamp.TheSuccessorSendsOrders…` needs a fence that records nothing, so its nodes now lose their findings at the restart. It asserts that the fence records nothing.
+- `test_renumbering.py` let a controller be unready once another had ended the epoch. It now waits until that controller is ready.

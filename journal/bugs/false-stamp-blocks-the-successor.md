@@ -13,7 +13,8 @@ A sentinel that has built its table from the entries can tell. So from level 2 o
 
 **Cost.** While a failed good seq stands and the successor lacks the table, a reimaged node can be ready before it has the withheld keys. Ballots and fence steps have a new field.
 
-**What is left.** The operator must still withdraw the seq with `--state-of` at level 1, or if most sentinels have had a gap since the good seq or have restarted since the false stamp.
-After a restart a sentinel cannot tell a false stamp from lost files, and a wrong guess would delete the last copy of good keys.
+After a restart a sentinel could not tell a false stamp from lost files, and so no fence recorded it. Each node now [saves its finding](one-controller-kept-all-unready.md).
 
-**Test.** `tests/cluster/test_false_stamp.py`. Its last test shows what is left, and is expected to fail.
+**What is left.** The operator must still withdraw the seq with `--state-of` if most sentinels have had a gap since the good seq. No node then knows whether the stamp is false, and a wrong guess would delete the last copy of good keys.
+
+**Test.** `tests/cluster/test_false_stamp.py`, and `FalseStamp` in `tests/standby`.

@@ -8,6 +8,6 @@
 
 **Fix.** A node is `catching-up` while it lacks rows or values of any controller. `status`, the log and systemd all take that from `Assembly::status`. Each source's own state is unchanged, so `get` goes on with the keys that are there.
 
-**Cost.** A replacement takes as long as its state does. If values are lost everywhere, or a compromised controller signs a false fingerprint, no node is `ready` until the topic is dropped or the controller revoked. They deliver as usual.
+**Cost.** A replacement takes as long as its state does. If values are lost everywhere, no node is `ready` until the topic is dropped. A false fingerprint [had the same effect](one-controller-kept-all-unready.md). They deliver as usual.
 
 **Test.** `test_check_and_the_metrics_show_state_that_is_still_missing` in `tests/cluster/test_state.py`.

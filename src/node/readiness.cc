@@ -151,6 +151,14 @@ bool Readiness::has_all_within_reach(const Track& track, Time now) const {
   return now >= started_ + kMaxReadyAge && level > liars && level + liars >= heard;
 }
 
+// That takes a receipt from every running controller, so one alone makes no node unready.
+bool Readiness::may_next_epoch_have_begun() const {
+  return std::ranges::all_of(context_.settings.controllers, [this](const Controller& each) {
+    return !each.is_running() ||
+           each.has_ended(context_.settings.epoch, context_.store.newest(each.source).get());
+  });
+}
+
 void Readiness::judge_freshness(Status& status, Time now) const {
   const Quorum& quorum = *context_.quorum;
   status.has_quorum = quorum.heard_since(now - kMaxReadyAge) >= quorum.size();
@@ -187,7 +195,9 @@ void Readiness::judge(Status& status, Time now) const {
     judge_source(source, place, status, now);
     source.has_all_within_reach =
         source.verdict == Verdict::kNoQuorum && has_all_within_reach(track, now);
-    if (source.state != State::kReady) {
+    if (source.verdict == Verdict::kEpochEnded && !may_next_epoch_have_begun()) {
+      source.stall = source.obstacle();
+    } else if (source.state != State::kReady) {
       status.worsen(source.state, source.obstacle());
     } else if (source.stuck_for > 0s) {
       source.stall = fmt::format(
@@ -228,13 +238,19 @@ void Readiness::judge_abstention(Status& status, size_t place, std::string advic
     status.worsen(State::kCatchingUp, std::move(advice));
 }
 
-void Readiness::judge_state(Status& status, std::span<const KeptState> kept) {
-  for (const KeptState& each : kept) {
-    if (each.is_complete) continue;
+// No node can have the table that a false stamp names, so no node waits for it.
+void Readiness::judge_state(Status& status, std::span<const MissingState> missing) {
+  for (const auto& [source, has_signed_false_stamp] : missing) {
+    if (has_signed_false_stamp) {
+      std::ranges::find(status.sources, source, &SourceStatus::source)->stall = fmt::format(
+          "source {} has signed a false hash of its state, so it is compromised; see revocation.md",
+          source);
+      continue;
+    }
     status.worsen(
         State::kCatchingUp,
         fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
-                    each.source));
+                    source));
   }
 }
 

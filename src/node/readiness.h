@@ -33,13 +33,13 @@ class Readiness {
   // For the node that is a source's controller.
   void judge_controller(Status& status, Proposer& proposer) const;
 
-  // What the layer above the Node knows of one source's state topics.
-  struct KeptState {
+  // A source of whose state this node lacks a part, as the layer above the Node has found.
+  struct MissingState {
     Source source;
-    bool is_complete = true;
+    bool has_signed_false_stamp = false;
   };
   // This comes last, for a node that keeps state.
-  static void judge_state(Status& status, std::span<const KeptState> kept);
+  static void judge_state(Status& status, std::span<const MissingState> missing);
 
  private:
   struct Track {
@@ -71,6 +71,7 @@ class Readiness {
   bool has_quick_links() const;
   void note_lateness(size_t place, Time now);
   Verdict verdict(size_t place, const SourceStatus& source, const Status& status, Time now) const;
+  bool may_next_epoch_have_begun() const;
   void judge_freshness(Status& status, Time now) const;
   void judge_source(SourceStatus& source, size_t place, const Status& status, Time now) const;
   bool has_all_within_reach(const Track& track, Time now) const;

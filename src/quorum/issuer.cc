@@ -12,13 +12,13 @@ constexpr Duration kOnTheBeat = 20ms;
 
 Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
                Gossip& gossip, uint64_t era, bool has_lost_disk, const std::set<Source>& intact,
-               LacksState lacks_state, Time now)
+               InspectState inspect_state, Time now)
     : self_(self),
       store_(store),
       quorum_(quorum),
       gossip_(gossip),
       settings_(settings),
-      lacks_state_(std::move(lacks_state)),
+      inspect_state_(std::move(inspect_state)),
       started_(now),
       secrets_(settings, "heartbeats"),
       version_{.era = era} {
@@ -124,8 +124,10 @@ void Issuer::refresh(Position& position, Time now) {
   if (gone > quorum_.settled(source) || gone < position.trimmed) position.trimmed = gone;
   if (position.last.index > Index()) {
     position.run_start = run_start(source);
+    const StateCondition state = inspect_state_ ? inspect_state_(source) : StateCondition();
     // planted: a-sentinel-vouches-for-state-that-it-lacks
-    position.lacks_state = lacks_state_ && lacks_state_(source);
+    position.lacks_state = state.is_incomplete;
+    position.saw_false_stamp = state.saw_false_stamp && settings_.level >= kFourthLevel;
   }
   has_news_ |= position != before;
   const auto has_gained = [&](const Awaited& awaited) {

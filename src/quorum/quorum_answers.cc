@@ -46,6 +46,17 @@ QuorumHolds QuorumService::holds(Source source) const {
   return with_acks(stream ? (*stream)->tracker.holds() : QuorumHolds(), source);
 }
 
+bool QuorumService::has_seen_false_stamp(const Controller& controller, Index entry) const {
+  const std::optional<Stream>* stream = streams_.find(controller.source);
+  const Index fence = controller.fence();
+  size_t witnesses = 0;
+  for (SentinelId sentinel = 0; stream && sentinel < remotes_.size(); ++sentinel) {
+    const Position& position = (*stream)->tracker.newest(sentinel);
+    witnesses += position.saw_false_stamp && (position.last.index > fence) == (entry > fence);
+  }
+  return witnesses > settings_.fault_budget;
+}
+
 Seq QuorumService::acked_whole_from(Source source, Seq first) const {
   const AckTally* acks = acks_of(source);
   return acks ? acks->whole_from(first) : Seq();

@@ -62,7 +62,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   if (self_) {
     is_loss_partial_ = options.is_loss_partial;
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
-                    options.intact, std::move(options.lacks_state), now);
+                    options.intact, std::move(options.inspect_state), now);
   }
 }
 

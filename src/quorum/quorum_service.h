@@ -41,7 +41,7 @@ struct QuorumOptions {
   bool has_lost_disk = false;
   std::set<Source> intact{};     // The streams that are known to have lost no end even so.
   bool is_loss_partial = false;  // The loss was damage, which has left some of the log's entries.
-  LacksState lacks_state{};      // Without it the node keeps no state.
+  InspectState inspect_state{};  // Without it the node keeps no state.
 };
 
 // What a sentinel's newest statement says about the version after this node's.
@@ -119,6 +119,9 @@ class QuorumService final : public Service, public Quorum {
   void challenge_older_than(Time time);
 
   QuorumHolds holds(Source source) const;
+  // Whether more sentinels than may lie have seen a false stamp from the generation that signed
+  // this entry.
+  bool has_seen_false_stamp(const Controller& controller, Index entry) const;
 
   // An acknowledgement rests on these four, which never count a forced quorum. The sentinels that
   // such a quorum leaves out are a true one among themselves, and cannot know what it has settled.

@@ -11,6 +11,7 @@ void version_fields(auto&& io, Version& version) {
 // The head ends with these flags. Level 2 knows only the first.
 constexpr uint8_t kHasCaughtUp = 1;
 constexpr uint8_t kHasRuns = 2;
+constexpr uint8_t kHasFalseStamps = 4;
 
 void head_fields(auto&& io, Statement& statement, uint8_t& flags) {
   version_fields(io, statement.version);
@@ -47,11 +48,21 @@ void position_fields(auto&& io, Position& position, uint8_t flags) {
      Varint{position.held.value}, Varint{packed});
   position.trimmed = Index(packed >> 1);
   position.in_doubt = packed & 1;
+  if ((flags & kHasFalseStamps) != 0) io(position.saw_false_stamp);
   if ((flags & kHasRuns) == 0) return;
   packed = position.run_start.value << 1 | position.lacks_state;
   io(Varint{packed});
   position.run_start = Seq(packed >> 1);
   position.lacks_state = packed & 1;
+}
+
+uint8_t flags_of(const Statement& statement) {
+  uint8_t flags = statement.has_caught_up ? kHasCaughtUp : 0;
+  for (const Position& position : statement.positions) {
+    if (position.run_start > Seq()) flags |= kHasRuns;
+    if (position.saw_false_stamp) flags |= kHasFalseStamps;
+  }
+  return flags;
 }
 
 Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId sentinel) {
@@ -65,7 +76,7 @@ Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId 
 size_t most_statement_bytes(size_t positions) {
   constexpr Index kMost{UINT64_MAX};
   constexpr Version kLast{UINT64_MAX, 0, UINT64_MAX};
-  const Position longest{{}, true, true, {kMost}, kMost, kMost, Seq(UINT64_MAX)};
+  const Position longest{{}, true, true, true, {kMost}, kMost, kMost, Seq(UINT64_MAX)};
   static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
   static const size_t kPositionBytes =
       encode_statement({kLast, UINT64_MAX, {}, {}, {longest}}).size() - kHeadBytes;
@@ -75,10 +86,7 @@ size_t most_statement_bytes(size_t positions) {
 
 Bytes encode_statement(Statement statement) {
   Bytes bytes;
-  uint8_t flags = statement.has_caught_up ? kHasCaughtUp : 0;
-  for (const Position& position : statement.positions) {
-    if (position.run_start > Seq()) flags |= kHasRuns;
-  }
+  uint8_t flags = flags_of(statement);
   head_fields(Writer(bytes), statement, flags);
   write_ballot(Writer(bytes), statement.ballot);
   for (Position& position : statement.positions) position_fields(Writer(bytes), position, flags);
@@ -90,7 +98,6 @@ std::optional<Statement> decode_statement(ByteSpan bytes) {
   Reader in(bytes);
   uint8_t flags = 0;
   head_fields(in, statement, flags);
-  if (flags > (kHasCaughtUp | kHasRuns)) return std::nullopt;
   statement.has_caught_up = (flags & kHasCaughtUp) != 0;
   statement.ballot = read_ballot(in);
   while (in.ok() && !in.done()) {
@@ -103,9 +110,7 @@ std::optional<Statement> decode_statement(ByteSpan bytes) {
   }
   if (!in.ok() || statement.version.number == 0) return std::nullopt;
   // A statement has one encoding.
-  const auto has_run = [](const Position& position) { return position.run_start > Seq(); };
-  if ((flags & kHasRuns) != 0 && std::ranges::none_of(statement.positions, has_run))
-    return std::nullopt;
+  if (flags != flags_of(statement)) return std::nullopt;
   return statement;
 }
 

@@ -20,6 +20,8 @@ struct Position {
   bool in_doubt = false;
   // It has missed entries, and lacks on disk some of the state that they leave.
   bool lacks_state = false;
+  // From level 4 on: it has found that the controller which signed `last` has signed a false stamp.
+  bool saw_false_stamp = false;
   EntryId last;  // index 0 if it has none
   // It holds the entries up to this one, but for those that are settled or given up. This is less
   // than `last` while it fetches entries that it has leapt over.

@@ -16,6 +16,8 @@ namespace {
 
 // A node that is behind and has cores to spare takes its steps far more often.
 constexpr Duration kStarvedStepGap = 100ms;
+// A review looks at every table, so most steps make none.
+constexpr Duration kReviewStampsEvery = 250ms;
 
 uint8_t find_troubles(const state::Courier& courier, const results::ResultStore& results,
                       Time now) {
@@ -110,12 +112,15 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   results::RecordFile::Options of_marks{"version-marks", 0, /*syncs_per_s=*/1};
   of_marks.counts_from_any_node = true;
   results::RecordFile::Options of_trims{"unsettled-trims", 0, /*syncs_per_s=*/1};
+  results::RecordFile::Options of_stamps{"false-stamps", 0, /*syncs_per_s=*/1};
   if (options_.manifests) {
-    of_marks.former_ids = of_trims.former_ids =
+    of_marks.former_ids = of_trims.former_ids = of_stamps.former_ids =
         former_ids(options_.manifests->history(), settings_.manifest, settings_.self);
   }
   version_marks_file_ =
       std::make_unique<results::RecordFile>(disk_, version_marks_, settings_, of_marks);
+  false_stamps_file_ =
+      std::make_unique<results::RecordFile>(disk_, false_stamps_, settings_, of_stamps);
   unsettled_trims_file_ =
       std::make_unique<results::RecordFile>(disk_, unsettled_trims_, settings_, of_trims);
   // Release 0.2.0 wrote no such file, so one that says nothing is damaged, or is another node's.
@@ -155,11 +160,14 @@ void Replica::start(Store& store, Links& links, Time now) {
   mark_queued_revocations();
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
-  quorum_options_.lacks_state = [this](Source source) {
+  quorum_options_.inspect_state = [this](Source source) {
     std::ignore =
         keeper_->table(source).is_proven();  // A sentinel vouches only for a checked stamp.
-    return !has_whole_state(*settings_.controller(source)).value_or(true) ||
-           !keeper_->is_fetched_state_durable(source);
+    const Controller& controller = *settings_.controller(source);
+    return quorum::StateCondition{
+        .is_incomplete = !has_whole_state(controller).value_or(true) ||
+                         !keeper_->is_fetched_state_durable(source),
+        .saw_false_stamp = false_stamps_.has_caught(controller, *keeper_)};
   };
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
                                                     quorum_options_, now);
@@ -169,10 +177,10 @@ void Replica::start(Store& store, Links& links, Time now) {
   router_->add(quorum_->ack_service(), Router::Order::kBeforeProtocol);
   if (manifests_) {
     const auto logged_end = [this](const Revocation& revocation) {
-      return logged_stream_end(revocation, settings_, *log_, *keeper_);
+      return logged_stream_end(revocation, settings_, *log_, *keeper_, false_stamps_);
     };
     const auto good_staged = [this](const Revocation& revocation) {
-      return last_good_staged(revocation, settings_, *log_, *keeper_);
+      return last_good_staged(revocation, settings_, *log_, *keeper_, false_stamps_);
     };
     manifests_->start(
         *quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()),
@@ -390,11 +398,19 @@ Time Replica::step(Time now) {
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (publishes_) publishes_->step(now);
   if (digester_) wake = std::min(wake, digester_->step(now));
+  review_stamps(now);
   if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
     for (const results::RecordFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));
   }
   return std::min(wake, keeper_->step(now, log_->waits_for_state()));
+}
+
+void Replica::review_stamps(Time now) {
+  if (now < review_stamps_at_) return;
+  review_stamps_at_ = now + kReviewStampsEvery;
+  for (const Controller& controller : settings_.controllers)
+    false_stamps_.review(controller, *keeper_);
 }
 
 // Nothing if that cannot be known. A successor whose good seq has failed repeats the revoked stamp,
@@ -412,12 +428,14 @@ std::optional<bool> Replica::has_whole_state(const Controller& controller) const
 // sources' own states stay as they are, since `get` can go on with the keys that are here.
 Status Replica::status(Time now) const {
   Status status = node_->status(now);
-  std::vector<Readiness::KeptState> kept;
+  std::vector<Readiness::MissingState> missing;
   for (const Controller& controller : settings_.controllers) {
-    if (const std::optional<bool> is_whole = has_whole_state(controller))
-      kept.push_back({controller.source, *is_whole});
+    if (has_whole_state(controller).value_or(true)) continue;
+    const Index newest = keeper_->table(controller.source).at();
+    missing.push_back({controller.source, false_stamps_.has_caught(controller, *keeper_) ||
+                                              quorum_->has_seen_false_stamp(controller, newest)});
   }
-  Readiness::judge_state(status, kept);
+  Readiness::judge_state(status, missing);
   if (large_values_) large_values_->add_to(status, now);
   return status;
 }

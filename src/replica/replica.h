@@ -7,6 +7,7 @@
 #include "quorum/quorum_service.h"
 #include "reconfig/manifest_service.h"
 #include "replica/cursor_witnesses.h"
+#include "replica/false_stamps.h"
 #include "replica/large_values.h"
 #include "replica/lost_disk_mark.h"
 #include "replica/pacer.h"
@@ -103,13 +104,14 @@ class Replica {
   Pacer& pacer() { return pacer_; }
 
  private:
-  std::array<results::RecordFile*, 4> small_files() const {
+  std::array<results::RecordFile*, 5> small_files() const {
     return {version_marks_file_.get(), &cursors_->file(), result_file_.get(),
-            unsettled_trims_file_.get()};
+            unsettled_trims_file_.get(), false_stamps_file_.get()};
   }
   std::unique_ptr<Commit> begin_small_file(Time now);
   void equip_controller();
   void save_work_while_behind();
+  void review_stamps(Time now);
   std::optional<bool> has_whole_state(const Controller& controller) const;
   Result<> own_up_to(const TailDamage& damage, LostDiskMark::Loss marked);
   bool mark_queued_revocations();
@@ -128,6 +130,9 @@ class Replica {
   std::unique_ptr<results::RecordFile> version_marks_file_;
   publish::UnsettledTrims unsettled_trims_;
   std::unique_ptr<results::RecordFile> unsettled_trims_file_;
+  FalseStamps false_stamps_;
+  std::unique_ptr<results::RecordFile> false_stamps_file_;
+  Time review_stamps_at_ = Time::min();
   bool has_lost_disk_ = false;  // until its mark is removed
   Lsn owned_up_at_;
   std::unique_ptr<state::StateDigester> digester_;  // on a controller

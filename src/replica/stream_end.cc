@@ -20,7 +20,8 @@ StateFindings examine(const state::Table& table, Seq good) {
 }  // namespace
 
 StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settings,
-                            const Store& store, const state::Keeper& keeper) {
+                            const Store& store, const state::Keeper& keeper,
+                            const FalseStamps& false_stamps) {
   const Source source = revocation.source;
   const Controller& controller = *settings.controller(source);
   const EntryPtr newest = store.newest(source);
@@ -36,15 +37,14 @@ StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settin
   const bool can_judge = last == logged && table.at() == last.index && checkpoint &&
                          *checkpoint <= revocation.good_state_until;
   StreamEnd end{source, last, can_judge && table.is_proven()};
-  // A table that was not whole at the start may have lost files, and then proves no stamp false.
-  if (can_judge && !keeper.is_unproven_since_start(source))
+  if (can_judge && (table.is_proven() || false_stamps.has_caught(controller, keeper)))
     end.findings = examine(table, revocation.good_state_until);
   return end;
 }
 
 Index last_good_staged(const Revocation& revocation, const Settings& settings, const Store& store,
-                       const state::Keeper& keeper) {
-  const StreamEnd logged = logged_stream_end(revocation, settings, store, keeper);
+                       const state::Keeper& keeper, const FalseStamps& false_stamps) {
+  const StreamEnd logged = logged_stream_end(revocation, settings, store, keeper, false_stamps);
   if (!logged.has_good_state) return {};
   if (store.staged(revocation.source).empty()) return logged.last.index;
   state::Table table = keeper.table(revocation.source);

@@ -4,7 +4,7 @@ import signal
 import unittest
 
 from faults import start, start_rogue, stop, stream, wait_status, wipe
-from harness import known_issue, run
+from harness import run, wait_until
 from manifests import sign
 from rekeying import KeysTest
 from test_site import INVENTORY
@@ -12,9 +12,13 @@ from test_site import INVENTORY
 UNUSED_SEQS = 100_000
 
 
+def blames_source(status):
+    return "false hash" in stream(status)["stall"]
+
+
 class FalseStamp(KeysTest):
-    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\n'
-    RESTARTS = False  # A sentinel that has restarted since the stamp cannot tell that it is false.
+    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstate_topics = ["other"]\n'
+    RESTARTS = False
 
     def setUp(self):
         super().setUp()
@@ -23,21 +27,24 @@ class FalseStamp(KeysTest):
         start_rogue(self.controller)
         for node in self.nodes:
             node.wait_ready()
+        self.nodes[5].publish(b"untouched", topic="other")
         good = self.controller.publish(b"good", "--wait", "all", topic="policy")["seq"]
         (self.controller.folder / "plan.json").write_text('{"acts": [{"kind": "poison"}]}')
         self.controller.by_hand.send_signal(signal.SIGUSR1)
 
         def has_a_false_stamp(status):
             self.controller.try_command("publish", "--topic", "launch", "--timeout", 2)
-            return "lacks part of the state" in status["reason"]
+            return blames_source(status)
 
         for node in rest:
             wait_status(node, has_a_false_stamp, "it has a false stamp")
         if self.RESTARTS:
+            wait_until(lambda: all((node.data / "false-stamps").exists() for node in rest), "the finding is saved")
             stop(rest, signal.SIGTERM)
             start(rest)
-            for node in rest:
-                wait_status(node, lambda status: "lacks part of the state" in status["reason"], "it has restarted")
+        for node in rest:
+            wait_status(node, lambda status: status["state"] == "ready" and blames_source(status), "it is ready")
+        self.assertEqual(self.nodes[8].command("get", "other", "k"), b"untouched")
         self.controller.stop()
         wipe(self.controller)
         self.make_successor()
@@ -59,12 +66,8 @@ class FalseStamp(KeysTest):
         self.assertEqual(self.nodes[8].command("get", "policy", "k"), b"clean")
 
 
-class FalseStampThatNoFenceRecords(FalseStamp):
+class FalseStampBeforeARestart(FalseStamp):
     RESTARTS = True
-
-    @known_issue("this controller lacks part of its state")
-    def test_the_successor_publishes_state(self):
-        self.controller.publish(b"clean", topic="policy")
 
 
 if __name__ == "__main__":

@@ -47,13 +47,6 @@ def receipt_of(controller, *options):
     return tomllib.loads(said.decode().splitlines()[-1])["receipt"]
 
 
-def wait_until_it_takes_publishes(controller, source):
-    """Once another source has ended the epoch, its node is no longer `ready`."""
-    wait_status(controller, lambda status: status["state"] == "ready" or
-                (status["state"] == "catching-up" and stream(status, source)["state"] == "ready" and
-                 "has ended the epoch" in status["reason"]), "it takes publishes")
-
-
 def files_of(node):
     return {node.folder / name: (node.folder / name).read_text() for name in ("config.toml", "manifest")}
 
@@ -82,7 +75,7 @@ class RenumberingTest(FaultTest, SiteTest):
 
     def end_epoch(self, *options, sources=FaultTest.CONTROLLERS):
         for source in sources:
-            wait_until_it_takes_publishes(self.nodes[source], source)
+            self.nodes[source].wait_ready()
             self.receipts[source] = receipt_of(self.nodes[source], *options)
             self.sent[source].append(b"")
 
@@ -238,7 +231,7 @@ class Renumbering(RenumberingTest):
             self.assert_refuses_to_start(node, "is for halvard (3x3x3, epoch 1)")
         restore(old_files)
         start(self.nodes)
-        wait_until_it_takes_publishes(self.nodes[0], 0)
+        self.nodes[0].wait_ready()
         self.publish(1)
         self.assert_delivered()
 
@@ -256,7 +249,7 @@ class Renumbering(RenumberingTest):
         stop([controller], signal.SIGTERM)
         copy_folder(controller.data, controller.folder / "snapshot")
         start([controller])
-        wait_until_it_takes_publishes(controller, 0)
+        controller.wait_ready()
         self.stage_messages_and_cut_the_power()
         copy_folder(controller.folder / "snapshot", controller.data)
         self.assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(resume_after=5)
@@ -459,6 +452,15 @@ class Mishaps(RenumberingTest):
             self.assert_fails(self.nodes[0].try_command("end-epoch", *options), "is in epoch 2")
         self.publish(1)
 
+    def test_one_controller_that_ends_the_epoch_leaves_the_nodes_ready_for_the_others(self):
+        node, other = self.nodes[20], FaultTest.CONTROLLERS[1]
+        self.nodes[other].publish(b"value", topic="routes")
+        self.end_epoch(sources=[0])
+        wait_status(node, lambda status: status["state"] == "ready" and "has ended the epoch" in stream(status)["stall"],
+                    "it is ready, and names the stream")
+        self.assertEqual(node.command("get", "routes", "k", "--source", other), b"value")
+        self.assert_fails(node.try_command("get", "routes", "k", "--source", 0), "may lack a newer message")
+
     def test_nodes_with_the_config_of_an_ended_epoch_are_not_ready_and_answer_no_get(self):
         """They cannot tell whether the stream has gone on in the next epoch, among other nodes."""
         node = self.nodes[13]
@@ -513,7 +515,7 @@ class Mishaps(RenumberingTest):
         stop([controller, *acceptors[:5]], signal.SIGTERM)
         self.install(controller_setting("cn0", cancelled_end=7))
         start(self.others([absent]))
-        wait_until_it_takes_publishes(controller, 0)
+        controller.wait_ready()
         start([absent])
         self.end_epoch(sources=[0])
         self.assert_delivered()

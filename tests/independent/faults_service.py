@@ -243,9 +243,7 @@ class ServiceFaults(ControllerFaults):
         before = overdrafts()
         with self._held({liar: "mute"}):
             wait_until(self.cluster.nodes[liar].status)
-            # With this form the rogue also signs a false stamp, after which no node is ready until it is revoked. So
-            # its own stream stays mute.
-            self.cluster.nodes[liar].act({"kind": "frame-flood", "form": form}, *[{"kind": "mute"}] * (form == "rows-wanted"))
+            self.cluster.nodes[liar].act({"kind": "frame-flood", "form": form})
             if form in DEAR_FORMS:
                 wait_until(lambda: overdrafts() > before)
                 self._note("frame_flood", node=liar, form=form, overdrafts=overdrafts() - before)

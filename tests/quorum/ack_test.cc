@@ -214,7 +214,7 @@ TEST_F(Acking, ALeapSettlesNothing) {
 TEST_F(Acking, TheyVouchForStateOnlyOnceItIsWhole) {
   bool lacks_state = true;
   for (Node* node : some(9, 15))
-    start(*node, {.era = 1, .lacks_state = [&](Source) { return lacks_state; }});
+    start(*node, {.era = 1, .inspect_state = [&](Source) { return StateCondition{lacks_state}; }});
   log_on(sentinels, seal());
   EXPECT_EQ(settled_soon(), Index(1));
   EXPECT_EQ(controller.service->holds(kSource).state, Seq());

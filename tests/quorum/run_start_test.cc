@@ -56,7 +56,8 @@ TEST_F(Runs, CountForStateOnlyOnceItIsWhole) {
   begin();
   bool lacks_state = true;
   for (Rig::Node* node : std::span(rig.sentinels).first(6))
-    rig.start(*node, {.era = 1, .lacks_state = [&](Source) { return lacks_state; }});
+    rig.start(*node,
+              {.era = 1, .inspect_state = [&](Source) { return StateCondition{lacks_state}; }});
   log_with_skips(6);
   EXPECT_EQ(holds().last, Seq(3));
   EXPECT_EQ(holds().state, Seq());

@@ -14,27 +14,86 @@ class FalseStamper final : public Stamper {
   }
 };
 
-using FalseStamp = StandbyWithShortLogs;
+class FalseStamp : public StandbyWithShortLogs {
+ protected:
+  void sign_false_stamp() {
+    static FalseStamper stamper;
+    at(a).node().set_stamper(stamper);
+    world.publish(a);
+  }
+  void restart_all_but_the_attacker() {
+    for (const NodeId node : world.nodes()) {
+      if (node == world.host(a)) continue;
+      world.kill(node);
+      world.machine(node).start();
+    }
+    world.run_for(5s);
+  }
+  std::vector<std::string> reasons_of_unready_nodes() {
+    std::vector<std::string> reasons;
+    for (const NodeId node : world.nodes()) {
+      const Status status = world.machine(node).replica().status(world.clock().now());
+      if (node != world.host(a) && status.state != State::kReady) reasons.push_back(status.reason);
+    }
+    return reasons;
+  }
+};
+
+TEST_F(FalseStamp, KeepsNoNodeFromBeingReady) {
+  ASSERT_TRUE(world.put(a, "key", "good"));
+  sign_false_stamp();
+  world.run_for(3s);
+  EXPECT_THAT(reasons_of_unready_nodes(), testing::IsEmpty());
+  EXPECT_THAT(read().at("refused"), HasSubstr("lacks part of source"));
+
+  restart_all_but_the_attacker();
+  EXPECT_THAT(reasons_of_unready_nodes(), testing::IsEmpty());
+
+  for (int order = 0; order < 100; ++order) {
+    world.publish(a, 50'000);
+    world.run_for(50ms);
+  }
+  world.kill(kReader);
+  world.machine(kReader).wipe_disk();
+  world.machine(kReader).start();
+  world.run_for(15s);
+  ASSERT_TRUE(world.machine(kReader).replica().keeper().is_filling_gap(a));
+  EXPECT_THAT(reasons_of_unready_nodes(), testing::IsEmpty());
+
+  revoke(a);
+  world.run_for(3s);
+  EXPECT_THAT(reasons_of_unready_nodes(), testing::IsEmpty());
+}
+
+TEST_F(FalseStamp, IsRecordedInTheFenceAlsoAfterTheSentinelsHaveRestarted) {
+  ASSERT_TRUE(world.put(a, "key", "good"));
+  const Seq good = at(a).keeper().table(a).last_seq();
+  sign_false_stamp();
+  world.run_for(3s);
+  restart_all_but_the_attacker();
+  revoke(a, good);
+  EXPECT_TRUE(state::has_false_stamp(*at(b).settings().controller(a)));
+}
 
 TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdrawn) {
-  static FalseStamper stamper;
   ASSERT_TRUE(world.put(a, "key", "good"));
   ASSERT_EQ(world.take_over(b), "");
   const Seq good = at(a).keeper().table(a).last_seq();
-  at(a).node().set_stamper(stamper);
-  world.publish(a);
+  sign_false_stamp();
   world.run_for(1s);
-  // A sentinel that has restarted since cannot tell that the stamp is false, so no fence records
+  // A sentinel that has lost its finding cannot tell that the stamp is false, so no fence records
   // it.
   for (const NodeId node : world.nodes()) {
     if (node == world.host(a)) continue;
     world.kill(node);
+    std::ignore = world.machine(node).disk().remove("false-stamps");
     world.machine(node).start();
   }
   world.run_for(5s);
   revoke(a, good);
   ASSERT_EQ(state::good_state_until(*at(b).settings().controller(a)), Seq());
   ASSERT_EQ(state::named_good_seq(*at(b).settings().controller(a)), good);
+  ASSERT_FALSE(state::has_false_stamp(*at(b).settings().controller(a)));
 
   world.kill(world.host(a));
   world.reimage_controller(a);
