@@ -12,6 +12,12 @@ inline nlohmann::ordered_json describe_manifest(const Core& core) {
   const ManifestVersion certified = service.newest_version();
   std::string problem = core.keys().problem();
   if (problem.empty()) problem = service.fences().obstacle();
+  if (const auto left = service.queued().left_by_lost_drafts(); problem.empty() && !left.empty()) {
+    problem = fmt::format(
+        "the revocation of source {} has lost to another draft. That controller stays stopped, but "
+        "has no fence until you sign and push its revocation again",
+        left.front());
+  }
   if (!service.write_error().empty())
     problem = "the manifest's files cannot be written: " + service.write_error();
   std::vector<std::string> approved_topics;

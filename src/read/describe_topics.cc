@@ -54,11 +54,7 @@ Seq pending_good_seq(Source source, const Parts& parts) {
   const ControllerRecord* record =
       manifests.store().history().at(parts.settings.manifest)->controller(source);
   if (record && record->revocation) return record->revocation->good_state_until;
-  for (const ManifestChange& change : manifests.queued().changes()) {
-    const auto found = std::ranges::find(change.revoked, source, &Revocation::source);
-    if (found != change.revoked.end()) return found->good_state_until;
-  }
-  return {};
+  return manifests.queued().good_seq(source).value_or(Seq());
 }
 
 void describe_withheld_values(const Controller& controller, const StreamDescription& stream,

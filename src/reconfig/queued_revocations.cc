@@ -6,6 +6,9 @@
 namespace toruscast::reconfig {
 namespace {
 
+// It begins the file's record of the revoked generations, which no release takes for a change.
+constexpr std::string_view kRevokedLabel = "revoked generations";
+
 // A fence's place is in no digest, so a blank one will do to check the next change.
 ManifestPtr past_fence(const ManifestPtr& manifest) {
   if (!manifest->awaits_fence()) return manifest;
@@ -29,6 +32,12 @@ QueuedRevocations::QueuedRevocations(const ManifestPtr& adopted, Disk& disk) {
     in(encoded);
     if (Result<ManifestChange> change = decode_change(encoded))
       changes_.push_back(*std::move(change));
+    Reader record(encoded);
+    std::string_view label;
+    std::vector<std::pair<std::pair<Source, Generation>, Seq>> revoked;
+    record(label);
+    if (label == kRevokedLabel) record(revoked);
+    revoked_.insert(revoked.begin(), revoked.end());
   }
   follow(adopted);
 }
@@ -42,6 +51,12 @@ void QueuedRevocations::follow(const ManifestPtr& adopted) {
   for (const ManifestChange& change : known) {
     if (!append(change)) add_rival(change);
   }
+  edition_ += std::erase_if(revoked_, [&](const auto& each) {
+    const auto [source, generation] = each.first;
+    const ControllerRecord* record = adopted->controller(source);
+    if (!record || generation > record->generation()) return !has_draft_that_revokes(source);
+    return generation < record->generation() || record->state == ControllerState::kStopping;
+  });
   if (last_ == adopted) last_.reset();
   candidates_.begin_at(adopted->version + 1);
 }
@@ -49,6 +64,7 @@ void QueuedRevocations::follow(const ManifestPtr& adopted) {
 bool QueuedRevocations::append(const ManifestChange& change) {
   const ManifestPtr next = version_after(*last_, change);
   if (!next) return false;
+  note_revocations(change, *last_);
   // The candidates may already have a rival of this change.
   branches_.push_back({std::exchange(last_, next), candidates_});
   ids_.insert(change.id());
@@ -62,6 +78,7 @@ bool QueuedRevocations::add_rival(const ManifestChange& change) {
   const ManifestPtr next =
       branch == branches_.end() ? nullptr : version_after(*branch->parent, change);
   if (!next || !ids_.insert(change.id()).second) return false;
+  note_revocations(change, *branch->parent);
   branches_.push_back({next, branch->candidates});
   rivals_.push_back(change);
   return true;
@@ -100,7 +117,29 @@ Time QueuedRevocations::step(Time now) {
   return wake;
 }
 
-bool QueuedRevocations::revokes(Source source) const {
+void QueuedRevocations::note_revocations(const ManifestChange& change, const Manifest& parent) {
+  for (const Revocation& each : change.revoked) {
+    const std::pair generation(each.source, parent.controller(each.source)->generation());
+    Seq& good = revoked_.try_emplace(generation, each.good_state_until).first->second;
+    good = std::min(good, each.good_state_until);
+  }
+}
+
+std::optional<Seq> QueuedRevocations::good_seq(Source source) const {
+  const auto first = revoked_.lower_bound({source, Generation()});
+  if (first == revoked_.end() || first->first.first != source) return std::nullopt;
+  return first->second;
+}
+
+std::vector<Source> QueuedRevocations::left_by_lost_drafts() const {
+  std::vector<Source> sources;
+  for (const auto& [source, generation] : revoked_ | std::views::keys) {
+    if (!has_draft_that_revokes(source)) sources.push_back(source);
+  }
+  return sources;
+}
+
+bool QueuedRevocations::has_draft_that_revokes(Source source) const {
   const auto revokes_it = [&](const ManifestChange& change) {
     return std::ranges::count(change.revoked, source, &Revocation::source) > 0;
   };
@@ -113,6 +152,10 @@ Bytes QueuedRevocations::begin_saving() {
   for (const auto* list : {&changes_, &rivals_}) {
     for (const ManifestChange& change : *list) Writer{file}(ByteSpan(encode_change(change)));
   }
+  Bytes record;
+  Writer{record}(kRevokedLabel, std::vector<std::pair<std::pair<Source, Generation>, Seq>>(
+                                    revoked_.begin(), revoked_.end()));
+  Writer{file}(ByteSpan(record));
   return file;
 }
 

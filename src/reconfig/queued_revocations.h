@@ -12,10 +12,12 @@ namespace toruscast::reconfig {
 // No version can be certified until that fence has come, and a second attacker must not be free
 // meanwhile. So every node checks such a change as it logs it, stages nothing more for the
 // controllers that it revokes, and withholds their state. That needs no agreement: a neighbour may
-// always be slow, and a node may always withhold. It ends once that version is adopted, or a rival.
+// always be slow, and a node may always withhold. It ends once a version that revokes the
+// controller is adopted.
 //
 // Nodes may log two drafts of one version in either order, and cannot tell which will be certified.
-// So each queues the first, and obeys the revocations of both.
+// So each queues the first, and obeys the revocations of both. It goes on obeying those of the
+// draft that loses, until they are signed again.
 class QueuedRevocations {
  public:
   static constexpr char kFileName[] = "queued-revocations";
@@ -33,7 +35,11 @@ class QueuedRevocations {
   const std::vector<ManifestChange>& changes() const { return changes_; }
   // Whether it is one of those, or a rival of one.
   bool has(const Digest& id) const { return ids_.contains(id); }
-  bool revokes(Source source) const;
+  bool revokes(Source source) const { return good_seq(source).has_value(); }
+  // The lowest that any of its revocations names. Nothing if there is none.
+  std::optional<Seq> good_seq(Source source) const;
+  // Those that are revoked only by drafts which can no longer be certified.
+  std::vector<Source> left_by_lost_drafts() const;
   // The version that one more would have to follow. Null if nothing waits.
   const ManifestPtr& last_version() const { return last_; }
 
@@ -52,6 +58,8 @@ class QueuedRevocations {
   bool append(const ManifestChange& change);
   bool add_rival(const ManifestChange& change);
   Time review_rivals(Time now);
+  void note_revocations(const ManifestChange& change, const Manifest& parent);
+  bool has_draft_that_revokes(Source source) const;
 
   ManifestPtr last_;
   std::vector<ManifestChange> changes_;
@@ -59,6 +67,9 @@ class QueuedRevocations {
   std::vector<ManifestChange> rivals_;  // each comes after any that it follows
   std::set<Digest> ids_;                // of `changes_` and `rivals_`
   std::deque<Branch> branches_;
+  // The generations that those changes end, and the running ones that lost drafts would have ended.
+  // Each has its good seq.
+  std::map<std::pair<Source, Generation>, Seq> revoked_;
   Time now_;
   uint64_t edition_ = 0;  // rises with each change that is queued
   uint64_t saving_edition_ = 0;

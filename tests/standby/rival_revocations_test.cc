@@ -62,6 +62,39 @@ TEST_F(RivalRevocations, BothAreObeyedAlsoAfterARestart) {
   EXPECT_TRUE(is_stopped_at_reader(c));
 }
 
+TEST_F(RivalRevocations, TheOneThatLosesIsObeyedUntilItIsSignedAgain) {
+  const ManifestPtr parent = revoke_without_a_fence();
+  ASSERT_TRUE(parent);
+  for (const Source source : {b, c}) {
+    publish_revocation(source, *parent);
+    ASSERT_TRUE(is_stopped_at_reader(source));
+  }
+  for (const Port port : {Port(0), Port(2), Port(4)})
+    world.machine(world.shape().neighbour(world.host(a), port)).start();
+  const auto is_fenced = [&](Source source) {
+    return world.machine(kReader).settings().controller(source)->generation() > Generation();
+  };
+  ASSERT_TRUE(world.run_until([&] { return is_fenced(b) || is_fenced(c); }, 60s));
+  const Source loser = is_fenced(b) ? c : b;
+  world.run_for(2s);
+  for (const NodeId node : world.neighbours(world.host(loser))) {
+    world.kill(node);
+    world.machine(node).start();
+    world.run_for(2s);
+  }
+
+  const Index next = at(world.kCarrier).log().next(loser);
+  std::ignore = at(loser).node().publish({.topic = "routes", .data = as_bytes("forged")});
+  world.run_for(3s);
+  EXPECT_EQ(at(world.kCarrier).log().next(loser), next);
+  EXPECT_TRUE(is_stopped_at_reader(loser));
+
+  revoke(loser);
+  world.run_for(1s);
+  EXPECT_TRUE(is_fenced(loser));
+  EXPECT_FALSE(manifests().queued().revokes(loser));
+}
+
 TEST_F(RivalRevocations, OnlyADraftThatWasNeverSentIsRefused) {
   const ManifestPtr parent = revoke_without_a_fence();
   ASSERT_TRUE(parent);
