@@ -17,7 +17,8 @@ def blames_source(status):
 
 
 class FalseStamp(KeysTest):
-    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstate_topics = ["other"]\n'
+    INVENTORY = (INVENTORY + 'state_topics = ["policy"]\n'
+                 '[[controller]]\nhost = "cn5"\ntopics = ["other"]\nstate_topics = ["other"]\n')
     RESTARTS = False
 
     def setUp(self):
