@@ -385,6 +385,8 @@ std::optional<WaitStatus> find_wait_status(MessageName name, const Parts& parts)
   if (seq == Seq()) return WaitStatus{WaitStatus::kFailed, "no message has the seq 0"};
   if (parts.log.delivered(source) < seq)
     return WaitStatus{WaitStatus::kWaiting, "it has not reached this node"};
+  if (parts.results.may_lack_appliers())
+    return WaitStatus{WaitStatus::kWaiting, "this node has yet to hear from every `apply`"};
   const KnownMessage last = find_known(name, /*needs_transaction=*/true, parts);
   const std::optional<Earlier> earlier = find_earlier(name, last, parts);
   if (!earlier) return WaitStatus{WaitStatus::kWaiting, "this node is fetching it"};

@@ -230,6 +230,11 @@ void Replica::start(Store& store, Links& links, Time now) {
   }
   clerk_->set_history_bytes(log_->least_history_bytes());
   result_store_.start([this](Source source) { return log_->delivered(source); }, now);
+  const auto has_entries = [this](const Controller& each) {
+    return log_->delivered(each.source) > Seq();
+  };
+  if (has_lost_disk_ || std::ranges::any_of(settings_.controllers, has_entries))
+    result_store_.note_earlier_life();
   logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);

@@ -105,6 +105,12 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
+  // Call it after start(), unless this is the node's first. A store without a record may have lost
+  // it under programs that still run, and those come back one by one.
+  void note_earlier_life() { may_lack_appliers_ = appliers_.empty(); }
+  // While this holds, no verdict may rest on which appliers there are.
+  bool may_lack_appliers() const { return may_lack_appliers_; }
+
   // Call it after start(). The id changes when the host or the container restarts, and is 0 if it
   // is unknown.
   void set_boot_id(uint64_t boot_id, Time now);
@@ -279,6 +285,8 @@ class ResultStore final : public RecordStore {
   std::map<ApplierName, Applier> appliers_;
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   WallTime clock_zero_;                               // when the steady clock began
+  bool may_lack_appliers_ = false;
+  std::optional<Time> first_turn_at_;
   uint64_t boot_id_ = 0;
   Time next_lasting_stop_at_ = Time::max();
   size_t most_result_bytes_ = kMaxResultBytes;

@@ -3,10 +3,11 @@
 import os
 import shutil
 import signal
+import time
 import unittest
 import uuid
 
-from faults import copy_folder, start, stop
+from faults import copy_folder, start, stop, wipe
 from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
@@ -230,6 +231,29 @@ class Reboots(RestartsTest):
 
 
 class Seeding(RestartsTest):
+    def test_an_emptied_node_gives_no_verdict_before_its_programs_are_back(self):
+        """The one that takes the table comes back last."""
+        table = self.table(until_there_is(self.go))
+        installer = self.start_installer()
+        self.spawn("apply", "--socket", self.node.socket, "--topic", "routes", "--key", "other",
+                   "--cursor", self.dir / "other", "--", "true")
+        self.wait_for_appliers(2)
+        installer.send_signal(signal.SIGSTOP)
+        self.addCleanup(installer.send_signal, signal.SIGCONT)
+        stop([self.node], signal.SIGTERM)
+        wipe(self.node)
+        began = time.monotonic()
+        start([self.node])
+        source, seq = map(int, table.split(":"))
+        self.node.wait_delivered(source, seq)
+        self.wait_for_appliers(1)
+        while True:
+            status = toruscast.prerequisites([(source, seq)], self.node.socket)[0].status
+            if time.monotonic() > began + 5:
+                break
+            self.assertEqual(status, "waiting")
+            time.sleep(0.05)
+
     def seed(self, *kept):
         giver, aside = self.nodes[7], self.dir / "aside"
         stop([self.node, giver], signal.SIGTERM)
