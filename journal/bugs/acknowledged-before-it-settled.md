@@ -26,7 +26,7 @@ Turning the default alone would have made deliveries wait for answers, or given 
 
 We considered keeping unsettled orders in a reconnecting publisher, and asking again. A caller that waits for each answer would then send one order a minute.
 
-**What it costs.** A publisher that waits for each answer [gets fewer a second](../../docs/design/quorum.md#what-it-costs), and the sentinels speak more often. Without a quorum, `publish` fails although the order is delivered. A value that is offered again is read once more on every node.
+**What it costs.** A publisher that waits for each answer [gets fewer a second](../../docs/design/quorum.md#acks-ack_relay-ack_tally), and the sentinels speak more often. Without a quorum, `publish` fails although the order is delivered. A value that is offered again is read once more on every node.
 
 **Tests.** `tests/cluster/test_acknowledgement.py`, `test_unsettled_orders.py` and `test_trimmed_unsettled.py`, and in `test_large_values.py` the order for which no quorum has room.
 

@@ -1,5 +1,5 @@
 // What a controller that keeps state writes at the end of each entry. See
-// docs/guide/current-state.md.
+// docs/reference/wire-format.md.
 #pragma once
 
 #include <map>
