@@ -32,6 +32,9 @@ constexpr Duration kRefreshEvery = 1s;
 constexpr Duration kRetryEvery = 100ms;
 // The same while the witnesses of the cursor are about to answer.
 constexpr Duration kPollEvery = 10ms;
+// While there are runs to get on with, a round of questions to the node is followed by a pause of
+// twice its length, up to this. A slow node would otherwise be asked between any two runs.
+constexpr Duration kLongestPauseInQuestions = 2s;
 // A request to stop must not wait long for a daemon that hangs.
 constexpr Duration kLastAnswerWait = 1s;
 
@@ -52,6 +55,7 @@ class Applier {
         id_scan_(options, cursor, ran.archive()),
         restore_check_(options, cursor),
         revocation_check_(options.socket),
+        prefetcher_(options.socket, revocation_check_),
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure, cursor),
         reporter_(options.socket, cursor.name().text, options.topics,
@@ -60,8 +64,8 @@ class Applier {
         unsaved_results_(cursor, reporter_),
         trials_(options, cursor.path(), reporter_, held) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, revocation_check_, held,
-                               cursor, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, revocation_check_,
+                               prefetcher_, held, cursor, topic);
   }
 
   Result<> run() {
@@ -117,12 +121,12 @@ class Applier {
     const client::WhileWaiting chore([this] { mind_runs(); });
     report_version_if_due();
     if (is_stopping_) return;
-    if (client::env().now() >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
-    if (may_scan_ids()) obstacle_ = id_scan_.advance(plan_);
-    if (may_read()) stop_reading_at(reader_->read());
-    if (reader_) ask_about_prerequisites();
-    if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
-    if (reader_) ask_about_state([this] { reader_->refresh_state(); });
+    if (reader_ && client::env().now() < questions_pause_until_) {
+      if (may_read()) stop_reading_at(reader_->read_orders());
+      if (may_pause_questions()) start_runs();
+      if (may_pause_questions() && queue_.is_busy()) return;
+    }
+    ask_questions();
     if (reader_) start_runs();
   } catch (const client::Error& error) {
     if (std::exchange(is_connected_, false))
@@ -131,6 +135,25 @@ class Applier {
     queue_.set_waiting_aside();
     end_of_log_ = {};  // it is found again, after the orders that were waiting before it
     refresh_at_ = client::env().now() + kRetryEvery;
+  }
+
+  bool may_pause_questions() const {
+    return reader_ && end_of_log_ && !reader_->is_outdated() &&
+           !(may_read() && reader_->has_unread());
+  }
+
+  void ask_questions() {
+    const Time began = client::env().now();
+    if (began >= refresh_at_) end_of_log_ ? refresh() : refresh_after_failure();
+    if (may_scan_ids()) obstacle_ = id_scan_.advance(plan_);
+    if (may_read()) stop_reading_at(reader_->read());
+    if (reader_) ask_about_prerequisites();
+    if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
+    if (reader_) ask_about_state([this] { reader_->refresh_state(); });
+    const Time now = client::env().now();
+    // The renewal of a trial's lease must be seen in time.
+    questions_pause_until_ =
+        now + std::min({2 * (now - began), kLongestPauseInQuestions, trials_.time_left() / 8});
   }
 
   // For every wait for the daemon. It throws once a request to stop has waited long enough.
@@ -147,9 +170,7 @@ class Applier {
 
   // Until the witnesses have the version, a restored cursor would run the latest orders again.
   void report_version_if_due() {
-    if (!reader_ || client::env().now() < restore_check_.report_due_at()) return;
-    const client::WhileWaiting chore([this] { mind_runs(); });
-    restore_check_.report();
+    if (reader_) restore_check_.report_without_waiting();
   }
 
   // An answer about state can wait for the sentinels for seconds, and orders do not need those.
@@ -266,7 +287,10 @@ class Applier {
   void start_waiting_runs(bool only_orders) try {
     const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
     const auto take_next = [&] {
-      if (may_start() && queue_.has_waiting_order()) revocation_check_.refresh();
+      // Orders may be held only by what the last answer has said of a revocation.
+      if (may_start() && queue_.has_waiting_order() &&
+          (revocation_check_.is_old() || queue_.is_order_next(held_after, only_orders)))
+        revocation_check_.refresh();
       return may_start() ? queue_.take_next(held_after, only_orders) : nullptr;
     };
     while (Run* run = take_next()) {
@@ -447,14 +471,16 @@ class Applier {
     std::vector<pollfd> events{{stops_->fd(), POLLIN}, {may_read() ? reader_->fd() : -1, POLLIN}};
     for (const auto& run : queue_.running()) events.push_back({run->handler->fd(), POLLIN});
     const Time now = client::env().now();
-    Time wake = is_stopping_ ? save_at_ : std::min(save_at_, refresh_at_);
-    wake = std::min(wake, now + trials_.time_left());
-    if (reader_ && !is_stopping_) wake = std::min(wake, queue_.gate().next_question_at());
+    Time ask_at = is_stopping_ ? Time::max() : refresh_at_;
+    if (reader_ && !is_stopping_) ask_at = std::min(ask_at, queue_.gate().next_question_at());
+    if ((may_read() && reader_->has_more()) || may_scan_ids()) ask_at = now;
+    if (may_pause_questions() && queue_.is_busy())
+      ask_at = std::max(ask_at, questions_pause_until_);
+    Time wake = std::min({save_at_, ask_at, now + trials_.time_left()});
     if (reader_) wake = std::min(wake, restore_check_.report_due_at());
     if (reader_ && may_start()) {
       for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
     }
-    if ((may_read() && reader_->has_more()) || may_scan_ids()) wake = now;
     const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
     client::env().poll(events, patience);
     finish_ended_runs();
@@ -596,6 +622,7 @@ class Applier {
   IdScan id_scan_;
   RestoreCheck restore_check_;
   RevocationCheck revocation_check_;
+  ValuePrefetcher prefetcher_;
   ApplyPlan plan_;
   RunQueue queue_;
   client::Reporter reporter_;
@@ -607,6 +634,7 @@ class Applier {
   // An order has ended since the last save. The next orders' save normally follows at once.
   bool has_unsaved_results_ = false;
   Time refresh_at_;
+  Time questions_pause_until_;
   Time save_at_;
   Time overdue_at_;       // when to look for orders that have waited too long
   Time give_up_at_;       // on the answers that it is waiting for

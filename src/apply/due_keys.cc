@@ -23,6 +23,18 @@ Digest DueKeys::take_next() {
   return slot;
 }
 
+std::vector<Digest> DueKeys::upcoming(size_t count, Time now) const {
+  std::vector<Digest> slots;
+  auto oldest = by_time_.begin();
+  auto newest = by_change_.rbegin();
+  bool takes_newest = took_newest_;
+  while (slots.size() < count && oldest != by_time_.end() && oldest->first <= now) {
+    takes_newest = !takes_newest && by_change_.size() > kFew + slots.size();
+    slots.push_back(takes_newest ? (newest++)->second : (oldest++)->second);
+  }
+  return slots;
+}
+
 void DueKeys::remove(const Digest& slot) {
   if (const auto place = places_.extract(slot)) {
     by_time_.erase(place.mapped().by_time);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <ranges>
+#include <vector>
 
 #include "base/time.h"
 #include "wire/hash.h"
@@ -28,6 +29,8 @@ class DueKeys {
   Time first_due_at() const { return by_time_.empty() ? Time::max() : by_time_.begin()->first; }
   // Call it only once first_due_at() has come.
   Digest take_next();
+  // The keys that the next calls of take_next() would give, if they are due and nothing changes.
+  std::vector<Digest> upcoming(size_t count, Time now) const;
 
  private:
   struct Place {

@@ -40,7 +40,9 @@ class OrderReader {
   int fd() const { return connection_.fd(); }
   bool is_subscribed() const { return is_subscribed_; }
   // The last read() has left something that fd() may not show.
-  bool has_more() const { return has_more_ || has_new_source_ || !changed_.empty(); }
+  bool has_more() const { return has_unread() || !changed_.empty(); }
+  // Of that, what only read() can take.
+  bool has_unread() const { return has_more_ || has_new_source_; }
   // The subscription leaves out a source, until the node has more of it.
   bool awaits_a_source() const { return followed_.size() < plan_.streams().size(); }
   // With --count, the orders at which --stop-on-failure has stopped run before all else. So

@@ -22,6 +22,7 @@ constexpr Duration kSlowestRetry = 60s;
 
 void Reconciler::start_over() {
   for (auto& [source, seq] : listed_) seq.reset();
+  prefetcher_.forget_all();
   trials_.note_new_daemon();
 }
 
@@ -37,6 +38,7 @@ void Reconciler::refresh(const std::optional<std::set<Source>>& only) {
     if (!plan_.knows(source)) forget(source);
   }
   unready_.clear();
+  prefetcher_.drop_old_answers();
   std::erase_if(owed_, [this](const auto& each) { return !has_values(each.first); });
   std::erase_if(accounted_, [this](Source source) { return !has_values(source); });
   if (awaits_owner()) return;
@@ -94,7 +96,8 @@ void Reconciler::ask_again(Source source) try {
   if (slots.empty()) return;
   slots.push_back(slots.front());
   slots.pop_front();
-  if (ask_for(slots.back(), source).value) listed_[source].reset();
+  if (client::get_slot(options_.socket, question_of(slots.back(), source)).value)
+    listed_[source].reset();
 } catch (const client::Error&) {
   return;  // The listing reports why the node does not answer.
 }
@@ -153,7 +156,9 @@ void Reconciler::note_order(Source source, std::string_view key) {
 
 void Reconciler::note_message(Source source, Seq seq, std::string_view key) {
   plan_.note_value(source, topic_, seq);
-  owed_[source].add(state::slot_of(topic_, key), seq);
+  const Digest slot = state::slot_of(topic_, key);
+  owed_[source].add(slot, seq);
+  prefetcher_.forget(slot);
   drop_paid_debts();  // A new subscription repeats messages that were listed long ago.
 }
 
@@ -173,6 +178,7 @@ bool Reconciler::has_values(Source source) const {
 
 void Reconciler::note_gap(Source source) {
   if (listed_.contains(source)) listed_.at(source).reset();
+  prefetcher_.forget_all();
   accounted_.erase(source);
 }
 
@@ -263,7 +269,7 @@ void Reconciler::take_listing(Listing question) try {
   drop_paid_debts();
   // A lease must be renewed while the program is busy, so these do not wait for their turn.
   for (const Digest& slot : records) {
-    if (auto record = client::get_slot(options_.socket, topic_, source, slot).value)
+    if (auto record = client::get_slot(options_.socket, {topic_, source, slot}).value)
       note_record(*record);
   }
 } catch (const client::Error& error) {
@@ -432,6 +438,7 @@ void Reconciler::forget(Source source) {
 
 void Reconciler::note_change(const Digest& slot) {
   keys_.at(slot).backoff = {};
+  prefetcher_.forget(slot);
   queue_.note_change(slot, client::env().now());
 }
 
@@ -541,8 +548,10 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
   expired_.erase(slot);
   keys_.at(slot).contested.reset();
   if (values.empty() && !fetched.expired.empty()) expired_.insert(slot);
-  if (std::optional<Delivery> deletion = sort_deletions(slot, fetched))
+  if (std::optional<Delivery> deletion = sort_deletions(slot, fetched)) {
+    if (fetched.may_have_rival) list_rivals(Source(deletion->source));
     return choose_deletion(slot, std::move(*deletion));
+  }
   Key& key = keys_.at(slot);
   if (values.empty()) {
     KeyStanding standing = standing_of(
@@ -557,7 +566,7 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
     report_contest(slot, values);
     return std::nullopt;
   }
-  list_rivals(Source(values[0].source));
+  if (fetched.may_have_rival) list_rivals(Source(values[0].source));
   if (queue_.contains(slot) || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
   const Source source(values[0].source);
   const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
@@ -604,7 +613,6 @@ void Reconciler::list_rivals(Source of) {
 
 std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery deletion) {
   const Source source(deletion.source);
-  list_rivals(source);
   if (queue_.contains(slot)) return std::nullopt;
   // A deletion whose seq the node has forgotten is yet later than any value that the key has had.
   const Seq seq(deletion.seq > 0 ? deletion.seq : UINT64_MAX);
@@ -677,9 +685,18 @@ void Reconciler::stop_retrying(const Key& key, Source source) {
   }
 }
 
-client::SlotAnswer Reconciler::ask_for(const Digest& slot, Source source) const {
-  return client::get_slot(options_.socket, topic_, source, slot, held_value(slot, source),
-                          held_.outlasted_fence(slot, source));
+client::SlotQuestion Reconciler::question_of(const Digest& slot, Source source) const {
+  return {topic_, source, slot, held_value(slot, source), held_.outlasted_fence(slot, source)};
+}
+
+ValuePrefetcher::Questions Reconciler::upcoming_questions() const {
+  ValuePrefetcher::Questions questions;
+  for (const Digest& slot : queue_.upcoming(ValuePrefetcher::kKeysAhead, client::env().now())) {
+    for (const auto& [source, seq] : keys_.at(slot).newest) {
+      if (!unready_.contains(source)) questions.push_back(question_of(slot, source));
+    }
+  }
+  return questions;
 }
 
 // The source has dropped its state, or the node withholds it.
@@ -698,7 +715,7 @@ void Reconciler::note_no_answer(const Digest& slot, Source source) {
                   .seq_at_most = held->value.seq.value});
 }
 
-// The value is fetched only now, so that the program never gets one that was replaced in the queue.
+// The program never gets a value that is known to have been replaced while its key was waiting.
 Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
   Fetched fetched;
   std::vector<Delivery> values;
@@ -709,7 +726,9 @@ Reconciler::Fetched Reconciler::fetch(const Digest& slot) {
           fmt::format("this node is not ready on source {}; see its status", source));
     }
     const HeldKeys::Key* held = find_held(slot, source);
-    auto [value, is_reserved] = ask_for(slot, source);
+    auto [value, is_reserved, has_no_rival] =
+        prefetcher_.get(question_of(slot, source), [this] { return upcoming_questions(); });
+    fetched.may_have_rival |= !has_no_rival;
     if (set_aside_.contains(source)) set_aside_.at(source).erase(slot);
     if (is_reserved) {
       newest.erase(source);

@@ -8,6 +8,7 @@
 #include "apply/held_keys.h"
 #include "apply/owed_values.h"
 #include "apply/trials.h"
+#include "apply/value_prefetcher.h"
 #include "base/time.h"
 #include "client/state_keys.h"
 #include "rollout/listing_dates.h"
@@ -24,13 +25,14 @@ namespace toruscast::cli {
 class Reconciler {
  public:
   Reconciler(const ApplyOptions& options, ApplyPlan& plan, client::Reporter& reporter,
-             Trials& trials, RevocationCheck& revocation_check, HeldKeys& held, CursorFile& cursor,
-             std::string topic)
+             Trials& trials, RevocationCheck& revocation_check, ValuePrefetcher& prefetcher,
+             HeldKeys& held, CursorFile& cursor, std::string topic)
       : options_(options),
         plan_(plan),
         reporter_(reporter),
         trials_(trials),
         revocation_check_(revocation_check),
+        prefetcher_(prefetcher),
         held_(held),
         cursor_(cursor),
         topic_(std::move(topic)) {}
@@ -91,6 +93,7 @@ class Reconciler {
   // Each source's newest message for one key.
   struct Fetched {
     std::vector<client::Delivery> values, expired, deletions;
+    bool may_have_rival = false;  // that no listing has named yet
   };
 
   // A question about one source's changes.
@@ -119,7 +122,8 @@ class Reconciler {
   void set_aside(const Digest& slot, Source source);
   void note_revocation(const StreamDescription& stream);
   void ask_again(Source source);
-  client::SlotAnswer ask_for(const Digest& slot, Source source) const;
+  client::SlotQuestion question_of(const Digest& slot, Source source) const;
+  ValuePrefetcher::Questions upcoming_questions() const;
   void note_no_answer(const Digest& slot, Source source);
   void stop_retrying(const Key& key, Source source);
   // Null unless the program has a value of the key that this source may have deleted.
@@ -157,6 +161,7 @@ class Reconciler {
   client::Reporter& reporter_;
   Trials& trials_;
   RevocationCheck& revocation_check_;
+  ValuePrefetcher& prefetcher_;
   HeldKeys& held_;
   CursorFile& cursor_;
   const std::string topic_;

@@ -69,6 +69,8 @@ void doubt_earlier_epochs(CursorFile& cursor, const reply::Streams& description)
 }
 
 void RestoreCheck::follow_epoch() {
+  unawaited_.reset();
+  unanswered_ = 0;
   const NodeStatus node(options_.socket);
   if (node.json.at("epoch") == cursor_.epoch()) return;
   // Once the check is done, this process knows what has run, and needs no witnesses.
@@ -174,11 +176,30 @@ void RestoreCheck::report(bool is_last) try {
   throw;
 }
 
-void RestoreCheck::send_report(bool is_last) {
+void RestoreCheck::report_without_waiting() {
+  while (unanswered_ > 0 && unawaited_->read(Time::min())) --unanswered_;
+  if (client::env().now() >= report_due_at()) {
+    if (!unawaited_) unawaited_.emplace(options_.socket);
+    const Request request = begin_report();
+    unawaited_->send({&request, 1}, 0ms);
+    ++unanswered_;
+  }
+  if (unanswered_ == 0) unawaited_.reset();
+}
+
+request::RegisterCursor RestoreCheck::begin_report() {
   request::RegisterCursor request = cursor_.registration();
   request.is_trusted = true;
-  request.is_last = is_last;
   reported_at_ = client::env().now();
+  reported_version_ = request.version;
+  return request;
+}
+
+void RestoreCheck::send_report(bool is_last) {
+  unawaited_.reset();
+  unanswered_ = 0;
+  request::RegisterCursor request = begin_report();
+  request.is_last = is_last;
   reply::CursorRegistered known = client::register_cursor(options_.socket, request);
   if (has_moved()) {
     request::RegisterCursor of_path = registration_of_path(cursor_);
@@ -186,7 +207,6 @@ void RestoreCheck::send_report(bool is_last) {
     known.generation =
         std::max(known.generation, client::register_cursor(options_.socket, of_path).generation);
   }
-  reported_version_ = request.version;
   cursor_.is_witnessed |= known.is_witnessed;
   if (known.generation > cursor_.generation)
     cursor_.generation = known.generation + (std::exchange(has_guessed_generation_, false) ? 1 : 0);

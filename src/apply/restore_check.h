@@ -4,6 +4,7 @@
 #include "apply/apply.h"
 #include "apply/cursor_file.h"
 #include "base/time.h"
+#include "client/connection.h"
 #include "client/env.h"
 
 namespace toruscast::cli {
@@ -35,6 +36,8 @@ class RestoreCheck {
 
   // Tells the node of the version that is on disk, if the check is done.
   void report(bool is_last = false);
+  // The same if a report is due. It ignores the answer, which that of the next report() supersedes.
+  void report_without_waiting();
   // When to call that for a version that the node lacks, or Time::max(). Nothing is due while
   // a report waits for its answer, so a chore of that wait may ask too.
   Time report_due_at() const;
@@ -46,6 +49,7 @@ class RestoreCheck {
   };
 
   Findings ask() const;
+  request::RegisterCursor begin_report();
   void send_report(bool is_last);
   // Whether a cursor that replaced this one would get another name, because this one has moved.
   bool has_moved() const;
@@ -62,6 +66,8 @@ class RestoreCheck {
   bool is_reporting_ = false;
   uint64_t reported_version_ = 0;
   Time reported_at_;
+  std::optional<client::Connection> unawaited_;  // of report_without_waiting()
+  size_t unanswered_ = 0;                        // on that connection
 };
 
 }  // namespace toruscast::cli

@@ -8,6 +8,9 @@ namespace {
 
 // A busy `apply` asks ten times a second, and one that is mostly idle asks once for each order.
 constexpr Duration kRevocationsStaleAfter = 100ms;
+// A node that keeps taking longer than that to answer is also as slow to learn of a revocation. Its
+// answer lasts as long as it has taken, up to this, or `apply` would do little but wait for it.
+constexpr Duration kRevocationsOldAfter = 1s;
 
 }  // namespace
 
@@ -22,9 +25,12 @@ RevocationStep revocation_step(const reply::Streams& description, Source source)
 }
 
 void RevocationCheck::refresh() {
-  const Time now = client::env().now();
-  if (now < stale_at_) return;
+  const Time asked_at = client::env().now();
+  if (asked_at < stale_at_) return;
   reply::Streams description = client::describe_topics(socket_, {});
+  answered_at_ = client::env().now();
+  const Duration wait = answered_at_ - asked_at;
+  const Duration usual_wait = std::min(wait, std::exchange(last_wait_, wait));
   for (const auto& [source, fence] : description.fences.value) {
     if (successors_.contains(source) && successors_.at(source).fence == fence) continue;
     successors_.erase(source);
@@ -35,8 +41,16 @@ void RevocationCheck::refresh() {
   const bool lacks_a_fence = std::ranges::any_of(description.streams, [&](const auto& stream) {
     return stream.newest.index < revocation_step(description, stream.source).fence;
   });
+  if (description.fences != description_.fences || description.withheld != description_.withheld)
+    ++changes_;
   description_ = std::move(description);
-  stale_at_ = lacks_a_fence ? now : now + kRevocationsStaleAfter;
+  stale_at_ = answered_at_;
+  if (!lacks_a_fence)
+    stale_at_ += std::clamp(usual_wait, kRevocationsStaleAfter, kRevocationsOldAfter);
+}
+
+bool RevocationCheck::is_old() const {
+  return client::env().now() >= answered_at_ + kRevocationsOldAfter;
 }
 
 bool RevocationCheck::withholds(MessageName order) const {

@@ -27,6 +27,10 @@ class RevocationCheck {
   void refresh();
   // The node has answered about state, perhaps under a revocation. The next refresh() must ask.
   void outdate() { stale_at_ = {}; }
+  // Whether to refresh it even if no order is about to start.
+  bool is_old() const;
+  // It rises whenever the node's answer shows another step of any revocation.
+  uint64_t changes() const { return changes_; }
   bool withholds(MessageName order) const;
   RevocationStep step(Source source) const { return revocation_step(description_, source); }
 
@@ -39,6 +43,9 @@ class RevocationCheck {
 
   std::string socket_;
   Time stale_at_;
+  Time answered_at_;
+  Duration last_wait_{};
+  uint64_t changes_ = 0;
   reply::Streams description_;
   std::map<Source, Successor> successors_;
 };

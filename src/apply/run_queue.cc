@@ -102,11 +102,12 @@ void RunQueue::link(const RunPtr& run) {
     run->same_key_before = std::exchange(last_by_key_[{message.topic, message.key}], run);
 }
 
-RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders) {
+std::list<RunQueue::RunPtr>::const_iterator RunQueue::find_next(const HeldAfter& held_after,
+                                                                bool only_orders) const {
   const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
   HeldOrders held(held_after);
   bool is_serial_slot_free = jobs == running_.size();
-  const auto next = std::ranges::find_if(waiting_, [&](const RunPtr& run) {
+  return std::ranges::find_if(waiting_, [&](const RunPtr& run) {
     if (held.takes(*run)) return false;
     const bool has_slot =
         run->is_serial ? std::exchange(is_serial_slot_free, false) : jobs < job_slots_;
@@ -117,6 +118,15 @@ RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders
     const RunPtr before = run->same_key_before.lock();
     return before ? before->handler && run->print && run->print == before->print : has_slot;
   });
+}
+
+bool RunQueue::is_order_next(const HeldAfter& held_after, bool only_orders) const {
+  const auto next = find_next(held_after, only_orders);
+  return next != waiting_.end() && (*next)->is_order();
+}
+
+RunQueue::Run* RunQueue::take_next(const HeldAfter& held_after, bool only_orders) {
+  const auto next = find_next(held_after, only_orders);
   if (next == waiting_.end()) return nullptr;
   waiting_bytes_ -= cost_of((*next)->delivery.message);
   running_.splice(running_.end(), waiting_, next);
@@ -203,6 +213,11 @@ std::set<const RunQueue::Run*> RunQueue::awaited_jobs() const {
   // While slots keep coming free the queue moves, so the job that has taken the last one is blamed.
   awaited.insert(std::ranges::find(running_ | std::views::reverse, false, &Run::is_serial)->get());
   return awaited;
+}
+
+bool RunQueue::is_busy() const {
+  return std::ranges::any_of(running_, &Run::is_serial) ||
+         (has_waiting() && running_.size() >= job_slots_);
 }
 
 bool RunQueue::has_state_turn(const std::string& topic) const {

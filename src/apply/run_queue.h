@@ -38,6 +38,8 @@ class RunQueue {
   void pass_gate(uint64_t unix_ms);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
   Run* take_next(const HeldAfter& held_after, bool only_orders = false);
+  // Whether that call would give an order.
+  bool is_order_next(const HeldAfter& held_after, bool only_orders) const;
   // Puts a value straight into running(). No serial run starts until it has ended.
   Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.
@@ -56,6 +58,8 @@ class RunQueue {
   void save_waiting_orders(bool is_last);
 
   const std::list<RunPtr>& running() const { return running_; }
+  // Whether a serial run is under way, or runs wait while every job slot is taken.
+  bool is_busy() const;
   bool has_waiting() const { return !waiting_.empty(); }
   bool has_waiting_order() const { return std::ranges::any_of(waiting_, &Run::is_order); }
   // The running jobs that an order waits for, because of its key or for a free slot.
@@ -67,6 +71,7 @@ class RunQueue {
 
  private:
   size_t cost_of(const client::Message& message) const;
+  std::list<RunPtr>::const_iterator find_next(const HeldAfter& held_after, bool only_orders) const;
   void enqueue(Run run);
   // Makes the run the last with its key.
   void link(const RunPtr& run);

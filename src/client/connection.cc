@@ -114,18 +114,38 @@ Reply Connection::exchange(const Request& request, std::chrono::milliseconds tim
 
 void Connection::exchange(std::span<const Request> requests, std::chrono::milliseconds timeout,
                           const std::function<void(const Reply&)>& on_reply) {
+  send(requests, timeout);
+  for (size_t left = requests.size(); left > 0; --left) on_reply(await_reply(timeout));
+}
+
+void Connection::send(std::span<const Request> requests, std::chrono::milliseconds timeout) {
   Bytes frames;
   for (const Request& request : requests) append_request(frames, request);
-  const bool is_sent = write_some(frames, within_wait_limit(timeout)).empty();
-  for (size_t left = requests.size(); left > 0; --left) {
-    timeout = within_wait_limit(timeout);
-    const std::optional<Reply> reply = is_sent ? read(deadline_after(timeout)) : std::nullopt;
-    if (!reply) {
-      give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
-              " ms; the daemon may be paused or overloaded");
-    }
-    on_reply(*reply);
+  timeout = within_wait_limit(timeout);
+  if (!write_some(frames, timeout).empty()) give_up_after(timeout);
+}
+
+Reply Connection::await_reply(std::chrono::milliseconds timeout,
+                              const std::function<void()>& meanwhile) {
+  constexpr Duration kMeanwhileEvery = 10ms;
+  timeout = within_wait_limit(timeout);
+  const Time deadline = deadline_after(timeout);
+  while (true) {
+    const Time until = meanwhile ? std::min(deadline, env().now() + kMeanwhileEvery) : deadline;
+    if (std::optional<Reply> reply = read(until)) return *std::move(reply);
+    if (until == deadline) give_up_after(timeout);
+    meanwhile();
   }
+}
+
+void Connection::give_up_after(std::chrono::milliseconds timeout) {
+  give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
+          " ms; the daemon may be paused or overloaded");
+}
+
+bool Connection::has_input() const {
+  pollfd input{.fd = fd(), .events = POLLIN};
+  return ::poll(&input, 1, 0) != 0;
 }
 
 bool Connection::is_hung_up() const {

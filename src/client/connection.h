@@ -56,6 +56,12 @@ class Connection {
   // The same for several requests, which are all written at once, so they must fit in the socket.
   void exchange(std::span<const Request> requests, std::chrono::milliseconds timeout,
                 const std::function<void(const Reply&)>& on_reply);
+  // The two halves of exchange(), for a caller that has other work between them. await_reply()
+  // calls `meanwhile` at short intervals, once it has had to wait.
+  void send(std::span<const Request> requests, std::chrono::milliseconds timeout);
+  Reply await_reply(std::chrono::milliseconds timeout, const std::function<void()>& meanwhile = {});
+  // Whether anything has arrived in the socket, or it has ended.
+  bool has_input() const;
   // The last descriptor that the daemon has passed, if any.
   Fd take_descriptor() { return std::move(passed_); }
 
@@ -73,6 +79,7 @@ class Connection {
   std::optional<ByteSpan> take_frame();
   bool follow_shared_buffer(ByteSpan frame);
   bool receive();
+  [[noreturn]] void give_up_after(std::chrono::milliseconds timeout);
   bool wait_for(short events, Time deadline) const;
 
   std::string socket_;

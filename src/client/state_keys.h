@@ -2,6 +2,7 @@
 // docs/reference/client-protocol.md.
 #pragma once
 
+#include "client/connection.h"
 #include "toruscast/client.h"
 #include "wire/client_frames.h"
 
@@ -37,13 +38,29 @@ std::vector<std::optional<Result<KeyChanges>>> try_list_keys(
 std::vector<Digest> list_rows(const std::string& socket, const std::string& topic, Source source);
 struct SlotAnswer {
   std::optional<Delivery> value{};
-  bool is_reserved = false;  // Otherwise a listed key that has no value is being withheld.
+  bool is_reserved = false;   // Otherwise a listed key that has no value is being withheld.
+  bool has_no_rival = false;  // Otherwise another source may have the key too.
 };
-// The key's value or its deletion. A deletion that the node can only infer from `held` has neither
-// a seq nor a key. If an attacker may have made it, it is given only to a caller that names the
-// fence which the key has `outlasted`, or else 0, and it is then marked as withheld.
-SlotAnswer get_slot(const std::string& socket, const std::string& topic, Source source,
-                    const Digest& slot, HeldValue held = {}, std::optional<Index> outlasted = {});
+// Asks for a key's value or its deletion. A deletion that the node can only infer from `held` has
+// neither a seq nor a key. If an attacker may have made it, it is marked as withheld, unless the
+// key has `outlasted` that fence.
+struct SlotQuestion {
+  std::string topic;
+  Source source;
+  Digest slot;
+  HeldValue held{};
+  std::optional<Index> outlasted{};  // Without it, such a deletion is not given.
+
+  bool operator==(const SlotQuestion&) const = default;
+};
+// The node works on the questions of several connections side by side.
+Connection send_question(const std::string& socket, const SlotQuestion& question);
+// See Connection::await_reply() for `meanwhile`.
+SlotAnswer await_slot(const std::string& socket, Connection connection,
+                      const std::function<void()>& meanwhile = {});
+inline SlotAnswer get_slot(const std::string& socket, const SlotQuestion& question) {
+  return await_slot(socket, send_question(socket, question));
+}
 // Nothing while the node has yet to fetch that entry.
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request);

@@ -21,24 +21,15 @@ constexpr auto kStatusTimeout = 5s;
 // `apply` has other keys to go on with while the node fetches a large value.
 constexpr auto kSlotPatience = 200ms;
 
-SlotAnswer ask_for_value(const std::string& socket, auto get, std::chrono::milliseconds timeout) {
-  get.takes_large_value = {true};
-  const Request request = get;
-  Connection connection(socket);
-  const Reply reply = connection.ask(request, timeout);
-  if (const auto* done = std::get_if<reply::Done>(&reply))
-    return {.is_reserved = done->is_reserved.value};
-  const auto& frame = expect<reply::Delivery>(connection, reply);
+Delivery to_value(const std::string& socket, const reply::Delivery& frame,
+                  std::chrono::milliseconds patience) {
   Delivery value = to_delivery(frame);
   if (value.kind != Delivery::kDeleted) value.kind = Delivery::kState;
-  if (std::holds_alternative<request::Get>(request))
-    value.age = std::chrono::milliseconds(frame.age_ms.value);
   if (frame.blob.is_set()) {
-    const auto patience = std::holds_alternative<request::Get>(request) ? timeout : kSlotPatience;
     value.message.file =
         open_value(socket, frame.source, frame.blob.value, patience).file_or_throw();
   }
-  return {std::move(value)};
+  return value;
 }
 
 std::string data_of(const reply::Delivery& frame) {
@@ -248,20 +239,40 @@ std::optional<Delivery> get(const std::string& socket, const std::string& topic,
 std::optional<Delivery> get_in_file(const std::string& socket, const std::string& topic,
                                     const std::string& key, std::optional<uint32_t> source,
                                     std::chrono::milliseconds timeout) {
-  return ask_for_value(socket,
-                       request::Get{topic, key, source.has_value(), Source(source.value_or(0)),
-                                    /*wants_age=*/{1}},
-                       timeout)
-      .value;
+  request::Get request{topic, key, source.has_value(), Source(source.value_or(0))};
+  request.wants_age = {1};
+  request.takes_large_value = {true};
+  Connection connection(socket);
+  const Reply reply = connection.ask(request, timeout);
+  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  const auto frame = expect<reply::Delivery>(connection, reply);
+  Delivery value = to_value(socket, frame, timeout);
+  value.age = std::chrono::milliseconds(frame.age_ms.value);
+  return value;
 }
 
-SlotAnswer get_slot(const std::string& socket, const std::string& topic, Source source,
-                    const Digest& slot, HeldValue held, std::optional<Index> outlasted) {
-  request::GetSlot request{topic, source, slot};
-  request.wants_records = {true};
-  request.wants_deletion.value = {true, held};
-  if (outlasted) request.outlasted_fence.value = {true, *outlasted};
-  return ask_for_value(socket, request, kStateTimeout);
+Connection send_question(const std::string& socket, const SlotQuestion& question) {
+  request::GetSlot get{question.topic, question.source, question.slot};
+  get.wants_records = {true};
+  get.wants_deletion.value = {true, question.held};
+  get.takes_large_value = {true};
+  if (question.outlasted) get.outlasted_fence.value = {true, *question.outlasted};
+  const Request request = get;
+  Connection connection(socket);
+  connection.send({&request, 1}, kStateTimeout);
+  return connection;
+}
+
+SlotAnswer await_slot(const std::string& socket, Connection connection,
+                      const std::function<void()>& meanwhile) {
+  const Reply reply = connection.await_reply(kStateTimeout, meanwhile);
+  if (const auto* refused = std::get_if<reply::Refused>(&reply))
+    throw Error(std::string(refused->reason));
+  if (const auto* done = std::get_if<reply::Done>(&reply))
+    return {.is_reserved = done->is_reserved.value};
+  const auto frame = expect<reply::Delivery>(connection, reply);
+  return {.value = to_value(socket, frame, kSlotPatience),
+          .has_no_rival = frame.has_no_rival.value};
 }
 
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,

@@ -24,8 +24,10 @@ constexpr size_t kBusyPublishBytes = 48 * KiB;
 constexpr Duration kBusyPublishersLinger = 100ms;
 // Their sockets are then emptied this often, which lets each carry about 80 MB a second.
 constexpr Duration kBusyPublishersGap = 2500us;
-// Other requests are bounded by time, because their costs differ a thousandfold.
+// Other requests are bounded by time, because their costs differ a thousandfold. Where turns are
+// long, they get this part of the interval instead.
 constexpr Duration kOtherRequestsPerTurn = 500us;
+constexpr int kOtherRequestsOneIn = 16;
 // Subscribers get this much work twice in each turn: once in rotation, and once by priority.
 constexpr size_t kFeedBytesPerTurn = 512 * KiB;
 // In the rotation each gets only this much at a time, so that a cheap one is soon served again.
@@ -332,7 +334,8 @@ bool ClientServer::take_other_requests(Time now) {
     counting_memory(session, [&] { progress = session.take_other_request(held_bytes_, now); });
     if (progress != Session::Progress::kTaken) continue;
     const Time taken_at = std::chrono::steady_clock::now();
-    deadline = deadline.value_or(taken_at + kOtherRequestsPerTurn);
+    const Duration share = core_.replica().pacer().interval() / kOtherRequestsOneIn;
+    deadline = deadline.value_or(taken_at + std::max(kOtherRequestsPerTurn, share));
     if (taken_at >= *deadline) break;
     waiting = 0;
   }

@@ -74,6 +74,17 @@ Status status_for(const state::Question& question, const Parts& parts, Time now)
   return only ? parts.node.status_of(*only, now) : parts.node.status(now);
 }
 
+// A listing of a source that is ready, but not fresh enough for an answer, would wait for news.
+bool has_no_rival(const request::GetSlot& request, const Parts& parts, Time now) {
+  return std::ranges::none_of(parts.settings.controllers, [&](const Controller& other) {
+    const state::Table& table = parts.keeper.table(other.source);
+    if (other.source == request.source || !table.topics().contains(request.topic)) return false;
+    const Duration age = now - parts.quorum.fresh_as_of(other.source).value_or(now);
+    return table.rows().contains(request.slot) || table.tombstones().find(request.slot) ||
+           (age > kMaxValueAge && age <= kMaxReadyAge);
+  });
+}
+
 bool finish(ReplySink& replies, const Reply& reply) {
   replies.queue(reply);
   return true;
@@ -249,7 +260,9 @@ bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& re
                                                              : finish(replies, reply::Done{});
     }
   }
-  return finish(replies, to_delivery(get->source, *deletion));
+  reply::Delivery delivery = to_delivery(get->source, *deletion);
+  delivery.has_no_rival.value = has_no_rival(*get, parts, now);
+  return finish(replies, delivery);
 }
 
 bool GetRequests::get(const Request& request, size_t room_bytes, const Parts& parts,
@@ -300,6 +313,8 @@ bool GetRequests::get(const Request& request, size_t room_bytes, const Parts& pa
     const auto age = std::chrono::ceil<std::chrono::milliseconds>(now - wait.fresh_as_of);
     delivery.age_ms.value = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX));
   }
+  if (const auto* get = std::get_if<request::GetSlot>(&request))
+    delivery.has_no_rival.value = has_no_rival(*get, parts, now);
   return finish(replies, delivery);
 }
 

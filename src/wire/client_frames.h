@@ -301,10 +301,12 @@ struct Delivery {
   Extension<14, bool> is_zstd{};    // otherwise that block is LZ4's
   Extension<15, ByteSpan> after{};  // as in a Publish
   Extension<16, Origin> origin{};
+  // Only for GetSlot: no other source's listing would name this key.
+  Extension<17, bool> has_no_rival{};
   auto fields() {
     return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
                           std::tie(flags, targets, age_ms, blob, in_transaction, decoded_size,
-                                   is_zstd, after, origin));
+                                   is_zstd, after, origin, has_no_rival));
   }
 };
 struct Status {

@@ -30,6 +30,16 @@ TEST(DueKeys, ANewOrChangedKeyHasOneOfTheNextTwoTurns) {
   }
 }
 
+TEST(DueKeys, TheUpcomingKeysAreThoseThatAreTakenNextAndAreDue) {
+  for (const size_t keys : {size_t{3}, DueKeys::kFew + 3, size_t{1000}}) {
+    DueKeys due = table_of(keys);
+    due.put_off(key(20000), kNow + 1s);
+    const std::vector<Digest> upcoming = due.upcoming(7, kNow);
+    EXPECT_EQ(upcoming.size(), std::min<size_t>(keys, 7));
+    for (const Digest& slot : upcoming) EXPECT_EQ(due.take_next(), slot);
+  }
+}
+
 TEST(DueKeys, AKeyThatChangesAllTheTimeDoesNotStopTheTable) {
   DueKeys due = table_of(1000);
   for (size_t turn = 0; turn < 2000; ++turn) {
