@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <set>
 
+#include "cli/output_file.h"
 #include "command/json.h"
 #include "command/output.h"
 #include "config/files.h"
@@ -80,6 +81,9 @@ Result<> approve(const ApproveOptions& options) {
   TRY(changes);
   const Result<NodeKeyBytes> secret = read_approver_secret(options);
   TRY(secret);
+  TRY(check_output_file(options.out, "--out", "an approval", [](std::string_view text) {
+    return approvals_from_text(text).has_value();
+  }));
   const uint64_t now_unix_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
   std::string text;
   std::vector<std::string> report;

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/config_commands.h"
+#include "cli/output_file.h"
 #include "client/connection.h"
 #include "command/node_status.h"
 #include "command/output.h"
@@ -118,7 +119,12 @@ Result<> config_show(const ConfigShowOptions& options) {
   const auto read =
       options.config.empty() ? ask_daemon(options.socket) : read_files(options.config);
   TRY(read);
-  if (!options.save.empty()) TRY(replace_durably(options.save, read->saved_text, 0644));
+  if (!options.save.empty()) {
+    TRY(check_output_file(options.save, "--save", "a manifest", [](std::string_view text) {
+      return text.starts_with("toruscast-manifest");
+    }));
+    TRY(replace_durably(options.save, read->saved_text, 0644));
+  }
   const Manifest& manifest = *read->history.newest();
   OrderedJson whole = as_json(manifest);
   if (!options.json) {

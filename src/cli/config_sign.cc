@@ -1,4 +1,5 @@
 // config sign and config cosign. Both print what the change does, and reach no node.
+#include "cli/output_file.h"
 #include "cli/planned_change.h"
 #include "command/output.h"
 #include "config/files.h"
@@ -9,18 +10,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A slip could otherwise replace the inventory, a key or a device.
 Result<> check_replaceable(const fs::path& file) {
   if (file.empty()) return fail("give --out FILE, or --dry-run");
-  if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
-    return fail("cannot write {}: there is no folder {}", file.string(), folder.string());
-  if (!fs::exists(file)) return {};
-  if (fs::is_regular_file(file) &&
-      (fs::is_empty(file) ||
-       read_small_file(file, kMaxManifestFileBytes).value_or("").starts_with("toruscast-change"))) {
-    return {};
-  }
-  return fail("{} exists, and is not a change; give --out another file", file.string());
+  return check_output_file(file, "--out", "a change", [](std::string_view text) {
+    return text.starts_with("toruscast-change");
+  });
 }
 
 Result<> write_change(const ManifestChange& change, const ManifestArchive& archive,
@@ -111,7 +105,10 @@ Result<> config_cosign(const ConfigCosignOptions& options) {
   TRY(flush_output());
   if (options.dry_run) return {};
   TRY(sign(change, parent, options.signing, {}));
-  return write_change(change, *archive, options.file);
+  // If the change was named by a link, that stays.
+  return write_change(
+      change, *archive,
+      fs::is_symlink(options.file) ? fs::canonical(options.file).string() : options.file);
 }
 
 }  // namespace toruscast::cli

@@ -179,8 +179,11 @@ class Offline(SigningTest):
         inventory = edit_inventory(self.site, topics("jobs"))
         stranger = self.dir / "stranger.key"
         succeed("toruscast", "key", "make", "site", stranger)
+        link = self.dir / "link"
+        link.symlink_to("nowhere")
         before = self.files()
         for options, advice in [(["--out", inventory], "is not a change"),
+                                (["--out", link], "is a link"),
                                 (["--out", self.dir / "no/change"], "there is no folder"),
                                 ([], "give --out FILE"),
                                 (["--out", self.out, "--key", stranger], "is not a site key"),
