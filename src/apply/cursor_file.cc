@@ -1,6 +1,7 @@
 #include "apply/cursor_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -33,6 +34,21 @@ fs::path canonical_cursor_path(const fs::path& file) {
   std::error_code error;
   const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path(), error);
   return error ? fs::absolute(file) : folder / file.filename();
+}
+
+// Root would replace the cursor and the files beside it with its own, which the cursor's user
+// cannot read. Some file systems give root's files another owner, so a new file is compared.
+Result<> check_not_another_users(const fs::path& file) {
+  struct stat cursor, own;
+  if (::geteuid() != 0 || ::stat(file.c_str(), &cursor) != 0 || cursor.st_uid == 0) return {};
+  std::string probe_name = file.string() + ".XXXXXX";
+  const Fd probe(::mkostemp(probe_name.data(), O_CLOEXEC));
+  if (probe) ::unlink(probe_name.c_str());
+  if (!probe || ::fstat(probe.get(), &own) != 0 || own.st_uid == cursor.st_uid) return {};
+  return fail(
+      "{} belongs to the user {}, whom a run as root would lock out; run `apply` as that user, or "
+      "chown the cursor's files",
+      file.string(), cursor.st_uid);
 }
 
 // As the file has them: by source and topic, an index and a seq.
@@ -105,6 +121,7 @@ void Place::finish(Seq seq) {
 }
 
 Result<Fd> lock_cursor(const fs::path& file) {
+  TRY(check_not_another_users(file));
   const std::string lock = file.string() + ".lock";
   Fd fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!fd) return fail("cannot create {}: {}", lock, std::strerror(errno));

@@ -75,6 +75,14 @@ class Cursors(OtherUserTest):
         done = self.apply("--count", "1")
         self.assertEqual((done.returncode, self.handed()), (0, ["next"]), done)
 
+    def test_root_does_not_take_a_users_cursor_from_it(self):
+        arguments = ["--topic", "launch", "--cursor", self.home / "cursor", "--count", "1", "--", "true"]
+        self.send(order("first"), order("second"))
+        self.assertEqual(self.start_as_user("--from-start", *arguments).wait(PATIENCE_S), 0)
+        self.assert_fails(self.node.try_command("apply", "--accept-gaps", *arguments), "as that user")
+        self.assertEqual({file.stat().st_uid for file in self.home.iterdir()}, {USER})
+        self.assertEqual(self.start_as_user(*arguments).wait(PATIENCE_S), 0)
+
     def test_a_reader_cannot_use_up_the_first_uses(self):
         self.use_cursors(256)
         self.send(order("first"))
