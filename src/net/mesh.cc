@@ -232,6 +232,16 @@ class TlsMesh final : public Mesh {
     if (we_dial) {
       link.destination.emplace(address);
       link.dial_at = Time::min();
+    } else if (const std::optional<SocketAddress> caller = look_up(address)) {
+      pending_.expect(port, *caller);
+      // Debian gives a host's own name the address 127.0.1.1.
+      const auto own = is_loopback(*caller) ? std::nullopt : look_up(options.listen);
+      if (own && is_loopback(*own)) {
+        link.report.failed(fmt::format("node {} cannot reach {}, which is a loopback address here; "
+                                       "mend /etc/hosts, or give `addresses` in the inventory",
+                                       peer, options.listen),
+                           now_);
+      }
     }
   }
 
@@ -408,6 +418,9 @@ class TlsMesh final : public Mesh {
     connection.silent_ticks = 0;
     connection.channel->charge_to(link.account);
     link.current = &connection;
+    // A host with several addresses may call from another than the one at which it listens.
+    if (const auto caller = connection.is_outgoing ? std::nullopt : peer_address(connection.socket))
+      pending_.expect(connection.port, *caller);
     if (link.leads_to_controller) listen_for_rings(connection);
     link.report.up(now_);
     listener_->link_up(connection.port);

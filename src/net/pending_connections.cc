@@ -31,6 +31,7 @@ PendingConnections::~PendingConnections() {
 }
 
 void PendingConnections::tick() {
+  quotas_.refill();
   if (std::exchange(paused_, false)) loop_.change(listener_.get(), EPOLLIN);
   for (Caller& caller : waiting_) ++caller.ticks;
   while (!waiting_.empty() && waiting_.front().ticks >= kPatienceTicks) remove(waiting_.begin());
@@ -38,14 +39,16 @@ void PendingConnections::tick() {
 
 void PendingConnections::accept_some() {
   for (size_t accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
-    Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    SocketAddress address{.size = sizeof address.bytes};
+    Fd socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&address.bytes), &address.size,
+                      SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       // Out of descriptors or memory the listener stays readable, and the loop would spin.
       paused_ = errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM;
       if (paused_) loop_.change(listener_.get(), 0);
       return;
     }
-    const Place caller = waiting_.insert(waiting_.end(), {std::move(socket)});
+    const Place caller = waiting_.insert(waiting_.end(), {std::move(socket), address});
     loop_.watch(caller->socket.get(), EPOLLIN, [this, caller](uint32_t) { read(caller); });
     // A neighbour's record is here already, so it leaves before a crowd can push it out.
     read(caller);
@@ -54,16 +57,18 @@ void PendingConnections::accept_some() {
 }
 
 void PendingConnections::read(Place caller) {
+  const bool may_wait = quotas_.spend(caller->address);
   Bytes& bytes = caller->first_bytes;
   std::array<uint8_t, kMaxFirstBytes> buffer;
   const ssize_t count = recv(caller->socket.get(), buffer.data(), buffer.size() - bytes.size(), 0);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count < 0 && (errno == EAGAIN || errno == EINTR) && may_wait) return;
   if (count > 0) bytes.insert(bytes.end(), buffer.begin(), buffer.begin() + count);
 
   if (holds_a_record(bytes)) {
     Caller ready = remove(caller);
+    CallQuotas::exempt(ready.socket.get());
     admit_(std::move(ready.socket), ready.first_bytes);
-  } else if (count <= 0 || bytes.size() == kMaxFirstBytes) {
+  } else if (count <= 0 || bytes.size() == kMaxFirstBytes || !may_wait) {
     remove(caller);
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/fd.h"
+#include "net/call_quotas.h"
 #include "net/event_loop.h"
 
 namespace toruscast {
@@ -23,10 +24,12 @@ class PendingConnections {
 
   // Once a second.
   void tick();
+  void expect(Port port, const SocketAddress& address) { quotas_.expect(port, address); }
 
  private:
   struct Caller {
     Fd socket;
+    SocketAddress address;
     Bytes first_bytes;
     int ticks = 0;
   };
@@ -38,6 +41,7 @@ class PendingConnections {
 
   EventLoop& loop_;
   Fd listener_;
+  CallQuotas quotas_{listener_.get()};
   Admit admit_;
   bool paused_ = false;
   std::list<Caller> waiting_;  // oldest first

@@ -75,6 +75,25 @@ Result<Fd> listen_on(const std::string& address) {
   return fail("cannot listen on {}: {}", address, std::strerror(error));
 }
 
+std::optional<SocketAddress> look_up(const std::string& address) {
+  const auto found = resolve(address);
+  return found ? std::optional(found->front()) : std::nullopt;
+}
+
+std::optional<SocketAddress> peer_address(int socket) {
+  SocketAddress address{.size = sizeof address.bytes};
+  if (getpeername(socket, reinterpret_cast<sockaddr*>(&address.bytes), &address.size) != 0)
+    return std::nullopt;
+  return address;
+}
+
+bool is_loopback(const SocketAddress& address) {
+  if (address.bytes.ss_family == AF_INET6)
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.bytes).sin6_addr);
+  const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address.bytes);
+  return ntohl(ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 Duration least_round_trip(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <future>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,12 @@ struct SocketAddress {
 
 // `address` is "host:port" or "[v6]:port". May block on the name.
 Result<Fd> listen_on(const std::string& address);
+
+// The first of the name's addresses, if it has any. May block on the name.
+std::optional<SocketAddress> look_up(const std::string& address);
+// Of the other end, while the socket is connected.
+std::optional<SocketAddress> peer_address(int socket);
+bool is_loopback(const SocketAddress& address);
 
 // The kernel times its own acknowledgements, so the two programs' turns are not in this figure. It
 // is 0 if there is none yet.

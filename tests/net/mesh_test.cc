@@ -307,6 +307,64 @@ TEST_F(Meshes, ACrowdOfStrangersHoldsFewDescriptorsAndKeepsNoNeighbourOut) {
   EXPECT_LE(open_descriptors() - before - crowd.size(), 4u);
 }
 
+// Node 5 answers node 4, which calls from 127.0.0.1, and node 1, which is listed at 127.0.0.2.
+class BareConnections : public Rig {
+ protected:
+  // Returns how many of `count` calls the kernel has completed. The node reads them, and its clock
+  // stands still.
+  int flood(const char* from, int count) {
+    sockaddr_in source{.sin_family = AF_INET};
+    inet_pton(AF_INET, from, &source.sin_addr);
+    const SocketAddress target = *look_up(addresses_[5]);
+    for (int calls = 0; calls < count; ++calls) {
+      const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+      INVARIANT(bind(socket.get(), reinterpret_cast<sockaddr*>(&source), sizeof source) == 0);
+      std::ignore =
+          connect(socket.get(), reinterpret_cast<const sockaddr*>(&target.bytes), target.size);
+      pollfd writable{socket.get(), POLLOUT};
+      if (poll(&writable, 1, 300) != 1) return calls;
+      send(socket.get(), "\x16", 1, MSG_NOSIGNAL);
+      loop_.poll(std::chrono::steady_clock::now());
+    }
+    return count;
+  }
+
+  void expect_only_its_own_quota_spent(const char* flooder) {
+    addresses_[1] = "127.0.0.2:1";
+    TestNode& node = start(5);
+    const Time frozen = now();
+    node.mesh->step(frozen);
+    EXPECT_LE(flood(flooder, 3000), 1100);
+    EXPECT_EQ(flood(flooder, 1), 0);
+
+    Puppet& neighbour = puppet(options(4), kPlusX);
+    neighbour.greet();
+    for (int i = 0; i < 5000 && !node.is_up(kMinusX); ++i) {
+      neighbour.channel->flush(frozen);
+      node.mesh->step(frozen);
+      loop_.poll(std::chrono::steady_clock::now() + 1ms);
+    }
+    EXPECT_TRUE(node.is_up(kMinusX));
+    pass(2s);
+    EXPECT_TRUE(eventually([&] { return flood(flooder, 1) == 1; }));
+  }
+};
+
+TEST_F(BareConnections, OfAStrangerAreDroppedByTheKernelWhileANeighbourLinks) {
+  expect_only_its_own_quota_spent("127.0.0.9");
+}
+
+TEST_F(BareConnections, FromOneNeighboursHostKeepNoOtherNeighbourOut) {
+  expect_only_its_own_quota_spent("127.0.0.2");
+}
+
+TEST_F(Meshes, ANodeSaysThatItListensOnLoopbackIfItsNeighbourIsElsewhere) {
+  addresses_[1] = "192.0.2.1:7400";  // Node 5 only answers that one, and sends it nothing.
+  TestNode& node = start(5);
+  EXPECT_THAT(node.problem(kMinusY), testing::HasSubstr("a loopback address"));
+  EXPECT_THAT(node.problem(kMinusX), testing::HasSubstr("waiting for node 4"));
+}
+
 TEST_F(Meshes, ANeighbourThatKeepsReconnectingSpendsOnlyItsOwnBudget) {
   TestNode& node = start(5);
   const Time began = now();
