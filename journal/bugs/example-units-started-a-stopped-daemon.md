@@ -8,4 +8,4 @@
 
 **Fix.** They only come `After=` the daemon.
 
-**Test.** `test_none_starts_a_daemon_that_an_operator_has_stopped` in `tests/cluster/test_units.py`. It reads the units, and the fix has not been run under systemd.
+**Test.** `test_none_starts_a_daemon_that_an_operator_has_stopped` in `tests/cluster/test_units.py`. It reads the units. `tests/cluster/test_systemd.py` seeds a node under a real systemd, and fails if `Wants=` is put back.

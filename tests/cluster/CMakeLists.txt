@@ -162,7 +162,7 @@ foreach(file ${files})
 endforeach()
 
 if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
-  set_tests_properties(cluster/package PROPERTIES DISABLED ON)
+  set_tests_properties(cluster/package cluster/systemd PROPERTIES DISABLED ON)
 endif()
 
 toruscast_schedule_tests()
