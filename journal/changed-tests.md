@@ -578,3 +578,8 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `test_false_stamp.py` waited until every node was unready. It now demands that every node is ready, blames the source, and answers for another controller's key. Its case after a restart was expected to fail.
 - `FalseStamp.TheSuccessorSendsOrders…` needs a fence that records nothing, so its nodes now lose their findings at the restart. It asserts that the fence records nothing.
 - `test_renumbering.py` let a controller be unready once another had ended the epoch. It now waits until that controller is ready.
+
+## Alerts and cables
+
+- The tests with a real Prometheus use the guide's config, with another job name.
+- `liars_hide_no_cable` was expected to fail. It is now part of `corrupting_cables_are_named`, with its planted error.

@@ -64,6 +64,7 @@ These are the fields of 0.4.0. [The reference](../docs/reference/client-protocol
 | `activity` | `flowing`, `idle`, `lagging`, `unheard` or `stuck`: see [monitoring](../docs/guide/monitoring.md) |
 | `age_ms` | the node has all that was settled this long ago; null until a quorum has confirmed anything |
 | `stall` | why [the stream cannot go on](../docs/design/readiness.md), if this node knows and is not at fault; or empty |
+| `stranded` | added after 0.4.0: it is stuck on an entry that no quorum has, and hears a quorum |
 | `idle_ms`, `stuck_ms` | since its last entry, or null; how long it has been stuck, or 0 |
 | `signature_checks` | how many signatures the node has checked for want of a [MAC](../docs/design/seal-macs.md) |
 | `seals`, `chained_seals` | how many seals it has had to verify; and those of them that took neither a MAC nor a check, because it had pulled a later entry whose hashes lead back to them |

@@ -33,8 +33,10 @@ void judge_sources(const NodeStatus& node, const CheckOptions& options, Judgemen
     if (source.at("stall") != "" && node.is_controller_of(source)) {
       judgement.worsen(kCritical, text(source, "stall"));
     }
-    // A node that is ready on a stuck stream has all of it that has settled.
-    const bool is_excused = options.ignore_stalled_streams && source.at("state") == "ready";
+    // A node that is ready on a stuck stream has all of it that has settled. So has one that waits
+    // for a stranded entry, though it cannot know that.
+    const bool is_excused = options.ignore_stalled_streams &&
+                            (source.at("state") == "ready" || source.value("stranded", false));
     if (source.at("stuck_ms") > 0 && !is_excused) {
       const Json& awaited = source.at("waiting_for");
       judgement.worsen(kCritical, fmt::format("{} has been stuck for {}: {}", name,
@@ -66,12 +68,16 @@ std::string name_of_link(const NodeStatus& node, const Json& link) {
   return fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
 }
 
+std::string describe_damage(const NodeStatus& node, const Json& link) {
+  return fmt::format("{} corrupts, and has brought {} damaged records", name_of_link(node, link),
+                     text(link, "damaged_records"));
+}
+
 std::vector<std::string> faulty_links(const NodeStatus& node) {
   std::vector<std::string> phrases;
   for (const Json& link : node.json.at("links")) {
     if (link.value("damaged_lately", false)) {
-      phrases.push_back(fmt::format("{} corrupts, and has brought {} damaged records",
-                                    name_of_link(node, link), text(link, "damaged_records")));
+      phrases.push_back(describe_damage(node, link));
     } else if (link.at("up") == false) {
       phrases.push_back(name_of_link(node, link) + " is down: " + text(link, "problem"));
     }
@@ -116,13 +122,17 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   const std::vector<std::string> faulty = faulty_links(node);
   if (!faulty.empty() && (options.links || status.at("budget_left_after_lies") < 0))
     judgement.worsen(kWarning, faulty.front());
+  judge_sources(node, options, judgement);
+  std::vector<std::string> to_mend;
   for (const Json& link : status.at("links")) {
     if (link.at("up") == true && link.at("bad_frames_lately") == true) {
-      judgement.worsen(kWarning,
-                       name_of_link(node, link) + " brings frames that no healthy node sends");
+      const std::string what =
+          name_of_link(node, link) + " brings frames that no healthy node sends";
+      judgement.worsen(kWarning, what);
+      to_mend.push_back(what);
     }
+    if (link.value("damaged_lately", false)) to_mend.push_back(describe_damage(node, link));
   }
-  judge_sources(node, options, judgement);
   if (status.at("budget_left_after_lies") < 0) {
     judgement.worsen(kCritical, "more faults than the budget; " + judgement.reason);
   }
@@ -170,6 +180,10 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
     judgement.worsen(kWarning, problem);
   }
   if (status.at("log").at("limited_by_disk") == true) judgement.worsen(kWarning, kLimitedByDisk);
+  // Another trouble may last, and must not hide a link that somebody has to look at.
+  for (const std::string& link : to_mend) {
+    if (judgement.reason.find(link) == std::string::npos) judgement.reason += "; " + link;
+  }
   return judgement;
 }
 

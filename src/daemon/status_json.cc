@@ -331,6 +331,9 @@ std::string status_json(const Core& core, Time now) {
     const auto own = core.settings().controller(source.source);
     sources.back()["topics"] = own->topics;
     sources.back()["settled"] = core.replica().quorum().settled_seq(source.source).value;
+    sources.back()["stranded"] =
+        source.stuck_for > 0s && status.has_quorum &&
+        core.replica().quorum().held_by_quorum(source.source) <= source.last_entry.index;
     sources.back()["state_topics"] = own->state_topics;
     sources.back()["removed"] = own->is_removed();
     sources.back()["revoked"] = own->is_being_revoked() || own->state == ControllerState::kRevoked;

@@ -1,6 +1,7 @@
 #include "rollcall/report.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "broadcast/claims.h"
@@ -21,8 +22,10 @@ static_assert(bytes_of(static_cast<decltype(RetentionReport().fields())*>(nullpt
               RetentionReport::kBytes);
 
 constexpr double kSizesPerDoubling = 8;
-constexpr int kRootBits = 24;
-static_assert(kMaxNodes <= 1 << kRootBits);
+// `other_root` travels with one more than the port of `one_damaged`, or 0, and with the level.
+constexpr int kRootBits = 20;
+constexpr int kPortBits = 4;
+static_assert(kMaxNodes <= 1 << kRootBits && kMaxLinks < 1 << kPortBits);
 
 // The factor is odd, so two numbers that differ in one digit have different checksums.
 uint8_t checksum_of(std::string_view release) {
@@ -82,6 +85,7 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
     const SourceStatus& other = *others[scattered % others.size()];
     report.other_forged = other.outvoted_lately.to_ulong();
     report.other_root = other.node.value;
+    report.one_damaged = std::bit_floor(damaged);
   } else if (damaged != 0) {
     report.troubles |= Report::kHasDamagedLinks;
     report.other_forged = damaged;
@@ -91,15 +95,18 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
 }
 
 void append_report(Bytes& out, Report report) {
-  report.other_root = report.other_root % (1 << kRootBits) | (report.highest_level - kFirstLevel)
-                                                                 << kRootBits;
+  const uint32_t above_root =
+      (report.highest_level - kFirstLevel) << kPortBits | std::bit_width(report.one_damaged);
+  report.other_root = report.other_root % (1 << kRootBits) | above_root << kRootBits;
   std::apply(Writer(out), report.fields());
 }
 
 Report read_report(ByteSpan reports, size_t place) {
   Report report;
   std::apply(Reader(reports.subspan(place * Report::kBytes, Report::kBytes)), report.fields());
-  report.highest_level = kFirstLevel + (report.other_root >> kRootBits);
+  const uint32_t above_root = report.other_root >> kRootBits;
+  report.highest_level = kFirstLevel + (above_root >> kPortBits);
+  report.one_damaged = static_cast<Ports>((1U << above_root % (1 << kPortBits)) >> 1);
   report.other_root %= 1 << kRootBits;
   return report;
 }
@@ -163,7 +170,8 @@ Report believe(std::span<const Report> versions, size_t enough) {
   for (auto number : {&Report::state, &Report::manifest, &Report::stuck_s, &Report::release}) {
     believed.*number = believe_number(versions, number, enough);
   }
-  for (auto ports : {&Report::links_down, &Report::stalled, &Report::bad_frames, &Report::forged}) {
+  for (auto ports : {&Report::links_down, &Report::stalled, &Report::bad_frames, &Report::forged,
+                     &Report::one_damaged}) {
     believed.*ports = believe_ports(versions, ports, enough);
   }
   believed.troubles = believe_ports(versions, &Report::troubles, enough);

@@ -56,6 +56,10 @@ struct Report {
   Ports other_forged = 0;
   uint32_t other_root = 0;  // that other controller's node
 
+  // While `other_forged` is in use, one of the ports that have lately brought damaged records. Its
+  // number travels in the four bits of `other_root` that no node's id needs.
+  Ports one_damaged = 0;
+
   // Of its release. A node's id needs only three bytes, so this travels in the last of
   // `other_root`, as its distance from the first level.
   Level highest_level = kFirstLevel;
@@ -70,7 +74,8 @@ struct Report {
   // The ports that have lately brought damaged records. They take the place of `other_forged` while
   // that is empty, with the node itself as the root, for which no release accuses anybody.
   Ports damaged_links(NodeId self) const {
-    return (troubles & kHasDamagedLinks) != 0 && other_root == self.value ? other_forged : 0;
+    return (troubles & kHasDamagedLinks) != 0 && other_root == self.value ? other_forged
+                                                                          : one_damaged;
   }
   bool lacks_manifest(ManifestVersion version) const {
     return static_cast<int8_t>(manifest - version.value) < 0 || (troubles & kLacksManifest) != 0;

@@ -29,13 +29,35 @@ class CorruptingCable(FolderTest):
         fault = [{ kind = "corrupt", at_s = 0.1, links = [[4, 5]], percent = 2 }]
     """
 
-    def test_every_command_names_it_and_blames_no_node(self) -> None:
+    BESIDE_A_LIAR = """
+        shape = "3x3x3"
+        controllers = [0, 26]
+        expect = "safe-only"
+        log = { segment_mib = 1, retain_mib = 8 }
+        traffic = { per_s = 20, mean_kb = 3, duration_s = 250 }
+        fault = [{ kind = "corrupt", at_s = 0.1, links = [[12, 14]], percent = 2 },
+                 { kind = "lie", at_s = 0.1, nodes = [13] }]
+    """
+
+    def start_lab(self, scenario):
         folder = self.make_folder()
-        (folder / "scenario.toml").write_text(self.SCENARIO)
+        (folder / "scenario.toml").write_text(scenario)
         lab = self.enterContext(subprocess.Popen([BIN / "toruscast-lab", "run", folder / "scenario.toml", "--dir",
                                                   folder / "c"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         self.addCleanup(lab.send_signal, signal.SIGINT)
-        controller, end = Node(folder / "c/nodes/0"), Node(folder / "c/nodes/5")
+        return lambda number: Node(folder / f"c/nodes/{number}")
+
+    def test_a_liar_beside_both_its_ends_does_not_hide_it(self) -> None:
+        controller, *ends = map(self.start_lab(self.BESIDE_A_LIAR), (0, 12, 14))
+        for end in ends:
+            wait_for(end, OK, "the cable corrupts", "status")
+            wait_until(lambda: all(source["outvoted_lately"] for source in end.status()["sources"]), "both are forged")
+        wait_until(lambda: json.loads(controller.command("torus", "--json"))["corrupting_cables"] == [[12, 14]],
+                   "`torus` names the cable")
+        wait_for(ends[0], WARNING, "to 14 corrupts", "check")
+
+    def test_every_command_names_it_and_blames_no_node(self) -> None:
+        controller, end = map(self.start_lab(self.SCENARIO), (0, 5))
         wait_for(end, OK, "the cable corrupts", "status")
         wait_for(end, OK, "link -x to 4 corrupts", "check")
         wait_for(end, WARNING, "link -x to 4 corrupts", "check", "--links")

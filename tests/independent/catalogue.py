@@ -135,7 +135,6 @@ CATALOGUE = {
 
 # These checks show open bugs. Each has its promise, and the number of its issue in docs/known-issues.md.
 EXPECTED_TO_FAIL: dict[str, tuple[str, int]] = {
-    "liars_hide_no_cable": ("M7", 190),
     "take_overs_pass_a_stranded_entry": ("H1", 102),
     "the_rest_passes_a_stranded_entry": ("Q2", 102),
 }

@@ -109,8 +109,7 @@ class TransportFaults(DataPathFaults):
             answers = in_parallel(self._ask_about_cables, [n for n in self.cluster.nodes if n not in liars])
             named.update({command: [cable for each in answers for cable in each[command]] for command in answers[0]})
             named["torus"] = queries.ask(asked, "torus", "--timeout", "1", wait_s=10)[1].get("corrupting_cables", [])
-            awaited = ["status", "metrics"] if liars else named  # The others may never do so beside a liar.
-            return all(cable in named[command] for command in awaited for cable in cables)
+            return all(cable in named[command] for command in named for cable in cables)
 
         wait_until(are_all_named)
         are_all_named()

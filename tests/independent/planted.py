@@ -89,7 +89,7 @@ PLANTS = [
           lambda attack: {"heads": {source: 10**9 for source in attack["heads"]}}, lambda attack: attack["deceived"]),
     Plant("corrupting_cables_are_named", "an unnamed cable", "cables_named",
           lambda survey: {"named": survey["named"] | {"torus": []}}, lambda survey: not survey["liars"]),
-    Plant("liars_hide_no_cable", "a hidden cable", "cables_named",
+    Plant("corrupting_cables_are_named", "a hidden cable", "cables_named",
           lambda survey: {"named": survey["named"] | {"torus": []}}, lambda survey: survey["liars"]),
     Plant("corrupting_cables_are_named", "a slandered cable", "cables",
           lambda spoiled: {"kinds": ["delay"] * len(spoiled["kinds"])}, is_everywhere=True),

@@ -7,7 +7,6 @@ from evidence import Findings, Record, by_node, during, first_acks, promise, rea
 from promises_quorum import settled
 
 SKIPPED = 65  # the exit code of an order that lies in a gap
-HIDDEN_BY_LIARS = {"torus", "check"}
 
 
 @promise
@@ -27,19 +26,10 @@ def corrupting_cables_are_named(record: Record) -> Findings:
         guilty = [sorted([spoiled["node"], end]) for spoiled in record["cables"] if spoiled["t"] < survey["t"]
                   for end, kind in zip(spoiled["ends"], spoiled["kinds"]) if kind in ("corrupt", "drop", "forge")]
         for command, named in survey["named"].items():
-            for cable in survey["cables"] if not survey["liars"] or command not in HIDDEN_BY_LIARS else ():
+            for cable in survey["cables"]:
                 yield None if cable in named else f"`{command}` did not name the cable {cable} by {survey['t']}"
             for cable in named:
                 yield None if cable in guilty else f"`{command}` named the sound cable {cable} at {survey['t']}"
-
-
-@promise
-def liars_hide_no_cable(record: Record) -> Findings:
-    """`torus` and `check` name such a cable also while its ends are outvoting a liar."""
-    for survey in (survey for survey in record["cables_named"] if survey["liars"]):
-        for command in HIDDEN_BY_LIARS & survey["named"].keys():
-            for cable in survey["cables"]:
-                yield None if cable in survey["named"][command] else f"`{command}` did not name the cable {cable}"
 
 
 @promise
